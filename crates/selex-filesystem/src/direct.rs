@@ -6,10 +6,11 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
+use std::num::NonZero;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, statx};
 
 use crate::extents::is_allocation_pending;
 
@@ -26,6 +27,16 @@ pub fn open_direct(path: &Path, options: &OpenOptions, flags: OFlags) -> io::Res
     }
 }
 
+/// Returns whether reads of `file` bypass the page cache. A file system may accept `O_DIRECT` and
+/// ignore it, as ext4 does with `data=journal`.
+fn has_direct_reads(file: &File) -> bool {
+    let is_ignored =
+        statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).is_ok_and(|inode| {
+            inode.stx_mask & StatxFlags::DIOALIGN.bits() != 0 && inode.stx_dio_offset_align == 0
+        });
+    !is_ignored && fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::DIRECT))
+}
+
 /// Returns `length` bytes of `buffer` that are aligned for direct I/O. It grows `buffer` with zeros.
 pub fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
     buffer.resize(buffer.len().max(length + DIRECT_ALIGNMENT), 0);
@@ -40,13 +51,20 @@ pub struct DeviceReader {
     offset: u64,
     buffer: Vec<u8>,
     is_synced: bool,
+    /// Otherwise each read first evicts its range from the page cache.
+    is_direct: bool,
 }
 
 impl DeviceReader {
     /// The first read starts at `offset`.
     pub fn open(path: &Path, offset: u64) -> io::Result<Self> {
         let file = open_direct(path, File::options().read(true), OFlags::empty())?;
-        Ok(Self { file, offset, buffer: Vec::new(), is_synced: false })
+        let is_direct = has_direct_reads(&file);
+        if !is_direct {
+            // The next read would evict what readahead has loaded.
+            let _ = fadvise(&file, 0, None, Advice::Random);
+        }
+        Ok(Self { file, offset, buffer: Vec::new(), is_synced: false, is_direct })
     }
 
     /// Reads only what a power loss cannot remove. It syncs first, since a killed process may have
@@ -57,6 +75,9 @@ impl DeviceReader {
     pub fn open_synced(path: &Path) -> io::Result<Self> {
         let reader = Self::open(path, 0)?;
         reader.file.sync_all()?;
+        // Evicting a range would keep the large folios at its ends, and Linux before 6.1 does not say
+        // whether it ignores `O_DIRECT`.
+        let _ = fadvise(&reader.file, 0, None, Advice::DontNeed);
         Ok(Self { is_synced: true, ..reader })
     }
 
@@ -77,7 +98,12 @@ impl DeviceReader {
         let prefix_bytes = (self.offset % DIRECT_ALIGNMENT as u64) as usize;
         let length = (prefix_bytes + bytes.len()).next_multiple_of(DIRECT_ALIGNMENT);
         let aligned = get_aligned_slice(&mut self.buffer, length.min(MAX_READ_BYTES));
-        let end = self.file.read_at(aligned, self.offset - prefix_bytes as u64)?;
+        let start = self.offset - prefix_bytes as u64;
+        if !self.is_direct {
+            let _ =
+                fadvise(&self.file, start, NonZero::new(aligned.len() as u64), Advice::DontNeed);
+        }
+        let end = self.file.read_at(aligned, start)?;
         let byte_count = aligned.get(prefix_bytes..end).unwrap_or_default().read(bytes)?;
         self.offset += byte_count as u64;
         Ok(byte_count)

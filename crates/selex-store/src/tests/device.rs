@@ -24,9 +24,15 @@ struct LoopFileSystem {
 
 impl LoopFileSystem {
     fn mount_image() -> Option<Self> {
+        Self::mount_with_options("loop")
+    }
+
+    fn mount_with_options(options: &str) -> Option<Self> {
         let directory = tempfile::tempdir().unwrap();
-        let run_script = |script| run_script(&directory, script);
-        if !run_script("mkdir root && mkfs.ext4 -q -b 4096 image 16M && mount -o loop image root") {
+        let run_script = |script: &str| run_script(&directory, script);
+        if !run_script(&format!(
+            "mkdir root && mkfs.ext4 -q -b 4096 image 16M && mount -o {options} image root"
+        )) {
             eprintln!("skipped: cannot mount a loop device");
             return None;
         }
@@ -45,10 +51,13 @@ impl LoopFileSystem {
         let contents = fs::read(&path).unwrap();
         let image_path = self.directory.path().join("image");
         let image = fs::read(&image_path).unwrap();
-        let index =
-            image.chunks(4096).position(|block| block.starts_with(&contents[..64])).unwrap();
+        let matches =
+            Vec::from_iter(image.chunks(4096).map(|block| block.starts_with(&contents[..64])));
         let file = File::options().write(true).open(image_path).unwrap();
-        file.write_all_at(&[0; 64], 4096 * index as u64).unwrap();
+        // The file system's journal may have a copy of the file.
+        for index in (1..matches.len()).filter(|&index| matches[index] && !matches[index - 1]) {
+            file.write_all_at(&[0; 64], 4096 * index as u64).unwrap();
+        }
     }
 }
 
@@ -75,6 +84,32 @@ fn object_store_starts_without_a_record_that_only_the_cache_has() {
     drop(create_objects(&path));
     file_system.damage_file("journal");
     assert_eq!(open_objects(&path).get_digests(&[create_key(7, 1)]), [None]);
+}
+
+/// With `data=journal`, ext4 accepts `O_DIRECT` and reads from the page cache.
+#[test]
+fn start_and_scrub_read_the_device_on_a_file_system_without_direct_reads() {
+    for is_scrub in [false, true] {
+        let Some(file_system) = LoopFileSystem::mount_with_options("loop,data=journal") else {
+            return;
+        };
+        let path = file_system.get_store_path();
+        let store = create_objects(&path);
+        // That moves the data from the file system's journal to its blocks.
+        let root = format!("/proc/{}/fd/{}", std::process::id(), file_system.root.as_raw_fd());
+        assert!(run_script(
+            &file_system.directory,
+            &format!("fsfreeze -f {root} && fsfreeze -u {root}")
+        ));
+        if is_scrub {
+            file_system.damage_file("pages");
+            assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap().len(), 1);
+        } else {
+            drop(store);
+            file_system.damage_file("journal");
+            assert_eq!(open_objects(&path).get_digests(&[create_key(7, 1)]), [None]);
+        }
+    }
 }
 
 #[test]

@@ -191,6 +191,24 @@ pub enum HistoryItem {
     Archived(Option<Sequence>),
     /// Proves a membership to an archiver that trusts the previous one. It is never released.
     EpochCheckpoint(Box<CheckpointHeader>),
+    /// The latest one is never released.
+    Metadata(HistoryMetadata),
+}
+
+/// What a replica has learned about its history, and could not derive from the retained items.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryMetadata {
+    /// The last request that the restore kept which created the cluster, if that is known.
+    pub restored_sequence: Option<Sequence>,
+    /// What the store had when it last lacked no epoch's certificate.
+    pub certificates: Option<CertificateCount>,
+}
+
+/// The number of a store's [`HistoryItem::EpochCheckpoint`] items up to `last_epoch`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertificateCount {
+    pub last_epoch: u64,
+    pub count: u64,
 }
 
 impl HistoryItem {
@@ -200,6 +218,7 @@ impl HistoryItem {
             Self::Chunk(chunk) => HistorySummary::Chunk(chunk.range),
             Self::Checkpoint(header) => HistorySummary::Checkpoint(header.sequence()),
             Self::Archived(sequence) => HistorySummary::Archived(*sequence),
+            Self::Metadata(metadata) => HistorySummary::Metadata(*metadata),
             Self::EpochCheckpoint(header) => HistorySummary::EpochCheckpoint {
                 epoch: header.membership().epoch,
                 sequence: header.sequence(),
@@ -215,6 +234,7 @@ pub enum HistorySummary {
     Checkpoint(Sequence),
     Archived(Option<Sequence>),
     EpochCheckpoint { epoch: u64, sequence: Sequence },
+    Metadata(HistoryMetadata),
 }
 
 /// Where a store has an item. Space is freed a segment at a time.
@@ -311,6 +331,10 @@ pub struct HistoryInventory {
     pub archived_sequence: Option<Sequence>,
     /// The client whose requests it refuses by its own count, although no archiver is attached.
     pub dominant_client: Option<ClientId>,
+    /// It has lost none of its certificates since it last had all of them.
+    pub has_kept_certificates: bool,
+    /// See [`HistoryMetadata::restored_sequence`].
+    pub restored_sequence: Option<Sequence>,
 }
 
 fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {

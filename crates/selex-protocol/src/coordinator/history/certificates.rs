@@ -68,6 +68,7 @@ impl CertificateFetcher {
         &mut self,
         outbox: &mut Outbox,
         (index, inventories): (&HistoryIndex, &PeerInventories),
+        has_kept_certificates: bool,
         now: LocalTime,
     ) {
         let get_failed = |epoch| self.failed_sources.get(&epoch).copied().unwrap_or_default();
@@ -80,7 +81,14 @@ impl CertificateFetcher {
         if let Some(epoch) = required {
             let lacking = inventories.find_peers(|inventory| inventory.lacks_epoch(epoch));
             let lacking = lacking.union(get_failed(epoch));
-            if self.absences.entry(epoch).or_default().check_absence(self.quorums, lacking, now) {
+            // Replicas that have lost certificates cannot tell whether a silent one has this one.
+            let intact = inventories.find_peers(|inventory| inventory.has_kept_certificates);
+            let witness_count =
+                lacking.intersection(intact).len() + usize::from(has_kept_certificates);
+            let is_witnessed = witness_count >= self.quorums.weak()
+                || lacking.len() + 1 == self.quorums.replica_count;
+            let absence = self.absences.entry(epoch).or_default();
+            if absence.check_absence(self.quorums, lacking, now) && is_witnessed {
                 tracing::warn!(
                     epoch,
                     ?lacking,

@@ -41,6 +41,8 @@ pub(super) struct HistoryIndex {
     epoch_checkpoints: BTreeMap<u64, (Sequence, HistoryEntry)>,
     /// The latest [`HistorySummary::Archived`].
     archive_mark: Option<HistoryEntry>,
+    /// The latest [`HistorySummary::Metadata`].
+    metadata_entry: Option<HistoryEntry>,
     archived_sequence: Option<Sequence>,
     /// Chunks up to this one have left the retention.
     released_sequence: Sequence,
@@ -74,6 +76,10 @@ impl HistoryIndex {
                 .archive_mark
                 .replace(HistoryEntry { summary, location })
                 .map(|old| old.location),
+            HistorySummary::Metadata(_) => self
+                .metadata_entry
+                .replace(HistoryEntry { summary, location })
+                .map(|old| old.location),
         };
         replaced.into_iter().for_each(|location| self.free_location(location));
     }
@@ -100,6 +106,9 @@ impl HistoryIndex {
             HistorySummary::Archived(_) => {
                 self.archive_mark.take_if(|old| old.location == location).is_some()
             }
+            HistorySummary::Metadata(_) => {
+                self.metadata_entry.take_if(|old| old.location == location).is_some()
+            }
         };
         if is_removed {
             self.free_location(location);
@@ -119,7 +128,7 @@ impl HistoryIndex {
                 sequence <= self.released_sequence || self.checkpoints.contains_key(&sequence)
             }
             HistorySummary::EpochCheckpoint { epoch, .. } => self.has_epoch(epoch),
-            HistorySummary::Archived(_) => true,
+            HistorySummary::Archived(_) | HistorySummary::Metadata(_) => true,
         }
     }
 
@@ -138,7 +147,7 @@ impl HistoryIndex {
         let entries =
             chunks.chain(checkpoints).map(|(summary, location)| HistoryEntry { summary, location });
         let epoch_entries = self.epoch_checkpoints.values().map(|&(_, entry)| entry);
-        entries.chain(epoch_entries).chain(self.archive_mark).collect()
+        entries.chain(epoch_entries).chain(self.archive_mark).chain(self.metadata_entry).collect()
     }
 
     /// Trusts `position`, which is not before any earlier one.
@@ -241,13 +250,13 @@ impl HistoryIndex {
         self.epoch_checkpoints.range(epoch..).next().map(|(_, &(_, entry))| entry)
     }
 
-    /// Returns whether `epoch` has its checkpoint. The first epoch needs none.
     /// Returns the last request that a restore kept, while the first record after it is stored.
     pub fn find_restored_sequence(&self) -> Option<Sequence> {
         let base = self.chunks.values().next()?.range.base;
         (base.is_origin() && base.sequence > Sequence(0)).then_some(base.sequence)
     }
 
+    /// Returns whether `epoch` has its checkpoint. The first epoch needs none.
     pub fn has_epoch(&self, epoch: u64) -> bool {
         epoch == 0 || self.epoch_checkpoints.contains_key(&epoch)
     }

@@ -54,10 +54,22 @@ impl PeerInventories {
 
     /// Returns a client that f + 1 peers limit by their own count.
     pub fn find_dominant_client(&self) -> Option<ClientId> {
-        let inventories = self.inventories.values();
-        inventories.filter_map(|(_, inventory)| inventory.dominant_client).find(|&client| {
-            self.find_peers(|peer| peer.dominant_client == Some(client)).len()
-                >= self.quorums.weak()
+        self.find_confirmed_value(|inventory| inventory.dominant_client)
+    }
+
+    /// Returns the sequence number of a restore that f + 1 peers know.
+    pub fn find_restored_sequence(&self) -> Option<Sequence> {
+        self.find_confirmed_value(|inventory| inventory.restored_sequence)
+    }
+
+    fn find_confirmed_value<T: Copy + Eq>(
+        &self,
+        get_value: impl Fn(&HistoryInventory) -> Option<T>,
+    ) -> Option<T> {
+        let mut values =
+            self.inventories.values().filter_map(|(_, inventory)| get_value(inventory));
+        values.find(|&value| {
+            self.find_peers(|peer| get_value(peer) == Some(value)).len() >= self.quorums.weak()
         })
     }
 

@@ -16,6 +16,7 @@ mod feed;
 mod index;
 mod inventories;
 mod limiting;
+mod metadata;
 mod reading;
 mod refilling;
 mod releasing;
@@ -32,9 +33,9 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, ClientId, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition,
-    HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint,
-    Position, Sequence,
+    CheckpointHeader, ClientId, HistoryChunk, HistoryEntry, HistoryItem, HistoryMetadata,
+    HistoryPosition, HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime,
+    OutcomeFingerprint, Position, Sequence,
 };
 
 use super::{Action, CoordinatorConfig, Outbox};
@@ -114,6 +115,9 @@ pub(super) struct History {
     fetched_bytes_since_checkpoint: usize,
     certificates: CertificateFetcher,
     has_unwritten_epoch: bool,
+    metadata: HistoryMetadata,
+    /// The last metadata that was read from the store or queued for it.
+    queued_metadata: HistoryMetadata,
     /// The latest acknowledgement since this replica started has set the archiver's position.
     has_archiver_reported: bool,
     /// The position of an archiver that lacks records which this replica has released.
@@ -139,10 +143,13 @@ impl History {
         free_bytes: u64,
     ) -> Self {
         let (mut index, mut archived) = (HistoryIndex::default(), None);
+        let mut metadata = HistoryMetadata::default();
         for entry in entries {
             index.insert_entry(entry);
-            if let HistorySummary::Archived(sequence) = entry.summary {
-                archived = sequence;
+            match entry.summary {
+                HistorySummary::Archived(sequence) => archived = sequence,
+                HistorySummary::Metadata(stored) => metadata = stored,
+                _ => {}
             }
         }
         index.set_archived_sequence(archived);
@@ -169,6 +176,8 @@ impl History {
             fetched_bytes_since_checkpoint: 0,
             certificates: CertificateFetcher::new(config.cluster, quorums, peers),
             has_unwritten_epoch: false,
+            metadata,
+            queued_metadata: metadata,
             has_archiver_reported: false,
             passed_archived_sequence: None,
             confirmations: Confirmations::default(),
@@ -266,7 +275,9 @@ impl History {
         for (requester, response) in self.confirmations.after_running_write.drain(..) {
             outbox.respond_to_query(requester, response);
         }
-        self.has_unwritten_epoch = !self.next_write.permanent_items.is_empty();
+        let mut unwritten = self.next_write.permanent_items.iter();
+        self.has_unwritten_epoch =
+            unwritten.any(|item| matches!(item, HistoryItem::EpochCheckpoint(_)));
         if self.queued_fetched_bytes == 0 {
             self.backfill.finish_writes();
         }
@@ -275,7 +286,10 @@ impl History {
             self.index.extend_verified_ranges();
             self.release_expired_chunks();
         }
-        if !self.queued_chunks.is_empty() || self.queued_fetched_bytes > 0 {
+        if !self.queued_chunks.is_empty()
+            || self.queued_fetched_bytes > 0
+            || !self.next_write.permanent_items.is_empty()
+        {
             self.start_write(outbox);
         }
     }
@@ -293,8 +307,13 @@ impl History {
         tracing::warn!(?entry.location, "a part of the history is damaged; fetching it again");
         outbox.counters.damaged_history_count += 1;
         self.read_retries.add_entry(&mut self.index, entry);
-        if let HistorySummary::Archived(_) = entry.summary {
-            self.next_write.items.push(HistoryItem::Archived(self.index.get_archived_sequence()));
+        match entry.summary {
+            HistorySummary::Archived(_) => self
+                .next_write
+                .items
+                .push(HistoryItem::Archived(self.index.get_archived_sequence())),
+            HistorySummary::Metadata(_) => self.rewrite_metadata(),
+            _ => {}
         }
     }
 

@@ -85,7 +85,7 @@ impl HistoryRead {
                 Some(HistoryItem::Checkpoint(header) | HistoryItem::EpochCheckpoint(header)) => {
                     checkpoint = Some(header)
                 }
-                Some(HistoryItem::Archived(_)) | None => {
+                Some(HistoryItem::Archived(_) | HistoryItem::Metadata(_)) | None => {
                     damaged_entry = Some(entry);
                     break;
                 }

@@ -94,6 +94,7 @@ impl History {
     pub(super) fn advance_refill(&mut self, outbox: &mut Outbox, now: LocalTime) {
         self.inventories.remove_expired(now);
         self.review_evictions();
+        self.update_metadata();
         let Some((base, last)) = self.find_latest_range() else { return };
         if now >= self.next_inventory_at {
             self.next_inventory_at = now + INVENTORY_INTERVAL;
@@ -109,13 +110,21 @@ impl History {
                     .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
                 dominant_client: self.dominant_client,
+                has_kept_certificates: self.has_kept_certificates(),
+                restored_sequence: self.metadata.restored_sequence,
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);
         }
         self.backfill.review_gap(&self.inventories, self.find_gap(), now);
         self.request_chunks(outbox, now);
         if !self.has_unwritten_epoch {
-            self.certificates.request_checkpoint(outbox, (&self.index, &self.inventories), now);
+            let has_kept_certificates = self.has_kept_certificates();
+            self.certificates.request_checkpoint(
+                outbox,
+                (&self.index, &self.inventories),
+                has_kept_certificates,
+                now,
+            );
         }
     }
 

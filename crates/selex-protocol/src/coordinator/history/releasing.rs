@@ -18,6 +18,7 @@ pub(super) struct Releases {
 
 impl History {
     pub(super) fn release_expired_chunks(&mut self) {
+        self.update_metadata();
         let Some(position) = self.get_certified_position() else { return };
         let (max_bytes, max_age) = (self.get_max_bytes(), self.retention.max_age);
         let last_expirable = self.get_last_expirable_sequence();

@@ -83,7 +83,7 @@ impl History {
     /// Answers an authenticated client's query for its changes, now or after a read.
     pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
         if !query.is_cluster_known
-            && let Some(restored_sequence) = self.index.find_restored_sequence()
+            && let Some(restored_sequence) = self.metadata.restored_sequence
             && query.after > restored_sequence
         {
             return query

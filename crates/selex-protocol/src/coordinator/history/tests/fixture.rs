@@ -9,10 +9,10 @@ use selex_testing::IncrementService;
 use selex_types::*;
 
 use super::{ORIGIN, create_chunk};
-use crate::coordinator::history::History;
+use crate::coordinator::history::{ChangeQuery, History};
 use crate::coordinator::job::Output;
 use crate::coordinator::testing::{MILLISECOND, create_context};
-use crate::coordinator::{Action, CoordinatorConfig, Outbox};
+use crate::coordinator::{Action, ConnectionId, CoordinatorConfig, Outbox, Requester};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
@@ -54,18 +54,30 @@ impl Fixture {
     /// Starts with an empty store, at a checkpoint of `epoch` after `chunk_count` chunks whose
     /// records have `reply_bytes` each. The peers have everything.
     pub fn new(chunk_count: usize, reply_bytes: usize, epoch: u64) -> Self {
+        Self::with_origin(ORIGIN, chunk_count, reply_bytes, epoch)
+    }
+
+    /// Like [`Self::new`], for a history that starts at `origin`.
+    pub fn with_origin(
+        origin: HistoryPosition,
+        chunk_count: usize,
+        reply_bytes: usize,
+        epoch: u64,
+    ) -> Self {
         let context = create_context(1);
         let create_next = |base| create_chunk(base, 10, vec![0; reply_bytes]);
-        let chunks = std::iter::successors(Some(create_next(ORIGIN)), |chunk| {
+        let chunks = std::iter::successors(Some(create_next(origin)), |chunk| {
             Some(create_next(chunk.range.end))
         });
         let inventory = HistoryInventory {
             first_missing: Sequence(1),
             first: Sequence(1),
-            last: Sequence(10 * chunk_count as u64),
+            last: Sequence(origin.sequence.0 + 10 * chunk_count as u64),
             epochs: (1..=epoch).collect(),
             archived_sequence: None,
             dominant_client: None,
+            has_kept_certificates: true,
+            restored_sequence: None,
         };
         let service = Arc::new(IncrementService { object_bytes: 1 });
         let mut history = History::new(service, &context.config, Vec::new(), 1 << 40);
@@ -85,6 +97,35 @@ impl Fixture {
         };
         fixture.certify_checkpoint(Duration::ZERO, Duration::ZERO);
         fixture
+    }
+
+    /// Starts again from `stored_items`, without the removed segments.
+    pub fn restart_history(&mut self) {
+        let items = self.stored_items.iter();
+        let entries = items
+            .filter(|(location, _)| !self.removed_segments.contains(&location.segment))
+            .map(|(&location, item)| HistoryEntry { summary: item.summarize(), location });
+        let service = Arc::new(IncrementService { object_bytes: 1 });
+        self.history = History::new(service, &self.config, entries.collect(), 1 << 40);
+        self.history.set_restart_sequence(self.chunks.last().unwrap().range.end.sequence);
+        self.certify_checkpoint(Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Returns the refusal of a feed's position after `after` that names no cluster, if there is one.
+    pub fn query_bare_sequence(&mut self, after: Sequence) -> Option<QueryResponse> {
+        let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
+        let query = ChangeQuery {
+            requester,
+            client: ClientId(1),
+            roles: 0,
+            after,
+            is_cluster_known: false,
+            applied: Sequence(u64::MAX),
+            is_ready: true,
+        };
+        self.history.serve_changes(&mut self.outbox, query, self.now);
+        Some(self.run_until_response())
+            .filter(|response| !matches!(response, QueryResponse::Changes(_)))
     }
 
     /// Certifies all of `chunks` at a later height.

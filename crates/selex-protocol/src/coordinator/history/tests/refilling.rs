@@ -124,15 +124,44 @@ fn peer_with_an_unverifiable_certificate_counts_as_lacking_it() {
     }
 }
 
-/// An open bug beyond f faults: this looks like an epoch that never had a certificate.
 #[test]
-#[should_panic(expected = "complete without the certificate")]
 fn history_is_incomplete_while_only_a_silent_peer_has_a_certificate() {
-    let mut fixture = Fixture::new(5, 1, 2);
-    fixture.peers[..8].iter_mut().for_each(|peer| peer.inventory.epochs = [2].into());
-    fixture.peers[8].behavior = Behavior::Silent;
-    fixture.run_for(2 * ABSENCE_TIMEOUT);
-    assert!(!fixture.history.is_complete(), "the history is complete without the certificate");
+    for is_lost in [false, true] {
+        let mut fixture = Fixture::new(5, 1, 2);
+        for peer in &mut fixture.peers[..8] {
+            (peer.inventory.epochs, peer.inventory.has_kept_certificates) = ([2].into(), false);
+        }
+        fixture.peers[8].behavior = Behavior::Silent;
+        for _ in 0..2 {
+            fixture.run_for(2 * ABSENCE_TIMEOUT);
+            assert!(
+                !fixture.history.is_complete(),
+                "the history is complete without the certificate"
+            );
+            assert!(!fixture.history.has_kept_certificates());
+            fixture.restart_history();
+        }
+
+        fixture.peers[8].behavior = Behavior::Correct;
+        fixture.peers[8].inventory.epochs.retain(|&epoch| !is_lost || epoch == 2);
+        fixture.run_until_complete();
+        assert_eq!(fixture.history.index.has_epoch(1), !is_lost);
+    }
+}
+
+#[test]
+fn replica_knows_across_a_restart_whether_it_has_kept_its_certificates() {
+    let mut fixture = Fixture::new(5, 1, 3);
+    fixture.peers.iter_mut().for_each(|peer| _ = peer.inventory.epochs.remove(&2));
+    fixture.run_until_complete();
+    fixture.run_for(SECOND);
+    fixture.restart_history();
+    assert!(fixture.history.has_kept_certificates());
+
+    let entry = fixture.history.index.find_epoch_checkpoint_from(1).unwrap();
+    fixture.removed_segments.push(entry.location.segment);
+    fixture.restart_history();
+    assert!(!fixture.history.has_kept_certificates());
 }
 
 #[test]

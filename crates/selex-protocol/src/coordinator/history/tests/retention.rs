@@ -1,7 +1,8 @@
 use std::time::Duration;
 
-use selex_types::{ArchivedRange, ClientId, HistoryItem, QueryResponse, Sequence};
+use selex_types::{ArchivedRange, ClientId, HistoryItem, HistoryPosition, QueryResponse, Sequence};
 
+use super::ORIGIN;
 use super::fixture::{Behavior, Fixture, SECOND};
 use crate::coordinator::{ConnectionId, Requester};
 
@@ -123,4 +124,50 @@ fn client_is_limited_on_the_reports_of_four_peers_but_not_of_three_liars() {
         fixture.run_for(SECOND);
         assert_eq!(fixture.history.list_over_share_clients(), expected);
     }
+}
+
+const RESTORED_SEQUENCE: Sequence = Sequence(100);
+const AMBIGUOUS: QueryResponse =
+    QueryResponse::ChangesAmbiguous { restored_sequence: RESTORED_SEQUENCE };
+
+/// The peers of a restored cluster retain the records from `first` on.
+fn create_restored_fixture(first: u64) -> Fixture {
+    let origin = HistoryPosition { sequence: RESTORED_SEQUENCE, ..ORIGIN };
+    let mut fixture = Fixture::with_origin(origin, 5, 1, 0);
+    fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(first));
+    fixture.run_until_complete();
+    fixture
+}
+
+#[test]
+fn bare_sequence_is_refused_after_the_first_record_of_a_restore_is_released() {
+    let mut fixture = create_restored_fixture(101);
+    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count / 2);
+    fixture.certify_checkpoint(SECOND, SECOND);
+    fixture.run_for(SECOND);
+    for _ in 0..2 {
+        assert_eq!(fixture.history.index.find_restored_sequence(), None);
+        assert_eq!(fixture.query_bare_sequence(Sequence(145)), Some(AMBIGUOUS));
+        fixture.restart_history();
+    }
+}
+
+#[test]
+fn wiped_replica_learns_of_a_restore_from_four_peers_but_not_from_three_liars() {
+    for (report_count, expected) in [(3, None), (4, Some(AMBIGUOUS))] {
+        let mut fixture = create_restored_fixture(121);
+        for peer in &mut fixture.peers[..report_count] {
+            peer.inventory.restored_sequence = Some(RESTORED_SEQUENCE);
+        }
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.query_bare_sequence(Sequence(145)), expected);
+    }
+}
+
+/// What remains of callers-5: an earlier release has released the only record that showed its restore.
+#[test]
+#[should_panic(expected = "the ambiguous sequence number is accepted")]
+fn bare_sequence_is_refused_if_no_replica_has_seen_the_restore() {
+    let refusal = create_restored_fixture(121).query_bare_sequence(Sequence(145));
+    assert!(refusal.is_some(), "the ambiguous sequence number is accepted");
 }

@@ -12,4 +12,11 @@
 
 **Cost.** If the last copy is on a permanently bad sector, a request on it stops checkpoints until an operator replaces the file.
 
+**A failed attempt at that cost.** In the simulator, a worker answered the search once its copy had been unreadable for 30 s, and kept the bytes. Checkpoints continued. But after the
+sector became readable again, every request still got `ObjectLost`, also after a rolling restart of all replicas. So a long transient error lost the object, and the change was discarded.
+
+Taking the statement back is not safe either. A replica fails a later request for a lost version without asking the others, so f + 1 that still count it as lost and f + 1 that have
+fetched it would certify two outcomes. A safe design decides each such request by an [ordered abort](ordered-aborts.md), lets checkpoints claim the unchanged version without its bytes,
+and repairs the bucket once the copy is readable. It was not built. Even then, checkpoints must wait for a request that may have been answered, since they would discard its block.
+
 **Expected to fail:** `checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector`.

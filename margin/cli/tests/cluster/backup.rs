@@ -278,7 +278,11 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
     workspace.wait_until_healthy();
     workspace.run_command("replace --replica 1 --output new");
     let path = workspace.get_path("cluster/membership.toml");
-    wait_until("a stored membership", || workspace.get_status()["epoch"] == 1 && path.exists());
+    // A client stores nothing once `replace` has updated `cluster.toml`.
+    let directory = workspace.get_directory();
+    let config = directory.load_cluster().unwrap();
+    assert_eq!(config.membership.epoch, 1);
+    directory.save_client_membership(config.id, &config.membership).unwrap();
     let stored = fs::read_to_string(&path).unwrap();
     workspace.run_command("backup --output backup");
     drop(cluster);

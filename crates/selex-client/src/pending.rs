@@ -22,6 +22,8 @@ pub(crate) struct Pending<S> {
     pub link_probe: LinkProbe,
     pub waiters: Vec<Waiter<S>>,
     pub submitted_at: Instant,
+    /// The outbox's offset at `submitted_at`. No frame for the request precedes it.
+    pub outbox_offset: u64,
     /// The congestion window in which the request still counts.
     pub flow: Option<FlowId>,
     /// The replicas whose queue for that flow was too long.
@@ -77,6 +79,7 @@ impl<S: ResultSender> Pending<S> {
             link_probe: LinkProbe::default(),
             waiters: Vec::with_capacity(1),
             submitted_at: now,
+            outbox_offset: 0,
             answers: Vec::new(),
             first_answer_at: None,
             refusing: ReplicaSet::EMPTY,

@@ -93,9 +93,12 @@ impl<S> Waiter<S> {
         if self.sender.is_closed() {
             self.order_by = None;
         } else if self.is_cancelled.take_if(|is_cancelled| is_cancelled()).is_some() {
-            let started_at = self.ends_at - self.timeout.min(MAX_TIMEOUT);
-            self.order_by = self.order_by.min(Some(started_at + SHORT_ATTEMPT_LIFETIME));
+            self.order_by = self.order_by.min(Some(self.get_start_time() + SHORT_ATTEMPT_LIFETIME));
         }
+    }
+
+    pub(crate) fn get_start_time(&self) -> Instant {
+        self.ends_at - self.timeout.min(MAX_TIMEOUT)
     }
 
     /// Returns whether a call that has not started has used over an eighth of its timeout.

@@ -45,8 +45,8 @@ impl<S: ResultSender> Tracker<S> {
         {
             return self.fail_unsent_call(waiter);
         }
-        self.unsigned_count += 1;
-        self.unsigned.insert((waiter.ends_at, self.unsigned_count), (request, waiter));
+        self.arrival_count += 1;
+        self.unsigned.insert((waiter.ends_at, self.arrival_count), (request, waiter));
     }
 
     pub(super) fn handle_time(&mut self, replica: ReplicaId, time: Timestamp, now: Instant) {
@@ -123,6 +123,7 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_proven_expiry(&mut self, pending: &mut Pending<S>, now: Instant) {
+        self.expiry_poll_budget.record_answer();
         if now < pending.expires_at {
             self.clock.mark_doubtful();
         }

@@ -39,15 +39,8 @@ struct Window {
 }
 
 impl<S: ResultSender> Tracker<S> {
-    /// Sends `request` once the cluster's time is known and its identity's congestion window allows
-    /// it, and delivers its result to `waiter`.
-    pub fn submit_request(
-        &mut self,
-        request: PreparedRequest,
-        mut waiter: Waiter<S>,
-        now: Instant,
-    ) {
-        waiter.guard = request.start_call();
+    /// Sends `request` once its identity's congestion window allows it.
+    pub(super) fn admit_call(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
         let Congestion { windows, queues, queue_timeout } = &mut self.congestion;
         let is_full = |flow: &FlowId| {
             queues.contains_key(flow)

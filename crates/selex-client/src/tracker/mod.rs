@@ -2,7 +2,8 @@
 //!
 //! | Event | Response |
 //! |---|---|
-//! | a new request, or a new connection | submit |
+//! | a new request | submit, once the link's window and the identity's congestion window allow it |
+//! | a new connection | submit all pending requests |
 //! | f + 1 matching answers | accept |
 //! | differing answers | poll the other replicas at once |
 //! | too few answers | poll after as long again as the first answer took |
@@ -14,12 +15,15 @@
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //!
-//! Polls after silence, and all retries but a request's first, wait in one queue for a [`RetryBudget`].
+//! Polls after silence, and all retries but a request's first, wait in one queue for a [`RetryBudget`]
+//! and for the link's window.
 
 mod attempts;
 mod budget;
 mod congestion;
 mod link_probe;
+mod link_queue;
+mod outbox;
 mod quota;
 mod timeouts;
 
@@ -36,6 +40,7 @@ use self::budget::RetryBudget;
 use self::congestion::Congestion;
 pub(crate) use self::congestion::FlowId;
 pub(crate) use self::link_probe::LinkProbe;
+use self::outbox::{Outbox, parse_marker};
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -73,7 +78,9 @@ pub struct Tracker<S> {
     clock: ClusterClock,
     /// The calls that wait for the cluster's time, by their end and their arrival number.
     unsigned: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
-    unsigned_count: u64,
+    /// The calls that wait for the link's window, by their `order_by` and their arrival number.
+    link_queue: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
+    arrival_count: u64,
     pending: HashMap<Digest, Box<Pending<S>>, foldhash::fast::RandomState>,
     timers: BTreeSet<(Instant, Digest)>,
     /// A moving average of the time to acceptance.
@@ -93,7 +100,7 @@ pub struct Tracker<S> {
     /// Describes the latest failure of a connection.
     connection_error: String,
     statistics: Statistics,
-    outbox: Vec<(ReplicaSet, Bytes)>,
+    outbox: Outbox,
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -103,7 +110,8 @@ impl<S: ResultSender> Tracker<S> {
             quorums,
             clock: ClusterClock::new(quorums, now),
             unsigned: BTreeMap::new(),
-            unsigned_count: 0,
+            link_queue: BTreeMap::new(),
+            arrival_count: 0,
             pending: HashMap::default(),
             timers: BTreeSet::new(),
             typical_latency: Duration::ZERO,
@@ -117,7 +125,7 @@ impl<S: ResultSender> Tracker<S> {
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
             statistics: Statistics::default(),
-            outbox: Vec::new(),
+            outbox: Outbox::new(quorums, now),
         }
     }
 
@@ -144,18 +152,23 @@ impl<S: ResultSender> Tracker<S> {
     pub fn get_next_timeout(&self) -> Instant {
         let request_timeout = self.timers.first().map(|&(time, _)| time);
         let unsigned_timeout = self.unsigned.keys().next().map(|&(time, _)| time);
-        let repeat_timeout = self.repeats.front().map(|_| self.retry_budget.get_next_token_time());
-        let timeouts =
-            [request_timeout, unsigned_timeout, repeat_timeout, self.congestion.queue_timeout]
-                .into_iter()
-                .flatten();
-        timeouts.fold(self.clock.get_refresh_time(), Instant::min)
+        let repeat_timeout = (self.repeats.front().filter(|_| !self.outbox.is_full()))
+            .map(|_| self.retry_budget.get_next_token_time());
+        let timeouts = [
+            request_timeout,
+            unsigned_timeout,
+            repeat_timeout,
+            self.congestion.queue_timeout,
+            self.get_link_timeout(),
+            self.outbox.get_marker_retry_time(),
+        ];
+        timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
     }
 
     /// Returns each encoded [`ClientMessage`] to send, with its connected recipients.
     pub fn drain_frames(&mut self) -> impl Iterator<Item = (ReplicaSet, Bytes)> {
         let connected = self.connected;
-        let frames = self.outbox.drain(..);
+        let frames = self.outbox.frames.drain(..);
         frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
     }
 
@@ -179,14 +192,17 @@ impl<S: ResultSender> Tracker<S> {
             added_flow = request.get_flow();
             let mut pending =
                 Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at));
+            pending.outbox_offset = self.outbox.get_offset();
             match is_deferred {
                 true => pending.refusing = self.quorums.all(),
-                false => self.outbox.push((self.connected, pending.encode_submission(now))),
+                false => {
+                    self.outbox.push_frame(self.connected, pending.encode_submission(now), now)
+                }
             }
             pending
         });
         if pending.adopt_attempt(attempt, expires_at) {
-            self.outbox.push((self.connected, pending.encode_submission(now)));
+            self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
@@ -199,14 +215,14 @@ impl<S: ResultSender> Tracker<S> {
     pub fn handle_connected(&mut self, replica: ReplicaId) {
         self.connected.insert(replica);
         let recipient = ReplicaSet::single(replica);
-        self.outbox.push((recipient, encode(&ClientMessage::GetTime)));
+        self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
         let mut requests: Vec<_> = self.pending.values().collect();
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
             let sent_at = pending.retried_at.unwrap_or(pending.submitted_at);
-            self.outbox.push((recipient, pending.encode_submission(sent_at)));
+            self.outbox.push_without_marker(recipient, pending.encode_submission(sent_at));
             if pending.polled_at.is_some() {
-                self.outbox.push((recipient, pending.attempt.encode_poll()));
+                self.outbox.push_without_marker(recipient, pending.attempt.encode_poll());
             }
         }
     }
@@ -225,6 +241,12 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Handles any message but the response to a query.
     pub fn handle_message(&mut self, replica: ReplicaId, message: ServerMessage, now: Instant) {
+        if let ServerMessage::Reply { request_digest, .. }
+        | ServerMessage::Refusal { request_digest, .. } = message
+            && let Some(offset) = parse_marker(request_digest)
+        {
+            return self.outbox.record_marker_response(replica, offset, now);
+        }
         match message {
             ServerMessage::Reply { request_digest, answer: Answer::Expired { deadline } } => {
                 self.handle_expiry(replica, request_digest, deadline, now);
@@ -277,6 +299,9 @@ impl<S: ResultSender> Tracker<S> {
         } else {
             self.retry_budget.record_success(now);
         }
+        self.outbox.acknowledge_bytes(pending.outbox_offset);
+        self.retry_budget.record_answer();
+        self.expiry_poll_budget.record_answer();
         self.record_acceptance(&pending, now);
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
@@ -301,8 +326,8 @@ impl<S: ResultSender> Tracker<S> {
         }
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
-            self.outbox.push((recipient, pending.encode_submission(now)));
-            self.outbox.push((recipient, pending.attempt.encode_poll()));
+            self.outbox.push_frame(recipient, pending.encode_submission(now), now);
+            self.outbox.push_frame(recipient, pending.attempt.encode_poll(), now);
             return;
         }
         let is_refused = reason == Refusal::Overloaded

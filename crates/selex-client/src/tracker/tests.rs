@@ -36,8 +36,32 @@ impl Fixture {
         let (sender, receiver) = oneshot::channel();
         self.receivers.push(receiver);
         let waiter = Waiter::for_sending(sender, timeout, self.now);
+        let start_index = self.tracker.outbox.frames.len();
         self.tracker.submit_request(request.clone(), waiter, self.now);
+        self.answer_markers(start_index);
         request.get_encoded_attempt().unwrap().digest
+    }
+
+    /// Answers the markers among the frames from `start_index` on without a delay, and removes them.
+    fn answer_markers(&mut self, start_index: usize) {
+        let outbox = &mut self.tracker.outbox;
+        for (recipients, frame) in outbox.frames.split_off(start_index) {
+            let offset = match decode(&frame).unwrap() {
+                ClientMessage::Poll { request_digest, .. } => parse_marker(request_digest),
+                _ => None,
+            };
+            match offset {
+                Some(offset) => (recipients.iter())
+                    .for_each(|replica| outbox.record_marker_response(replica, offset, self.now)),
+                None => outbox.frames.push((recipients, frame)),
+            }
+        }
+    }
+
+    fn handle_timeouts(&mut self) {
+        let start_index = self.tracker.outbox.frames.len();
+        self.tracker.handle_timeouts(self.now);
+        self.answer_markers(start_index);
     }
 
     /// Signs a new request beforehand, as [`crate::Client`] does.
@@ -71,14 +95,14 @@ impl Fixture {
 
     /// Returns the messages that are sent within `duration_ms`.
     fn advance_clock(&mut self, duration_ms: u64) -> Vec<ClientMessage> {
-        self.tracker.outbox.clear();
+        self.tracker.outbox.frames.clear();
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             while self.tracker.get_next_timeout() <= self.now {
-                self.tracker.handle_timeouts(self.now);
+                self.handle_timeouts();
             }
         }
-        let messages = self.tracker.outbox.iter().map(|(_, frame)| decode(frame).unwrap());
+        let messages = self.tracker.outbox.frames.iter().map(|(_, frame)| decode(frame).unwrap());
         messages.filter(|message| *message != ClientMessage::GetTime).collect()
     }
 }
@@ -105,13 +129,13 @@ fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
     for _ in 0..3 * crate::driver::BATCH_SIZE {
         fixture.submit_request();
     }
-    let now = fixture.now + 4 * SECOND;
+    fixture.now += 4 * SECOND;
     for _ in 0..3 {
-        fixture.tracker.outbox.clear();
-        fixture.tracker.handle_timeouts(now);
-        assert_eq!(fixture.tracker.outbox.len(), crate::driver::BATCH_SIZE);
+        fixture.tracker.outbox.frames.clear();
+        fixture.handle_timeouts();
+        assert_eq!(fixture.tracker.outbox.frames.len(), crate::driver::BATCH_SIZE);
     }
-    assert!(fixture.tracker.get_next_timeout() > now);
+    assert!(fixture.tracker.get_next_timeout() > fixture.now);
 }
 
 #[test]
@@ -191,7 +215,7 @@ fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
 fn retries_exceed_the_budgets_rate_only_if_the_cluster_accepts_them() {
     assert_eq!(count_retries_of_refused_backlog(false), 40_000);
     let retry_count = count_retries_of_refused_backlog(true);
-    assert!(retry_count <= 6 * 4000, "{retry_count}");
+    assert!(retry_count <= 4096, "{retry_count}");
 }
 
 #[test]
@@ -320,11 +344,13 @@ fn backlog_far_beyond_the_reply_quota_drains_after_an_overload() {
     }
     let mut retained_numbers = BTreeSet::new();
     let mut acknowledged = selex_types::RequestNumber(0);
-    fixture.tracker.outbox.clear();
+    fixture.tracker.outbox.frames.clear();
     for _ in 0..1000 {
-        let frames = std::mem::take(&mut fixture.tracker.outbox);
+        let frames = std::mem::take(&mut fixture.tracker.outbox.frames);
         fixture.advance_clock(10);
-        for (_, frame) in frames.into_iter().chain(std::mem::take(&mut fixture.tracker.outbox)) {
+        for (_, frame) in
+            frames.into_iter().chain(std::mem::take(&mut fixture.tracker.outbox.frames))
+        {
             let ClientMessage::Submit(request, _) = decode(&frame).unwrap() else { continue };
             let (digest, number) = (request.compute_digest(), request.body.id.number);
             acknowledged = acknowledged.max(request.body.acknowledged);
@@ -435,4 +461,36 @@ fn only_a_slow_link_lengthens_attempts() {
     assert_eq!(lifetimes[0], SECOND);
     assert!((2 * SECOND..=5 * SECOND).contains(&lifetimes[1]), "{lifetimes:?}");
     assert!((4 * SECOND..=12 * SECOND).contains(&lifetimes[2]), "{lifetimes:?}");
+}
+
+#[test]
+fn backlog_is_neither_signed_nor_sent_until_a_weak_quorum_has_read_the_earlier_frames() {
+    let mut fixture = Fixture::new();
+    let requests =
+        Vec::from_iter((0..10_000).map(|_| fixture.identity.prepare_request(Bytes::new())));
+    for request in &requests {
+        let (sender, receiver) = oneshot::channel();
+        fixture.receivers.push(receiver);
+        let waiter = Waiter::for_sending(sender, Duration::MAX, fixture.now);
+        fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
+    }
+    let count_signed = || requests.iter().filter_map(PreparedRequest::get_encoded_attempt).count();
+    let mut sent_bytes = 0;
+    // One replica answers each marker at once. All other frames are lost.
+    for _ in 0..30_000 {
+        fixture.now += Duration::from_millis(1);
+        fixture.tracker.handle_timeouts(fixture.now);
+        for (_, frame) in Vec::from_iter(fixture.tracker.drain_frames()) {
+            sent_bytes += frame.len();
+            if let ClientMessage::Poll { request_digest, .. } = decode(&frame).unwrap()
+                && parse_marker(request_digest).is_some()
+            {
+                let refusal = ServerMessage::Refusal { request_digest, reason: Refusal::NotReady };
+                fixture.tracker.handle_message(ReplicaId(0), refusal, fixture.now);
+            }
+        }
+    }
+    assert!(count_signed() < 100 && sent_bytes < 32 << 10, "{sent_bytes} bytes were sent");
+    fixture.advance_clock(300);
+    assert_eq!(count_signed(), requests.len());
 }

@@ -15,9 +15,11 @@ impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
         if self.clock.start_refresh(now) {
-            self.outbox.push((self.connected, encode(&ClientMessage::GetTime)));
+            self.outbox.push_frame(self.connected, encode(&ClientMessage::GetTime), now);
             self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
+            self.link_queue.retain(|_, (_, waiter)| !waiter.sender.is_closed());
         }
+        self.outbox.repeat_marker(now);
         self.end_unsigned_calls(now);
         for _ in 0..BATCH_SIZE {
             self.handle_queue_timeout(now);
@@ -32,12 +34,13 @@ impl<S: ResultSender> Tracker<S> {
             });
         }
         for _ in 0..BATCH_SIZE {
-            let has_token = self.retry_budget.get_next_token_time() <= now;
-            let Some((digest, repeat)) = self.repeats.pop_front_if(|_| has_token) else { break };
+            let can_send = self.retry_budget.get_next_token_time() <= now && !self.outbox.is_full();
+            let Some((digest, repeat)) = self.repeats.pop_front_if(|_| can_send) else { break };
             self.modify_request(digest, now, |this, pending| {
                 this.send_repeat(pending, repeat, now)
             });
         }
+        self.drain_link_queue(now);
     }
 
     pub(super) fn end_timed_out_calls(&self, pending: &mut Pending<S>, now: Instant) {
@@ -70,7 +73,7 @@ impl<S: ResultSender> Tracker<S> {
             && !self.try_defer_attempt(&pending.attempt)
         {
             // The first retry is not queued, so one identity's backlog barely delays the others.
-            if pending.retried_at.is_none() {
+            if pending.retried_at.is_none() && !self.outbox.is_full() {
                 self.send_retry(pending, now);
             } else if !std::mem::replace(&mut pending.is_retry_queued, true) {
                 self.repeats.push_back((digest, Repeat::Retry));
@@ -78,8 +81,8 @@ impl<S: ResultSender> Tracker<S> {
         }
         if pending.get_expiry_poll_time(self.quorums) <= now {
             let is_first = pending.expiry_polled_at.replace(now).is_none();
-            if is_first || self.expiry_poll_budget.try_take_token(now) {
-                self.outbox.push((self.connected, pending.attempt.encode_poll()));
+            if is_first || (!self.outbox.is_full() && self.expiry_poll_budget.try_take_token(now)) {
+                self.outbox.push_frame(self.connected, pending.attempt.encode_poll(), now);
             }
         }
         if pending.poll_due_at.take_if(|due_at| *due_at <= now).is_some() {
@@ -113,16 +116,16 @@ impl<S: ResultSender> Tracker<S> {
         let is_extended = self.renew_attempt(pending, now);
         let refusing = pending.start_retry(now);
         let recipients = if is_extended { self.connected } else { refusing };
-        self.outbox.push((recipients, pending.encode_submission(now)));
+        self.outbox.push_frame(recipients, pending.encode_submission(now), now);
         if pending.polled_at.is_some() {
-            self.outbox.push((recipients, pending.attempt.encode_poll()));
+            self.outbox.push_frame(recipients, pending.attempt.encode_poll(), now);
         }
         if is_extended
             && let Some(deadline) = pending.link_probe.start_probe(pending.get_max_lifetime(), now)
         {
             let (id, request_digest) = (pending.attempt.id, pending.attempt.digest);
             let probe = ClientMessage::Poll { id, request_digest, deadline };
-            self.outbox.push((recipients, encode(&probe)));
+            self.outbox.push_frame(recipients, encode(&probe), now);
         }
     }
 
@@ -144,7 +147,7 @@ impl<S: ResultSender> Tracker<S> {
         let is_ordered = pending.first_answer_at.is_some();
         let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
         let recipients = self.connected.difference(skipped);
-        self.outbox.push((recipients, pending.attempt.encode_poll()));
+        self.outbox.push_frame(recipients, pending.attempt.encode_poll(), now);
         pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
         schedule_poll(pending, now);

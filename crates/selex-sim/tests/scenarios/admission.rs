@@ -48,10 +48,16 @@ fn sustained_overload_keeps_its_goodput_and_demotes_no_one() {
 
 #[test]
 fn overloaded_cluster_serves_clients_by_weight() {
-    let mut cluster = start_small_cluster(vec![1, 1, 3]);
-    overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 5);
-    let ratio =
-        count_accepted(&cluster, OTHER_CLIENT) as f64 / count_accepted(&cluster, CLIENT) as f64;
+    // One run's ratio varies by about 0.1 with its message delays, so it sums ten.
+    let mut counts = [0; 2];
+    for index in 0..10 {
+        let options = Options { thread_count: 1, client_weights: vec![1, 1, 3], ..Options::new(1) };
+        let mut cluster = Cluster::start(Options { seed: options.seed + index, ..options });
+        overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 5);
+        counts[0] += count_accepted(&cluster, CLIENT);
+        counts[1] += count_accepted(&cluster, OTHER_CLIENT);
+    }
+    let ratio = counts[1] as f64 / counts[0] as f64;
     assert!((2.7..3.3).contains(&ratio), "the ratio is {ratio}");
 }
 

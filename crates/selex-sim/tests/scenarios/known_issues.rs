@@ -2,10 +2,9 @@
 
 use selex_client::Health;
 use selex_sim::{AgreementKind, Conditions, Damage, Operation};
-use selex_types::{AccessMode, Answer, Failure};
+use selex_types::{AccessMode, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
-use crate::sessions::answer_delayed_first_request;
 use crate::stalls::expire_watchdogs;
 use crate::*;
 
@@ -37,14 +36,6 @@ fn blocked_request_is_aborted_while_a_replica_is_down() {
     assert_eq!(*submission.get_result(), Err(Failure::Aborted));
 }
 
-/// See journal/leads-11-unopened-session.md.
-#[test]
-#[should_panic(expected = "the outcome is unknown: Some(SessionExpired)")]
-fn unopened_session_is_proven_to_have_no_effect_after_a_power_loss() {
-    let answer = answer_delayed_first_request(true);
-    assert!(answer == Some(Answer::SessionClosed), "the outcome is unknown: {answer:?}");
-}
-
 /// See journal/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(")]
@@ -65,32 +56,6 @@ fn slow_cluster_that_answers_every_call_reports_no_outage() {
     cluster.wait_for_all_answers();
     assert!(cluster.get_submissions().iter().all(|submission| submission.get_result().is_ok()));
     assert!(outage.is_none(), "every call succeeded, but the status was {outage:?}");
-}
-
-/// Returns how many of 2,000 calls with a timeout of 50 s get no result through a link of 1 Mbit/s.
-fn count_failures_on_limited_link(batch_size: usize) -> usize {
-    let mut cluster = start_cluster(1);
-    cluster.set_client_link_speed(125_000);
-    for _ in 0..2000 / batch_size {
-        for object in (0..40).map(ObjectId).cycle().take(batch_size) {
-            let request =
-                cluster.prepare_operation(CLIENT, Operation::write(object), Default::default());
-            cluster.send_request(&request, 50 * SECOND);
-        }
-        while cluster.get_submissions().iter().any(|submission| submission.result.is_none()) {
-            cluster.run_for(50 * MILLISECOND);
-        }
-    }
-    cluster.get_submissions().iter().filter_map(Submission::get_error).count()
-}
-
-/// See journal/callers-6-burst-on-the-clients-link.md.
-#[test]
-#[should_panic(expected = "calls of the burst got no result")]
-fn burst_of_calls_succeeds_on_a_limited_client_link() {
-    assert_eq!(count_failures_on_limited_link(50), 0);
-    let failure_count = count_failures_on_limited_link(2000);
-    assert!(failure_count == 0, "{failure_count} calls of the burst got no result");
 }
 
 /// See journal/disks-2-unreadable-copy-declared-lost.md.

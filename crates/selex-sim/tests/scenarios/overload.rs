@@ -377,3 +377,46 @@ fn every_replica_that_pooled_a_call_counts_its_wait_across_an_outage() {
         assert!((0.9..1.1).contains(&(actual_us / expected_us)), "{actual_us} of {expected_us}");
     }
 }
+
+/// Returns how many of 2,000 calls with a timeout of 50 s get no result through a link of 1 Mbit/s.
+fn count_failures_on_limited_link(batch_size: usize) -> usize {
+    let mut cluster = start_cluster(1);
+    cluster.set_client_link_speed(125_000);
+    for _ in 0..2000 / batch_size {
+        for object in (0..40).map(ObjectId).cycle().take(batch_size) {
+            let request =
+                cluster.prepare_operation(CLIENT, Operation::write(object), Default::default());
+            cluster.send_request(&request, 50 * SECOND);
+        }
+        while cluster.get_submissions().iter().any(|submission| submission.result.is_none()) {
+            cluster.run_for(50 * MILLISECOND);
+        }
+    }
+    cluster.get_submissions().iter().filter_map(Submission::get_error).count()
+}
+
+#[test]
+fn burst_of_calls_succeeds_on_a_limited_client_link() {
+    assert_eq!(count_failures_on_limited_link(50), 0);
+    let failure_count = count_failures_on_limited_link(2000);
+    assert!(failure_count == 0, "{failure_count} calls of the burst got no result");
+}
+
+#[test]
+fn limited_client_link_stays_useful_in_a_lasting_overload() {
+    // The link carries about 160 calls per second, and is offered 500.
+    for timeout in [2 * SECOND, 10 * SECOND] {
+        let mut cluster = start_cluster(1);
+        cluster.set_client_link_speed(125_000);
+        for object in (0..40).map(ObjectId).cycle().take(10_000) {
+            let request =
+                cluster.prepare_operation(CLIENT, Operation::write(object), Default::default());
+            cluster.send_request(&request, timeout);
+            cluster.run_for(2 * MILLISECOND);
+        }
+        let submissions = cluster.get_submissions().iter();
+        let accepted_count =
+            submissions.filter(|call| matches!(call.result, Some((Ok(_), _)))).count();
+        assert!(accepted_count > 20 * 120, "{accepted_count} calls with {timeout:?} in 20 s");
+    }
+}

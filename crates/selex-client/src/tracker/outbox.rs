@@ -1,0 +1,159 @@
+//! The frames to send, and a window on the bytes that are on their way to the replicas.
+//!
+//! An attempt that waits in a send queue expires there, and its polls and retries then lengthen that
+//! queue. So calls and repeats wait in the client instead, where they cost nothing and are signed
+//! late. A *marker* among the frames is a poll for no request, which a replica answers at once. The
+//! answers of f + 1 replicas acknowledge all earlier bytes, and measure the queueing delay. An accepted
+//! request acknowledges the bytes before it too, so light traffic needs no markers.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use selex_types::{
+    ClientId, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, RequestId, RequestNumber,
+    SessionId, Timestamp, encode,
+};
+
+/// The initial and the least window. It takes a quarter of a second at 1 Mbit/s.
+const MIN_WINDOW_BYTES: u64 = 32 << 10;
+/// The window is what the link delivers in its round trip and this time, or in 1.5 round trips.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A full window sends another marker after this time, in case that the earlier ones were lost.
+const MARKER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Beyond this many unanswered markers, the newest is repeated.
+const MAX_MARKER_COUNT: usize = 64;
+/// A marker's digest is this and its number.
+const MARKER_PREFIX: &[u8; 24] = b"selex link window marker";
+
+pub(super) struct Outbox {
+    /// Each encoded [`ClientMessage`] that the driver has not yet taken, with its recipients.
+    pub frames: Vec<(ReplicaSet, Bytes)>,
+    quorums: Quorums,
+    /// A frame counts once for each recipient.
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+    window_bytes: u64,
+    /// The round trip without this client's queue.
+    base_round_trip: Duration,
+    /// The unanswered markers, oldest first.
+    markers: VecDeque<Marker>,
+    marker_sent_at: Instant,
+}
+
+struct Marker {
+    /// The bytes that were sent before it. This is also its number.
+    offset: u64,
+    /// Those of them that were unacknowledged.
+    queued_bytes: u64,
+    sent_at: Instant,
+    responders: ReplicaSet,
+}
+
+impl Outbox {
+    pub fn new(quorums: Quorums, now: Instant) -> Self {
+        Self {
+            frames: Vec::new(),
+            quorums,
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+            window_bytes: MIN_WINDOW_BYTES,
+            base_round_trip: Duration::MAX,
+            markers: VecDeque::new(),
+            marker_sent_at: now,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.sent_bytes - self.acknowledged_bytes >= self.window_bytes
+    }
+
+    /// Returns the bytes that were sent before the next frame.
+    pub fn get_offset(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// Records that the bytes before `offset` have left the link.
+    pub fn acknowledge_bytes(&mut self, offset: u64) {
+        self.acknowledged_bytes = self.acknowledged_bytes.max(offset);
+    }
+
+    /// Adds a frame even if the window is full, and a marker after each quarter of the window.
+    pub fn push_frame(&mut self, recipients: ReplicaSet, frame: Bytes, now: Instant) {
+        self.push_without_marker(recipients, frame);
+        let marked =
+            self.markers.back().map_or(0, |marker| marker.offset).max(self.acknowledged_bytes);
+        if self.sent_bytes - marked >= self.window_bytes / 4
+            && self.markers.len() < MAX_MARKER_COUNT
+        {
+            self.push_marker(now);
+        }
+    }
+
+    pub fn push_without_marker(&mut self, recipients: ReplicaSet, frame: Bytes) {
+        self.sent_bytes += (frame.len() * recipients.len()) as u64;
+        self.frames.push((recipients, frame));
+    }
+
+    /// Returns when to call [`Self::repeat_marker`].
+    pub fn get_marker_retry_time(&self) -> Option<Instant> {
+        self.is_full().then(|| self.marker_sent_at + MARKER_RETRY_DELAY)
+    }
+
+    pub fn repeat_marker(&mut self, now: Instant) {
+        if self.get_marker_retry_time().is_some_and(|time| time <= now) {
+            self.push_marker(now);
+        }
+    }
+
+    fn push_marker(&mut self, now: Instant) {
+        let newest = self.markers.back().map(|marker| marker.offset);
+        if newest != Some(self.sent_bytes) && self.markers.len() < MAX_MARKER_COUNT {
+            self.markers.push_back(Marker {
+                offset: self.sent_bytes,
+                queued_bytes: self.sent_bytes - self.acknowledged_bytes,
+                sent_at: now,
+                responders: ReplicaSet::EMPTY,
+            });
+        }
+        self.marker_sent_at = now;
+        let offset = self.markers.back().expect("a marker is unanswered").offset;
+        let mut request_digest = Digest::ZERO;
+        request_digest.0[..24].copy_from_slice(MARKER_PREFIX);
+        request_digest.0[24..].copy_from_slice(&offset.to_le_bytes());
+        let id = RequestId { client: ClientId(0), session: SessionId(0), number: RequestNumber(0) };
+        let marker = ClientMessage::Poll { id, request_digest, deadline: Timestamp(1) };
+        self.frames.push((self.quorums.all(), encode(&marker)));
+    }
+
+    /// Handles any reply or refusal for the marker with `offset`.
+    pub fn record_marker_response(&mut self, replica: ReplicaId, offset: u64, now: Instant) {
+        let Ok(index) = self.markers.binary_search_by_key(&offset, |marker| marker.offset) else {
+            return;
+        };
+        let marker = &mut self.markers[index];
+        marker.responders.insert(replica);
+        if marker.responders.len() < self.quorums.weak() {
+            return;
+        }
+        let (queued_bytes, round_trip) = (marker.queued_bytes, now - marker.sent_at);
+        self.markers.drain(..=index);
+        self.acknowledge_bytes(offset);
+        // A delay that persists at the least window is not this client's queue.
+        if round_trip < self.base_round_trip || self.window_bytes == MIN_WINDOW_BYTES {
+            self.base_round_trip = round_trip;
+        }
+        let queue_delay = TARGET_QUEUE_DELAY.max(self.base_round_trip / 2);
+        let ratio = (self.base_round_trip + queue_delay).div_duration_f64(round_trip);
+        let delivered_bytes = (queued_bytes as f64 * ratio) as u64;
+        self.window_bytes = match ratio >= 1.0 {
+            true => self.window_bytes.max(delivered_bytes.min(4 * queued_bytes)),
+            false => self.window_bytes.min(delivered_bytes).max(MIN_WINDOW_BYTES),
+        };
+    }
+}
+
+/// Returns the offset of the marker that `digest` names, if it names one.
+pub(super) fn parse_marker(digest: Digest) -> Option<u64> {
+    Some(u64::from_le_bytes(digest.0.strip_prefix(MARKER_PREFIX)?.try_into().ok()?))
+}

@@ -82,7 +82,7 @@ pub struct ClientRecord {
     /// No session with a lower identifier may be opened, so an evicted one never executes again.
     pub session_floor: SessionId,
     pub sessions: SortedMap<SessionId, Session>,
-    /// The latest evictions, oldest first. They are in no checkpoint, and affect only answers.
+    /// The latest evictions, oldest first. Only requests of revision 3 or later add to them.
     pub evictions: VecDeque<SessionEviction>,
     /// `evictions` has every evicted session from this one on. `None` stands for `session_floor`.
     pub eviction_record_floor: Option<SessionId>,
@@ -91,15 +91,22 @@ pub struct ClientRecord {
 /// Added to the byte of [`ClientRecord::is_revoked`] if [`ClientRecord::key_quota_refill_time`]
 /// follows. A time of 0 is not stored, so the records of earlier releases keep their bytes.
 const REFILL_TIME_FLAG: u8 = 2;
+/// Added to the same byte if the record ends with [`ClientRecord::eviction_record_floor`] and
+/// [`ClientRecord::evictions`].
+const EVICTIONS_FLAG: u8 = 4;
 
 impl BorshSerialize for ClientRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.profile.serialize(writer)?;
+        let flags =
+            u8::from(self.is_revoked) | self.eviction_record_floor.map_or(0, |_| EVICTIONS_FLAG);
         match self.key_quota_refill_time {
-            Timestamp(0) => self.is_revoked.serialize(writer)?,
-            time => (u8::from(self.is_revoked) | REFILL_TIME_FLAG, time).serialize(writer)?,
+            Timestamp(0) => flags.serialize(writer)?,
+            time => (flags | REFILL_TIME_FLAG, time).serialize(writer)?,
         }
-        (self.created_object_count, self.session_floor, &self.sessions).serialize(writer)
+        (self.created_object_count, self.session_floor, &self.sessions).serialize(writer)?;
+        self.eviction_record_floor
+            .map_or(Ok(()), |floor| (floor, &self.evictions).serialize(writer))
     }
 }
 
@@ -107,18 +114,22 @@ impl BorshDeserialize for ClientRecord {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut record = Self::new(ClientProfile::deserialize_reader(reader)?);
         let flags = u8::deserialize_reader(reader)?;
-        record.is_revoked = bool::try_from_slice(&[flags & !REFILL_TIME_FLAG])?;
+        record.is_revoked = bool::try_from_slice(&[flags & !(REFILL_TIME_FLAG | EVICTIONS_FLAG)])?;
         if flags & REFILL_TIME_FLAG != 0 {
             record.key_quota_refill_time = Timestamp(NonZeroU64::deserialize_reader(reader)?.get());
         }
         (record.created_object_count, record.session_floor, record.sessions) =
             BorshDeserialize::deserialize_reader(reader)?;
+        if flags & EVICTIONS_FLAG != 0 {
+            record.eviction_record_floor = Some(SessionId::deserialize_reader(reader)?);
+            record.evictions = VecDeque::deserialize_reader(reader)?;
+        }
         Ok(record)
     }
 }
 
 /// Proves that an evicted session's later requests had no effect.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SessionEviction {
     pub session: SessionId,
     /// No request with this number or a higher one has written anything.

@@ -6,7 +6,11 @@ use selex_types::{AdminCommand, Failure, Refusal, RequestResult, SecretKey, Sequ
 
 use crate::*;
 
-fn run_command(cluster: &mut Cluster, caller: ClientId, command: AdminCommand) -> RequestResult {
+pub fn run_command(
+    cluster: &mut Cluster,
+    caller: ClientId,
+    command: AdminCommand,
+) -> RequestResult {
     let request = cluster.submit_admin(caller, command);
     cluster.wait_for_answer(request).get_result().clone()
 }

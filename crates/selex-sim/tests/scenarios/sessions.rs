@@ -5,6 +5,7 @@ use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES};
 use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody};
 
+use crate::administration::run_command;
 use crate::*;
 
 fn count_ordered_requests(cluster: &mut Cluster) -> u64 {
@@ -298,7 +299,7 @@ fn replies_that_other_processes_leave_do_not_evict_a_recent_write() {
 }
 
 /// Returns the answer to the first request of a session, which arrives after newer ones were evicted.
-pub fn answer_delayed_first_request(is_restarted: bool) -> Option<Answer> {
+fn answer_delayed_first_request(is_restarted: bool) -> Option<Answer> {
     let mut cluster = start_cluster(1);
     let command = cluster.create_command(Operation::write(OBJECT));
     let delayed = cluster.create_request(CLIENT, command);
@@ -307,7 +308,6 @@ pub fn answer_delayed_first_request(is_restarted: bool) -> Option<Answer> {
         call_in_new_sessions(&mut cluster, session_count, 1, &Operation::read(OBJECT));
         cluster.run_for(31 * SECOND);
     }
-    // No checkpoint has the records of evictions.
     if is_restarted {
         cut_power(&mut cluster);
     }
@@ -318,8 +318,7 @@ pub fn answer_delayed_first_request(is_restarted: bool) -> Option<Answer> {
 #[test]
 fn session_that_evictions_have_passed_before_it_opened_is_proven_to_have_no_effect() {
     for is_restarted in [false, true] {
-        let expected = if is_restarted { Answer::SessionExpired } else { Answer::SessionClosed };
-        assert_eq!(answer_delayed_first_request(is_restarted), Some(expected));
+        assert_eq!(answer_delayed_first_request(is_restarted), Some(Answer::SessionClosed));
     }
 }
 
@@ -336,4 +335,26 @@ fn second_process_with_the_same_session_identifier_does_not_disturb_the_first() 
     }
     cluster.resubmit_request(first);
     assert_eq!(cluster.wait_for_answer(first).get_answer(), expected.as_ref());
+}
+
+#[test]
+fn sessions_that_a_stolen_key_dated_ahead_do_not_block_the_next_key() {
+    let mut cluster = start_cluster(1);
+    let first_id = selex_types::limits::SESSION_ID_OFFSET + (cluster.now() + 55 * SECOND).0;
+    for index in 0..MAX_SESSION_COUNT as u64 + 10 {
+        let command = cluster.create_command(Operation::read(OBJECT));
+        let mut body = cluster.create_request(CLIENT, command).body;
+        body.acknowledged = body.id.number;
+        body.id.session = selex_types::SessionId(first_id + index);
+        (0..4).for_each(|id| cluster.submit_body_to_replica(ReplicaId(id), body.clone()));
+        cluster.run_for(MILLISECOND / 2);
+    }
+    cluster.run_for(SECOND);
+    let key = create_client_key(ClientId(77));
+    let command = selex_types::AdminCommand::RekeyClient { client: CLIENT, key: key.public_key() };
+    run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
+    cluster.open_session(CLIENT, key);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let answer = cluster.wait_for_answer(request).get_answer().cloned();
+    assert!(matches!(answer, Some(Answer::Ordered { .. })), "the answer is {answer:?}");
 }

@@ -21,6 +21,9 @@ use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
 const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
+/// The same from revision 3 on. It covers the error in a client's estimate of block time, and bounds
+/// how long the sessions of a stolen key can exclude those of the next key.
+const MAX_SESSION_LEAD: Duration = Duration::from_secs(1);
 /// Each process numbers its requests from a random start. A number that is further than this from
 /// its session's is from another process, which has chosen the same session identifier.
 const MAX_NUMBER_DISTANCE: u64 = 1 << 40;
@@ -129,6 +132,7 @@ fn is_premature(rules: &SessionRules, body: &RequestBody, time: Timestamp) -> bo
     };
     let opened_at = Timestamp(body.id.session.0.saturating_sub(SESSION_ID_OFFSET));
     deadline.max(opened_at) > time + Duration::from_millis(rules.max_lead_ms.into())
+        || (body.get_revision() >= Revision::R3 && opened_at > time + MAX_SESSION_LEAD)
 }
 
 /// Returns false for a read with a large reply. Retained replies are part of every checkpoint until

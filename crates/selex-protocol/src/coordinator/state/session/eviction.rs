@@ -18,7 +18,6 @@ const UNREPEATABLE_REPLY_TTL: Duration = Duration::from_secs(3600);
 const IDLE_QUOTA_DIVISOR: u64 = 4;
 /// The requests that are exempt from the quota may raise a client's replies to this multiple of it.
 const MAX_QUOTA_MULTIPLE: u64 = 2;
-
 /// The latest records of evictions are kept whatever their age.
 const MIN_EVICTION_RECORD_COUNT: usize = 256;
 
@@ -52,7 +51,7 @@ impl Evictor<'_> {
             let lacks_bytes =
                 self.required_bytes.is_some_and(|required| byte_count + required > self.quota);
             match self.select_session(record, byte_count, lacks_bytes, revision) {
-                Some(id) => self.evict_session(record, id),
+                Some(id) => self.evict_session(record, id, revision),
                 None => return !lacks_bytes,
             }
         }
@@ -107,14 +106,18 @@ impl Evictor<'_> {
         Timestamp(self.time.0.saturating_sub(u64::from(self.rules.min_idle_ms) * 1000))
     }
 
-    fn evict_session(&self, record: &mut ClientRecord, id: SessionId) {
+    fn evict_session(&self, record: &mut ClientRecord, id: SessionId, revision: Revision) {
         let session = record.sessions.remove(id).expect("the session was just selected");
         let last_number = session.replies.iter().next_back().map(|(number, _)| number.0);
         // If the last number is `u64::MAX`, none is unused.
         let first_unused =
             last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
-        record.eviction_record_floor.get_or_insert(record.session_floor);
-        match first_unused.map(RequestNumber) {
+        // The checkpoints of earlier releases have no records.
+        let is_recorded = revision >= Revision::R3;
+        if is_recorded {
+            record.eviction_record_floor.get_or_insert(record.session_floor);
+        }
+        match first_unused.filter(|_| is_recorded).map(RequestNumber) {
             Some(first_unused) => record.evictions.push_back(SessionEviction {
                 session: id,
                 first_unused,
@@ -139,7 +142,7 @@ impl Evictor<'_> {
 /// Records that `session` is evicted, and absent from [`ClientRecord::evictions`].
 fn raise_record_floor(record: &mut ClientRecord, session: SessionId) {
     let next = SessionId(session.0.saturating_add(1));
-    record.eviction_record_floor = record.eviction_record_floor.max(Some(next));
+    record.eviction_record_floor = record.eviction_record_floor.map(|floor| floor.max(next));
 }
 
 /// Answers a request whose session is not open, and can no longer be opened.
@@ -182,6 +185,30 @@ mod tests {
         assert!(record.evictions.len() <= MIN_EVICTION_RECORD_COUNT + 1);
         assert!((1..900).all(|index| get_answer(2 * index) == Answer::SessionExpired));
         assert_eq!([3, 1799].map(get_answer), [Answer::SessionExpired, Answer::SessionClosed]);
+    }
+
+    #[test]
+    fn only_evictions_of_revision_3_are_encoded_and_no_other_counts_as_unopened() {
+        let mut record =
+            ClientRecord::new(ClientTemplate::administrator().into_profile(PublicKey([0; 32])));
+        let rules = &SessionRules { base_count: 1, max_count: 1, ..Rules::default().sessions };
+        let mut answers = Vec::new();
+        for (index, revision) in (1..).zip([Revision::R2, Revision::R2, Revision::R3, Revision::R2])
+        {
+            let (current, time) = (SessionId(index), Timestamp(index));
+            record.sessions.get_or_insert_with(current, Session::default);
+            let evictor = Evictor { rules, current, quota: 0, required_bytes: None, time };
+            evictor.evict_sessions(&mut record, revision);
+            record = selex_types::decode(&selex_types::encode(&record)).unwrap();
+            assert_eq!(record.eviction_record_floor.is_some(), index >= 3);
+            let (session, number) = (SessionId(index - 1), RequestNumber(0));
+            answers.push(answer_below_floor(
+                &record,
+                RequestId { client: ClientId(0), session, number },
+            ));
+        }
+        let is_closed = answers.iter().map(|answer| *answer == Answer::SessionClosed);
+        assert_eq!(Vec::from_iter(is_closed), [false, false, true, false]);
     }
 
     #[test]

@@ -18,6 +18,8 @@ the client while that excess is over half of the size limit, the history is thre
 **Tests.** `one_client_cannot_displace_the_records_of_others_without_an_archiver`, `dominant_client_stays_limited_across_a_restart_until_its_weight_is_raised`, and those in
 `history/dominance.rs`. The last step of `one_client_cannot_displace_the_records_that_an_archiver_lacks` asserted this bug, and now raises the client's weight first.
 
+With real processes and a history of 10 MB, a firm read its positions for 45 s. Another firm's feed still got its first change, which the previous commit had released.
+
 **Cost.** A legitimate client with over three quarters of the traffic and a low weight is refused once it fills the history, until its weight is raised or an archiver runs. The inventory has one more field.
 
 **What remains.** Traffic within those allowances looks like ordinary use, and still shortens the history: 5.5 GB a day per unit of weight, or several clients with similar rates.

@@ -551,9 +551,9 @@ def _is_part_of(quantity: int, position: int) -> bool:
 
 def _is_risk_lowered(before: Valuation, after: Valuation, is_reserved: bool) -> bool:
     """`is_reserved` means that the firm reserved the order under the role `reduce_only`."""
-    if is_reserved:
-        return after.requirement < before.requirement
-    return after.requirement + after.reserved < before.requirement + before.reserved
+    return after.requirement < before.requirement and (
+        is_reserved or after.requirement + after.reserved < before.requirement + before.reserved
+    )
 
 
 def _count_scenarios(shocks_bp: list[int]) -> int:

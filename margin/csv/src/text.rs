@@ -6,16 +6,18 @@ use std::borrow::Cow;
 /// or date. An import removes it, and takes the rest as written.
 pub(crate) const TEXT_PREFIX: char = '\'';
 /// Starts a cell that has [`TEXT_PREFIX`] after each of [`DELIMITERS`] too. No export of any release
-/// has another cell that starts with it, because the text `escaped:` needs no prefix.
+/// has another cell that starts with it, because a text that starts with `escaped:` is escaped too.
 const ESCAPED_PREFIX: &str = "'escaped:";
 /// A spreadsheet that is not set to split at commas splits at these, also within our quotes.
 const DELIMITERS: [char; 5] = [';', '|', '\t', '\r', '\n'];
 
-/// Returns the cell for `text` if a part after a delimiter could be a formula.
+/// Returns the cell for `text` if a part after a delimiter could be a formula, or if [`TEXT_PREFIX`]
+/// alone would make it look escaped.
 pub(crate) fn escape_inner_formulas(text: &str) -> Option<String> {
     let may_be_formula =
         |part: &str| part.trim_start().starts_with(|first: char| !first.is_alphanumeric());
-    text.split(DELIMITERS).skip(1).any(may_be_formula).then(|| {
+    let looks_escaped = text.starts_with(remove_prefix(ESCAPED_PREFIX));
+    (looks_escaped || text.split(DELIMITERS).skip(1).any(may_be_formula)).then(|| {
         let parts: Vec<_> = text.split_inclusive(DELIMITERS).collect();
         format!("{ESCAPED_PREFIX}{}", parts.join(&TEXT_PREFIX.to_string()))
     })

@@ -118,6 +118,12 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         let text = format!("\"{title}\"\n{PORTFOLIOS}");
         import_files(&[("portfolios.csv", text.as_bytes()), ("prices.csv", prices.as_bytes())])
     };
+    let import_in_koruna = |title: &str| {
+        let prices = b"instrument,price,currency,multiplier\n0,1,CZK,1\n1,1,CZK,1\n";
+        let text = format!("\"{title}\"\n{PORTFOLIOS}");
+        import_files(&[("portfolios.csv", text.as_bytes()), ("prices.csv", prices)])
+    };
+    import_in_koruna("Amounts in czk").unwrap();
     let titles = "Collateral (USD '000)|Amounts in $000|In USD thousand|USD million|Collateral ($m)|\
                   in TEUR|in Mio. EUR|amounts x 1,000|in US cent|USDk|Collateral (k)|US$ MM|in 1.000|\
                   in Mill. USD|Amounts in 10,000 USD|kUS$|Collateral, MUS$|TCZK|kczk|Mkr|kronor m";
@@ -153,6 +159,14 @@ fn title_with_a_scale_or_another_currency_is_refused() {
     ] {
         assert_error(import_title(title, " (USD)"), "may state the currency");
     }
+    let titles = "Units: MM|Units: K|Units,mn|Collateral, bn|Collateral [k]|$ in MMs|USD Mns|USD tn|\
+                  Scale: 10^3|USD Cr|USD lacs|Belopp i tkr|Miles de USD|Units: 100|USD 1e3|千円";
+    for title in titles.split('|') {
+        assert_error(import_title(title, " (USD)"), "may state the");
+    }
+    for title in ["Amounts in CZK m", "Balances, k CZK", "CZKm", "Collateral MCZK", "CZK tis."] {
+        assert_error(import_in_koruna(title), "may state the unit");
+    }
     assert_error(import_title(&"a ".repeat(1 << 20), ""), "exceeds 4096 bytes");
     assert_error(import_title("Amounts in USD", ""), "may state the currency");
     for title in [
@@ -162,6 +176,8 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "POSITIONS IN ALL ACCOUNTS",
         "POSITIONS IN TOP ACCOUNTS",
         "Accounts (ALL)",
+        "End of day collateral report as of 8 Jan 2027, 16:00 UTC (all amounts in USD)",
+        "ACME Clearing: collateral by member",
         "Margin call for all accounts, 8 mars 2027",
         "Positions in real time, top 10",
         "Open positions in CME futures",

@@ -87,10 +87,12 @@ fn random_stalls_and_aborts_are_safe_and_live() {
     run_abort_seed(0, AgreementKind::Simplex);
 }
 
-/// In this run, the receipts of an abort reach an excluded replica before the block does.
+/// In these runs, receipts contradict an excluded replica in the aborted request, and in a later one.
 #[test]
 fn replica_that_an_abort_overrules_ends_as_after_a_crash() {
-    run_abort_seed(97, AgreementKind::Model);
+    for seed in [97, 597] {
+        run_abort_seed(seed, AgreementKind::Model);
+    }
 }
 
 #[test]

@@ -154,6 +154,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn every_text_is_restored_from_its_cell() {
+        for text in ["escaped:sum", "escaped:GSI Total", "escaped:a", "escaped:a;b Total", "sum"] {
+            let mut rows = Rows::default();
+            let cell = str::from_utf8(&rows.add_text(text).bytes).unwrap().trim_end_matches(',');
+            assert_eq!(crate::text::unescape_text(cell), text);
+        }
+    }
+
+    #[test]
     fn text_has_a_prefix_if_it_may_be_read_as_something_else() {
         let has_prefix = |text| Rows::default().add_text(text).bytes.starts_with(b"'");
         for text in ["true", "FALSE", "MAR27", "1-Jan", "Sept 2", "4:00 PM", "Total GSI"] {

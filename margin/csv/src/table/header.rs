@@ -9,7 +9,7 @@ use csv::ByteRecord;
 use super::chunk::{create_reader, read_record};
 use super::number::is_number;
 use super::shape::has_several_rows;
-use super::title::{find_scale_word, list_currencies};
+use super::title::{find_scale_word, find_unknown_word, list_currencies};
 use super::unit::Unit;
 use crate::schema::{Column, Schema};
 
@@ -63,6 +63,8 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     pub book_date_indexes: Vec<usize>,
     /// The codes and symbols that the titles name, each of which must be the book's.
     pub title_currencies: Vec<String>,
+    /// The first word of a title that may change the unit which that title names.
+    pub unknown_title_word: Option<String>,
     /// The offset of the first byte after the header.
     pub end: usize,
 }
@@ -144,6 +146,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             unknown_indexes,
             book_date_indexes,
             title_currencies: Vec::new(),
+            unknown_title_word: None,
             end: end as usize,
         })
     }
@@ -176,6 +179,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             ));
         }
         self.title_currencies.extend(list_currencies(&words));
+        self.unknown_title_word = self.unknown_title_word.take().or(find_unknown_word(&words));
         match find_scale_word(&words) {
             Some(word) => Err(format!(
                 "the title {text:?} may state the unit {word}; write the numbers in full, and \

@@ -271,6 +271,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 self.currency.get_code().unwrap_or("none")
             );
             errors.add_file_error(&self.path, "title", message);
+        } else if let Some(word) = &self.header.unknown_title_word {
+            let message = format_args!(
+                "a title may state the unit {word}; write the numbers in full, and remove the title"
+            );
+            errors.add_file_error(&self.path, "title", message);
         }
         errors.append(summary.errors);
         summary.row_count

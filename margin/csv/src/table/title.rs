@@ -5,13 +5,20 @@ use super::unit::Unit;
 
 /// Each may also end with `s`.
 #[rustfmt::skip]
-const SCALE_WORDS: [&str; 25] = [
+const SCALE_WORDS: [&str; 31] = [
     "hundred", "thousand", "million", "billion", "trillion", "lakh", "crore", "tausend", "millier",
     "millionen", "tsd", "thou", "mio", "mil", "mln", "mrd", "bln", "cent", "penny", "pence",
-    "percent", "gbx", "mill", "milliard", "bil",
+    "percent", "gbx", "mill", "milliard", "bil", "lac", "mn", "bn", "tn",
+    "scale", "scaled",
 ];
 /// These are also initials, so they count only in parentheses, after `in`, or beside a currency.
 const SCALE_ABBREVIATIONS: [&str; 8] = ["k", "t", "m", "b", "c", "mm", "mn", "bn"];
+/// A title that names a currency or a unit may have only these words besides, each also with an `s`.
+const PLAIN_WORDS: &str = "\
+    a account all and are as at book by ccy clearing close currency daily data date day end eod file \
+    firm for from in is margin member of on page portfolio position report reporting settlement shown \
+    statement summary the time to unit utc gmt jan january feb february mar march apr april may jun \
+    june jul july aug august sep september oct october nov november dec december";
 /// What follows one of these and `in` is a unit.
 #[rustfmt::skip]
 const AMOUNT_WORDS: [&str; 11] = [
@@ -36,7 +43,7 @@ const CURRENCY_NAMES: &str = "\
     kwanza kyat kč lari lei lek lempira leone leu lev leva lilangeni lira lire loti manat metical \
     naira nakfa ngultrum ouguiya pataca peso pula quetzal rand reais real renminbi rial riel ringgit \
     riyal rouble ruble rufiyaa rupee rupiah shekel sheqel shilling sol soles som somoni taka tala \
-    tenge tugrik vatu won yuan zloty zł złoty złotych руб 元 円 원";
+    tenge tugrik vatu won yuan zloty zł złoty złotych руб";
 /// The codes and names that are also words, and so count only where a currency is expected.
 const AMBIGUOUS_CURRENCIES: &str =
     "all amd bob cup gel mad mop pen php ron sos top try lev rand real sol som won";
@@ -61,6 +68,7 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
         let next = tokens.get(index + 1).copied().unwrap_or_default();
         let has_context = previous.eq_ignore_ascii_case("in")
             || [previous, next].into_iter().any(is_currency)
+            || AMOUNT_WORDS.iter().any(|word| is_form_of(previous, word))
             || title.contains(&format!("({token})"));
         SCALE_WORDS.iter().any(|word| is_form_of(token, word))
             || is_abbreviation(token) && has_context
@@ -68,6 +76,26 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
     };
     let word = (0..tokens.len()).find(is_scale).map(|index| tokens[index]);
     word.or_else(|| find_factor(title)).map(str::to_owned)
+}
+
+/// Returns a word that is not known to leave the unit unchanged, if `title` speaks of a unit. No list
+/// has every way to write a scale.
+pub(super) fn find_unknown_word(title: &str) -> Option<String> {
+    let title = normalize_dollars(title);
+    let tokens = split_tokens(&title);
+    let is_plain = |token: &str| {
+        PLAIN_WORDS
+            .split(' ')
+            .chain(AMOUNT_WORDS)
+            .any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
+            || is_currency(token)
+    };
+    let mut numbers = title.split(|character: char| !character.is_ascii_digit());
+    let unknown = tokens.iter().copied().find(|token| !is_plain(token));
+    let unknown = unknown
+        .or_else(|| numbers.find(|number| number.len() > 2 && number.trim_end_matches('0') == "1"));
+    let has_unit = tokens.iter().any(|token| is_currency(token) || is_form_of(token, "unit"));
+    unknown.filter(|_| has_unit).map(str::to_owned)
 }
 
 /// Finds `000` or `1,000` anywhere, and any power of ten after `in` or `x`.
@@ -126,13 +154,13 @@ pub(super) fn list_currencies(title: &str) -> Vec<String> {
 
 fn normalize_dollars(title: &str) -> String {
     let title = title.replace("U.S.", "US").replace("US$", "USD");
-    title.replace("US dollar", "USD ").replace("US Dollar", "USD ")
+    let names = ["US dollars", "US Dollars", "US dollar", "US Dollar"];
+    names.iter().fold(title, |title, name| title.replace(name, "USD "))
 }
 
 /// Returns whether `token` can only be a currency's code, name or symbol, in any letter case.
 fn is_currency(token: &str) -> bool {
-    let is_symbol =
-        |character| matches!(character, '$' | '¢'..='¥' | '฿' | '\u{20a0}'..='\u{20cf}');
+    let is_symbol = |character| matches!(character, '$' | '¢'..='¥' | '฿' | '元' | '円' | '원' | '\u{20a0}'..='\u{20cf}');
     let is_named = is_listed(CURRENCY_CODES, token)
         || is_listed(CURRENCY_NAMES, token)
         || token.strip_suffix(['s', 'S']).is_some_and(|name| is_listed(CURRENCY_NAMES, name));

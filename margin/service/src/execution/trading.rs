@@ -7,7 +7,7 @@ use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
 use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
-use crate::risk::Balance;
+use crate::risk::{Balance, Valuation};
 use crate::trade_table::{TradeKey, TradeRecord, has_lost_trades};
 use crate::{
     Decimal, Lot, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
@@ -267,9 +267,7 @@ impl Execution<'_> {
             if is_refused { Status::ReduceOnly } else { Status::Applied }
         } else if self.is_full(account) && !is_reducing() {
             Status::PortfolioFull
-        } else if is_reduce_only(self.caller)
-            && valuation.get_committed() >= self.compute_valuation(&previous)?.get_committed()
-        {
+        } else if is_reduce_only(self.caller) && !self.is_risk_lowered(&previous, &valuation)? {
             Status::ReduceOnly
         } else if valuation.is_covered()
             || (is_clearing_house(self.caller) && is_reducing())
@@ -280,6 +278,13 @@ impl Execution<'_> {
             Status::InsufficientMargin
         };
         Ok(Decision { status, balance, margin: self.format_margin(&valuation) })
+    }
+
+    /// From revision 3, the requirement must fall without the open orders too, which may be released.
+    fn is_risk_lowered(&self, previous: &Balance, after: &Valuation) -> Result<bool, MarginError> {
+        let before = self.compute_valuation(previous)?;
+        Ok(after.get_committed() < before.get_committed()
+            && (self.revision < Revision::R3 || after.get_requirement() < before.get_requirement()))
     }
 
     pub(super) fn compute_current_margin(&self, account: &Account) -> Result<Margin, MarginError> {

@@ -77,3 +77,15 @@ fn firm_cannot_release_a_reservation_of_unknown_origin() {
     fixture.assert_error(FIRM, "release_margin", order.clone(), "only the clearing house");
     assert_eq!(fixture.call(HOUSE, "release_margin", order)["status"], "applied");
 }
+
+#[test]
+fn restricted_firm_cannot_raise_its_requirement_against_an_open_reservation() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(1_000, vec![create_lot(0, 2, 100, None)]);
+    assert_eq!(reserve_order(&mut fixture, FIRM, 1, 90), "applied");
+    assert_eq!(fixture.book_trade(RESTRICTED, 1, (0, -40, 100)), "reduce_only");
+    let mut released = fixture.clone();
+    released.revision = selex_service::Revision::R2;
+    assert_eq!(released.book_trade(RESTRICTED, 1, (0, -40, 100)), "applied");
+    assert_eq!(fixture.book_trade(RESTRICTED, 1, (0, -1, 100)), "applied");
+}

@@ -50,6 +50,10 @@ impl Aborts {
     pub fn is_ordered(&self, sequence: Sequence) -> bool {
         self.ordered.contains(&sequence)
     }
+
+    pub fn is_any_ordered_through(&self, sequence: Sequence) -> bool {
+        self.ordered.first().is_some_and(|&first| first <= sequence)
+    }
 }
 
 impl RequestTracker {

@@ -93,9 +93,12 @@ impl RequestTracker {
         let known_wrong_senders = tally.find_wrong_senders();
         let is_own = sender == context.config.replica;
         if tally.add_receipt(sender, worker, content, is_own, context.quorums.weak()).is_err() {
-            // A forced abort has overruled this replica, which has not applied its block yet.
+            // A forced abort has overruled this replica: in this request, whose aborting block it may
+            // not have applied yet, or in an earlier one whose outputs it has used.
             let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
-            if aborters.len() >= context.quorums.weak() {
+            if aborters.len() >= context.quorums.weak()
+                || self.aborts.is_any_ordered_through(sequence)
+            {
                 return super::vote_state::halt_for_abort(outbox, sequence);
             }
             return outbox.push(Action::Halt(format!(

@@ -7,7 +7,7 @@
 use std::convert::identity;
 
 use selex_types::limits::{IDEMPOTENCY_KEY_RETENTION, MAX_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{Failure, IdempotencyKey, RequestResult, decode, encode};
+use selex_types::{Failure, IdempotencyKey, Outcome, RequestResult, decode, encode};
 
 use crate::inputs::Inputs;
 use crate::key_slots::{KeySlots, Slot};
@@ -147,27 +147,68 @@ pub fn insert_unresolved_key(
     plan: &Plan,
     inputs: &[Object],
 ) -> Option<(usize, Object)> {
-    let Context { caller, revision, sequence, running_time: now, .. } = *context;
-    let slot =
-        KeySlots::new(plan, caller.client, IdempotencyKey(context.idempotency_key?), revision)
-            .index?;
-    let inputs = Inputs { plan, objects: inputs };
-    let index = inputs.find_output_index(slot.table)?;
-    let mut node = inputs.create_outputs().swap_remove(index);
-    if slot.get_namespace().find_value(&node, slot.key, now).is_none() {
-        let fingerprint = compute_operation_fingerprint(service, payload, revision);
-        let evidence: Evidence =
-            (fingerprint, sequence, Err(Failure::IdempotencyKeyUnresolved { sequence }));
-        // If the node is full, the request's execution has refused the key too.
-        _ = slot.get_namespace().insert_value(
-            &mut node,
-            slot.key,
-            &encode(&evidence),
-            now,
-            IDEMPOTENCY_KEY_RETENTION,
-        );
+    let node = IndexNode::find(context, Inputs { plan, objects: inputs })?;
+    let result = Err(Failure::IdempotencyKeyUnresolved { sequence: context.sequence });
+    Some((node.output_index, node.insert_new_key(service, context, payload, &result)))
+}
+
+/// Returns the node of the key index that a request with `outcome` has written, after its index among
+/// the writes. Of `inputs`, only that node's previous version is used.
+pub fn rebuild_key_index(
+    service: &dyn Service,
+    context: &Context,
+    payload: &[u8],
+    plan: &Plan,
+    inputs: &[Object],
+    outcome: &Outcome,
+) -> Option<(usize, Object)> {
+    let node = IndexNode::find(context, Inputs { plan, objects: inputs })?;
+    // The other inputs decided which entry the request inserted, if any. The digest shows it.
+    let unresolved = Err(Failure::IdempotencyKeyUnresolved { sequence: context.sequence });
+    let mut candidates = [&unresolved, &outcome.result]
+        .into_iter()
+        .map(|result| node.insert_new_key(service, context, payload, result));
+    let expected_digest = outcome.write_digests[node.output_index];
+    let inserted = candidates.find(|candidate| candidate.digest() == expected_digest);
+    Some((node.output_index, inserted.unwrap_or_else(|| node.create_view().into_object())))
+}
+
+/// The node of the key index that a request writes.
+struct IndexNode<'a> {
+    inputs: Inputs<'a>,
+    slot: Slot,
+    output_index: usize,
+}
+
+impl<'a> IndexNode<'a> {
+    fn find(context: &Context, inputs: Inputs<'a>) -> Option<Self> {
+        let key = IdempotencyKey(context.idempotency_key?);
+        let slot = KeySlots::new(inputs.plan, context.caller.client, key, context.revision).index?;
+        Some(Self { inputs, slot, output_index: inputs.find_output_index(slot.table)? })
     }
-    Some((index, node.into_object()))
+
+    fn create_view(&self) -> ObjectView {
+        self.inputs.create_outputs().swap_remove(self.output_index)
+    }
+
+    /// Returns the node with `result` as the key's evidence, unless the node has the key.
+    fn insert_new_key(
+        &self,
+        service: &dyn Service,
+        context: &Context,
+        payload: &[u8],
+        result: &RequestResult,
+    ) -> Object {
+        let (Slot { key, .. }, namespace) = (self.slot, self.slot.get_namespace());
+        let (mut node, now) = (self.create_view(), context.running_time);
+        if namespace.find_value(&node, key, now).is_none() {
+            let fingerprint = compute_operation_fingerprint(service, payload, context.revision);
+            let value = encode(&(fingerprint, context.sequence, result));
+            // If the node is full, the request's execution has refused the key too.
+            _ = namespace.insert_value(&mut node, key, &value, now, IDEMPOTENCY_KEY_RETENTION);
+        }
+        node.into_object()
+    }
 }
 
 fn compute_operation_fingerprint(

@@ -14,7 +14,7 @@ mod view;
 use std::sync::Arc;
 
 pub use growing_table::{find_last_node, resolve_tables};
-pub use idempotency::insert_unresolved_key;
+pub use idempotency::{insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, restrict_to_key_tables};
 pub use retention_table::{RetentionTable, TableFull};
 pub use run::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AbortEvidence, Failure};
+use crate::{AbortEvidence, Failure, Outcome};
 
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +19,16 @@ pub enum TaskMode {
     Retry,
     /// Produce this outcome without a call of the service.
     Fail(Box<Failure>),
+    /// Of the outputs of this trusted outcome, produce only the key index node, without a call of the
+    /// service. It needs no other input than that node's previous version.
+    RebuildKeyIndex(Box<Outcome>),
+}
+
+impl TaskMode {
+    /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
+    pub fn is_imposed(&self) -> bool {
+        matches!(self, Self::Fail(_) | Self::RebuildKeyIndex(_))
+    }
 }
 
 /// One event in the attempts to execute a task. The discriminants are stored.
@@ -118,7 +128,7 @@ impl AttemptHistory {
         match mode {
             TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
-            TaskMode::Fail(_) => false,
+            TaskMode::Fail(_) | TaskMode::RebuildKeyIndex(_) => false,
         }
     }
 
@@ -129,7 +139,7 @@ impl AttemptHistory {
         let is_exclusive = match mode {
             TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
-            TaskMode::Fail(_) => false,
+            TaskMode::Fail(_) | TaskMode::RebuildKeyIndex(_) => false,
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),

@@ -142,7 +142,7 @@ pub enum WorkerCommand {
     },
     /// Answer [`WorkerEvent::Absent`] unless the version is in memory or on disk.
     FindVersion(ObjectEntry),
-    /// No replica has this version. Persist jobs and tasks in [`TaskMode::Fail`] skip
+    /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
     /// it. Other tasks that need it wait until they are cancelled.
     DeclareLost(ObjectVersion),
     /// Verify every stored version now. The driver does that, and reports [`WorkerEvent::Scrubbed`].
@@ -262,7 +262,7 @@ pub enum WorkerEvent {
         sequence: Sequence,
         outcome: Outcome,
         usage: ExecutionUsage,
-        /// The task had [`TaskMode::Fail`].
+        /// See [`TaskMode::is_imposed`].
         is_imposed: bool,
     },
     /// A speculative task has finished. `id` is the default if it was cancelled while it ran.

@@ -83,12 +83,14 @@ impl LostVersions {
         self.find_last_applied(key).is_some()
     }
 
-    /// Returns whether executing `producer` again gives its version of `object`.
+    /// Returns whether a task for `producer` gives its version of `object`.
     fn is_rebuildable(&self, producer: &StoredRequest, object: ObjectId) -> bool {
         let result = producer.tally.get_trusted().map(|outcome| &outcome.result);
-        let is_copied = matches!(result, Some(Err(failure)) if failure.is_imposed());
-        let mut needed =
-            producer.iter_inputs().filter(|input| !is_copied || input.object == object);
+        let follows_from_predecessor = object.is_key_index_node()
+            || matches!(result, Some(Err(failure)) if failure.is_imposed());
+        let mut needed = producer
+            .iter_inputs()
+            .filter(|input| !follows_from_predecessor || input.object == object);
         !needed.any(|input| self.contains(input))
     }
 

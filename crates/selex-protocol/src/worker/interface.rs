@@ -1,7 +1,8 @@
 //! What a driver gives the worker, and what it does for it.
 
 use selex_service::{
-    Context, Service, abort_request, find_loss_failure, insert_unresolved_key, run_request,
+    Context, Service, abort_request, find_loss_failure, insert_unresolved_key, rebuild_key_index,
+    run_request,
 };
 use selex_types::{
     BucketId, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectPatch,
@@ -173,7 +174,9 @@ pub struct ExecutionOutput {
     pub(super) sequence: Sequence,
     pub(super) outcome: Outcome,
     pub(super) versions: Vec<(ObjectVersion, Object)>,
-    /// The task had [`TaskMode::Fail`].
+    /// The written objects that `versions` lacks.
+    pub(super) omitted_objects: Vec<ObjectId>,
+    /// See [`TaskMode::is_imposed`].
     pub(super) is_imposed: bool,
 }
 
@@ -195,6 +198,9 @@ impl Execution {
                 }
                 _ => Some(Failure::clone(failure)),
             },
+            TaskMode::RebuildKeyIndex(outcome) => {
+                return self.rebuild_key_index(service, &context, Outcome::clone(outcome));
+            }
             _ => self.task.rejection.as_deref().cloned(),
         };
         let (outcome, outputs) = match failure {
@@ -209,8 +215,40 @@ impl Execution {
             sequence,
             outcome,
             versions: keys.zip(outputs).collect(),
+            omitted_objects: Vec::new(),
             is_imposed: false,
         }
+    }
+
+    /// A node with another digest contradicts `outcome`, as a wrong execution would.
+    fn rebuild_key_index(
+        &self,
+        service: &dyn Service,
+        context: &Context,
+        mut outcome: Outcome,
+    ) -> ExecutionOutput {
+        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let mut versions = Vec::new();
+        if self.lost_inputs.is_empty()
+            && let Some((index, node)) =
+                rebuild_key_index(service, context, payload, plan, &self.inputs, &outcome)
+            && let Some(object) = plan.iter_writes().nth(index)
+        {
+            outcome.write_digests[index] = node.digest();
+            versions.push((ObjectVersion { object, version: sequence }, node));
+        }
+        self.create_imposed_output(outcome, versions)
+    }
+
+    fn create_imposed_output(
+        &self,
+        outcome: Outcome,
+        versions: Vec<(ObjectVersion, Object)>,
+    ) -> ExecutionOutput {
+        let Task { sequence, ref plan, .. } = self.task;
+        let is_omitted = |&object: &ObjectId| versions.iter().all(|(key, _)| key.object != object);
+        let omitted_objects = plan.iter_writes().filter(is_omitted).collect();
+        ExecutionOutput { sequence, outcome, versions, omitted_objects, is_imposed: true }
     }
 
     /// Only the key index gets a new version with bytes.
@@ -232,7 +270,7 @@ impl Execution {
         let nodes = writes.iter().filter(|object| object.is_table_node() && !versions.is_empty());
         let size_classes = SizeClasses(nodes.map(get_size_class).collect());
         let outcome = Outcome { result: Err(Failure::OutcomeLost), write_digests, size_classes };
-        ExecutionOutput { sequence, outcome, versions, is_imposed: true }
+        self.create_imposed_output(outcome, versions)
     }
 
     /// A lost object keeps its digest, and has no output.
@@ -247,6 +285,6 @@ impl Execution {
                 None => versions.push((ObjectVersion { object, version: sequence }, output)),
             }
         }
-        ExecutionOutput { sequence, outcome, versions, is_imposed: true }
+        self.create_imposed_output(outcome, versions)
     }
 }

@@ -233,10 +233,12 @@ impl Worker {
     }
 
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
-        let ExecutionOutput { sequence, outcome, versions, is_imposed } = output;
+        let ExecutionOutput { sequence, outcome, versions, omitted_objects, is_imposed } = output;
         let is_abandoned = self.scheduler.is_abandoned(sequence);
         let received_at = self.scheduler.get_received_at(sequence);
         let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
+        // Tasks that waited for these outputs must get them from elsewhere.
+        omitted_objects.into_iter().for_each(|object| self.scheduler.request_inputs_again(object));
         let kept = if is_abandoned {
             Ok(SpeculationId::default())
         } else {

@@ -48,7 +48,7 @@ impl Attempts {
         if task.mode == TaskMode::Retry {
             self.histories.entry(key).or_default().add_record(AttemptRecord::Retried);
         }
-        let is_stalled = self.is_stalling && !matches!(task.mode, TaskMode::Fail(_));
+        let is_stalled = self.is_stalling && !task.mode.is_imposed();
         self.stalled.extend(is_stalled.then_some(key));
         !is_stalled
     }

@@ -198,9 +198,7 @@ fn lost_outcome_does_not_spread_through_the_key_index() {
     assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
 }
 
-/// Shows the open part of journal/ledger-2-loss-through-the-key-index.md.
 #[test]
-#[should_panic(expected = "the loss has spread")]
 fn loss_of_certified_versions_does_not_spread_through_the_key_index() {
     let mut cluster = start_cluster_after_checkpoint(1);
     let maintainers = cluster.get_maintainers(OBJECT);
@@ -219,4 +217,66 @@ fn loss_of_certified_versions_does_not_spread_through_the_key_index() {
     cluster.wait_for_checkpoint();
     let result = cluster.call_operation(CLIENT, Operation::write(other_object));
     assert!(result.is_ok(), "the loss has spread: {result:?}");
+}
+
+#[test]
+fn key_index_is_rebuilt_for_each_kind_of_certified_result() {
+    for (max_faults, worker_count) in [(1, 1), (1, 2), (3, 1)] {
+        let options = Options { checkpoint_interval_ms: 10_000, ..Options::new(max_faults) };
+        let mut cluster = Cluster::start(Options { worker_count, ..options });
+        cluster.wait_for_checkpoint();
+        let write = Operation::write(OBJECT);
+        let rejected = Operation { ending: selex_sim::Ending::Error, ..write.clone() };
+        let operations = [write, rejected, Operation::read(OBJECT)];
+        // The second round repeats each key, and the third reuses it for another operation.
+        for offset in [0, 0, 1] {
+            for index in 0..15 {
+                let operation = operations[(index + offset) % 3].clone();
+                let handle = cluster.submit_with_key(CLIENT, operation, &index.to_string());
+                cluster.wait_for_answer(handle);
+            }
+        }
+        cluster.run_for(SECOND);
+        cluster.lose_object(OBJECT);
+        let maintainers = cluster.get_maintainers(OBJECT);
+        restart_replicas(&mut cluster, maintainers, DataLoss::None);
+        cluster.wait_for_checkpoint();
+        for index in 0..15 {
+            let operation = Operation::write(OTHER_OBJECT);
+            let reuse = cluster.submit_with_key(CLIENT, operation, &index.to_string());
+            let result = cluster.wait_for_answer(reuse).get_result();
+            assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
+        }
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn key_index_survives_the_loss_of_objects_under_keyed_load() {
+    for (seed, is_restarted) in (1..=6).zip([true, false].into_iter().cycle()) {
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let mut cluster = Cluster::start(Options { worker_count: 2, ..options });
+        cluster.wait_for_checkpoint();
+        let submit_transfers = |cluster: &mut Cluster, first_index: u64| {
+            for index in first_index..first_index + 150 {
+                let objects = [index % 20, 20 + index % 17].map(ObjectId);
+                let transfer = Operation::new(AccessMode::Write, objects);
+                cluster.submit_with_key(CLIENT, transfer, &index.to_string());
+                cluster.run_for(10 * MILLISECOND);
+            }
+            cluster.wait_for_all_answers();
+        };
+        submit_transfers(&mut cluster, 0);
+        cluster.run_for(SECOND);
+        cluster.lose_object(OBJECT);
+        let replicas =
+            if is_restarted { cluster.get_replicas() } else { cluster.get_maintainers(OBJECT) };
+        restart_replicas(&mut cluster, replicas, DataLoss::UnsyncedWrites);
+        submit_transfers(&mut cluster, 150);
+        cluster.wait_for_checkpoint();
+        for replica in cluster.get_replicas().iter() {
+            let lost_objects = cluster.get_status(replica).lost_objects;
+            assert!(!lost_objects.iter().any(|object| object.is_key_index_node()), "seed {seed}");
+        }
+    }
 }

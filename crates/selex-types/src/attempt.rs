@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AbortEvidence, Failure, Outcome};
+use crate::{AbortEvidence, Failure, ObjectId, Outcome};
 
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +19,9 @@ pub enum TaskMode {
     Retry,
     /// Produce this outcome without a call of the service.
     Fail(Box<Failure>),
+    /// Like `Fail` with [`Failure::ObjectLost`], although up to f replicas may have had a result. It
+    /// gives [`Failure::OutcomeLost`] instead if every object of the service that it writes is lost.
+    FailOrLose(ObjectId),
     /// Of the outputs of this trusted outcome, produce only the key index node, without a call of the
     /// service. It needs no other input than that node's previous version.
     RebuildKeyIndex(Box<Outcome>),
@@ -27,7 +30,7 @@ pub enum TaskMode {
 impl TaskMode {
     /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
     pub fn is_imposed(&self) -> bool {
-        matches!(self, Self::Fail(_) | Self::RebuildKeyIndex(_))
+        matches!(self, Self::Fail(_) | Self::FailOrLose(_) | Self::RebuildKeyIndex(_))
     }
 }
 
@@ -128,7 +131,7 @@ impl AttemptHistory {
         match mode {
             TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
-            TaskMode::Fail(_) | TaskMode::RebuildKeyIndex(_) => false,
+            TaskMode::Fail(_) | TaskMode::FailOrLose(_) | TaskMode::RebuildKeyIndex(_) => false,
         }
     }
 
@@ -139,7 +142,7 @@ impl AttemptHistory {
         let is_exclusive = match mode {
             TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
-            TaskMode::Fail(_) | TaskMode::RebuildKeyIndex(_) => false,
+            TaskMode::Fail(_) | TaskMode::FailOrLose(_) | TaskMode::RebuildKeyIndex(_) => false,
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),

@@ -198,6 +198,9 @@ impl Execution {
                 }
                 _ => Some(Failure::clone(failure)),
             },
+            &TaskMode::FailOrLose(object) => {
+                find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
+            }
             TaskMode::RebuildKeyIndex(outcome) => {
                 return self.rebuild_key_index(service, &context, Outcome::clone(outcome));
             }
@@ -207,7 +210,13 @@ impl Execution {
             Some(failure) => abort_request(service, &context, payload, plan, &self.inputs, failure),
             None => run_request(service, &context, payload, plan, &self.inputs),
         };
-        if let TaskMode::Fail(_) = self.task.mode {
+        if let (TaskMode::FailOrLose(_), Err(Failure::ObjectLost(_))) =
+            (&self.task.mode, &outcome.result)
+            && self.writes_only_lost_objects()
+        {
+            return self.lose_outputs(service, &context);
+        }
+        if self.task.mode.is_imposed() {
             return self.omit_lost_outputs(outcome, outputs);
         }
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
@@ -218,6 +227,14 @@ impl Execution {
             omitted_objects: Vec::new(),
             is_imposed: false,
         }
+    }
+
+    /// Companions and tables are of no use without their parents, so they do not count.
+    fn writes_only_lost_objects(&self) -> bool {
+        let mut writes =
+            self.task.plan.iter_writes().filter(|object| !object.exists_implicitly()).peekable();
+        writes.peek().is_some()
+            && writes.all(|object| self.lost_inputs.iter().any(|&(lost, _)| lost == object))
     }
 
     /// A node with another digest contradicts `outcome`, as a wrong execution would.

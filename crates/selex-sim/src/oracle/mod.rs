@@ -186,7 +186,10 @@ impl Oracle {
             return;
         };
         let node = task.plan.iter_writes().find(|object| object.is_key_index_node());
-        let Some(node) = node.filter(|_| *result != Err(Failure::OutcomeLost)) else { return };
+        // The index already lists the key of a successful write as unresolved.
+        let is_entry_unchanged = *result == Err(Failure::OutcomeLost)
+            || (result.is_ok() && task.plan.iter_writes().any(ObjectId::is_ordinary));
+        let Some(node) = node.filter(|_| !is_entry_unchanged) else { return };
         for (_, record) in self.records.range_mut(sequence.next()..) {
             let mut writes = record.task.iter().flat_map(|task| task.plan.iter_writes());
             if let Some(index) = writes.position(|object| object == node) {

@@ -105,6 +105,10 @@ impl Model {
                 None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
             };
         let is_outcome_lost = imposed_failure == Some(&Failure::OutcomeLost);
+        if is_outcome_lost {
+            // Unlike other imposed failures, it does not yield to its key's earlier outcome.
+            outcome.result = Err(Failure::OutcomeLost);
+        }
         if is_outcome_lost
             && let Some((index, node)) =
                 insert_unresolved_key(&DigestService, &context, &task.payload, &plan, &inputs)
@@ -120,7 +124,7 @@ impl Model {
             {
                 self.lost_objects.insert(object);
                 self.first_unknown_versions.entry(object).or_insert(sequence);
-            } else if may_lack_input && imposed_failure.is_none() {
+            } else if may_lack_input && imposed_failure.is_none() && !object.is_key_index_node() {
                 self.derived_objects.insert(object);
             }
             (_, *digest) = self.find_version(object, sequence).expect("the version was just added");

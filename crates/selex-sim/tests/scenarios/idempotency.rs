@@ -235,3 +235,18 @@ fn leader_cannot_declare_a_small_table_node_full() {
     }
     assert!(cluster.get_final_blocks().iter().all(|block| block.payload != payload));
 }
+
+/// Shows journal/keys-2-quota-of-a-refused-creation.md.
+#[test]
+#[should_panic(expected = "the rejected creation has used quota")]
+fn creation_that_its_key_rejects_uses_no_quota() {
+    let mut cluster = start_cluster(1);
+    let create =
+        |objects: std::ops::Range<u64>| Operation::new(AccessMode::Create, objects.map(ObjectId));
+    for operation in [Operation { is_forbidden: true, ..create(100..104) }, create(100..104)] {
+        let keyed = cluster.submit_with_key(CLIENT, operation, "a");
+        assert!(cluster.wait_for_answer(keyed).get_result().is_err());
+    }
+    let result = cluster.call_operation(CLIENT, create(200..204));
+    assert!(result.is_ok(), "the rejected creation has used quota: {result:?}");
+}

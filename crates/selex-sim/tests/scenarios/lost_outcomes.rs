@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use selex_sim::Operation;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
-use selex_types::{AccessMode, Digest, Failure, IdempotencyKey, PeerMessage, RequestOptions};
+use selex_types::{
+    AccessMode, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, RequestOptions,
+};
 
 use crate::*;
 
@@ -279,4 +281,70 @@ fn key_index_survives_the_loss_of_objects_under_keyed_load() {
             assert!(!lost_objects.iter().any(|object| object.is_key_index_node()), "seed {seed}");
         }
     }
+}
+
+/// Sends no receipt. If it is lying, it also states that it never had a result.
+#[derive(Debug)]
+struct HiddenResults {
+    is_lying: bool,
+}
+
+impl Behavior for HiddenResults {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match &mut message {
+            PeerMessage::Receipts(_) => return None,
+            PeerMessage::NoResult(statements) if self.is_lying => {
+                statements.iter_mut().for_each(|(_, cause)| *cause = NoResultCause::InputLost)
+            }
+            _ => {}
+        }
+        send_at_once(message)
+    }
+}
+
+/// Returns the result of a repeat of an accepted keyed write, whose executors have lost
+/// their receipts and [`OBJECT`], and have restarted. With `is_lying`, one denies its result.
+fn repeat_after_loss_of_receipts(
+    has_second_object: bool,
+    is_lying: bool,
+) -> Result<bytes::Bytes, Failure> {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let second_object = (10..40)
+        .map(ObjectId)
+        .find(|&object| has_second_object && cluster.get_maintainers(object) == maintainers);
+    let write = Operation::new(AccessMode::Write, [OBJECT].into_iter().chain(second_object));
+    let faulty = cluster.rank_replicas(OBJECT)[0];
+    cluster.add_behavior(faulty, HiddenResults { is_lying });
+    cluster.cut_links(maintainers.without(faulty), cluster.get_replicas().difference(maintainers));
+    let first = cluster.submit_with_key(CLIENT, write.clone(), "key");
+    assert!(cluster.wait_for_answer(first).get_result().is_ok());
+    cluster.lose_object(OBJECT);
+    restart_replicas(&mut cluster, maintainers, DataLoss::None);
+    cluster.restore_links();
+    let repeat = cluster.submit_with_key(CLIENT, write, "key");
+    cluster.wait_for_answer(repeat).get_result().clone()
+}
+
+#[test]
+fn repeat_has_an_unknown_outcome_after_the_loss_of_all_receipts() {
+    for (has_second_object, is_lying) in [(false, false), (true, false), (false, true)] {
+        let result = repeat_after_loss_of_receipts(has_second_object, is_lying);
+        let is_unknown = matches!(result, Err(Failure::OutcomeLost))
+            || matches!(result, Err(Failure::ObjectLost(table)) if table.is_key_table());
+        assert!(is_unknown, "{result:?}");
+    }
+}
+
+/// Shows the open part of journal/keys-1-denied-result-of-a-lost-object.md. The oracle compares the
+/// outcomes.
+#[test]
+#[should_panic(expected = "contradiction about")]
+fn accepted_write_of_an_intact_object_is_not_rejected_if_an_executor_denies_its_result() {
+    assert_ne!(repeat_after_loss_of_receipts(true, true), Err(Failure::ObjectLost(OBJECT)));
 }

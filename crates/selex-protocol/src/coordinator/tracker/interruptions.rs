@@ -133,18 +133,19 @@ impl RequestTracker {
     ) -> Option<TaskMode> {
         let stored = &self.log[sequence];
         let trusted = stored.tally.get_trusted();
-        let failure = match trusted.map(|outcome| &outcome.result) {
-            Some(Err(failure)) if failure.is_imposed() => Some(failure.clone()),
+        let fail = |failure| Some(TaskMode::Fail(Box::new(failure)));
+        let imposed_mode = match trusted.map(|outcome| &outcome.result) {
+            Some(Err(failure)) if failure.is_imposed() => fail(failure.clone()),
             // Under an idempotency key, an abort yields to the key's earlier outcome.
-            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => Some(Failure::Aborted),
+            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => fail(Failure::Aborted),
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
-            None => self.find_loss_failure(context, sequence),
+            None => self.find_loss_mode(context, sequence),
         };
-        if let Some(failure) = failure {
-            return Some(TaskMode::Fail(Box::new(failure)));
+        if imposed_mode.is_some() {
+            return imposed_mode;
         }
         match self.interruptions.get(&sequence) {
             _ if self.lost_inputs.contains_key(&sequence) => trusted

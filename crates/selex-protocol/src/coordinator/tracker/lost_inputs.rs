@@ -2,11 +2,12 @@
 //!
 //! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
 //! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
-//! [`Failure::OutcomeLost`], which loses the objects that it writes.
+//! [`Failure::OutcomeLost`], which loses the objects that it writes. If those are lost anyway, one such
+//! replica suffices for that, since the other f may deny their results.
 
 use selex_types::NoResultCause::{InputLost, LossCertified, ResultLost};
 use selex_types::{
-    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Sequence,
+    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Sequence, TaskMode,
 };
 
 use super::log::{Execution, Purpose};
@@ -65,12 +66,8 @@ impl RequestTracker {
         }
     }
 
-    /// Returns the failure of a request with a lost input, once it is decided.
-    pub(super) fn find_loss_failure(
-        &self,
-        context: &Context,
-        sequence: Sequence,
-    ) -> Option<Failure> {
+    /// Returns how a request with a lost input fails, once that is decided.
+    pub(super) fn find_loss_mode(&self, context: &Context, sequence: Sequence) -> Option<TaskMode> {
         let &LostInput { object, precedes_request } = self.lost_inputs.get(&sequence)?;
         let find_senders = |causes| self.statements.find_senders(sequence, causes);
         let tally = &self.log[sequence].tally;
@@ -82,17 +79,18 @@ impl RequestTracker {
         let all = context.quorums.all();
         let restarted = find_senders(&[ResultLost]);
         let uncertain = all.difference(failed.union(find_senders(&[InputLost])));
-        if precedes_request
-            || failed.len() >= context.quorums.weak()
-            || (uncertain.len() < context.quorums.weak()
-                && uncertain.difference(restarted).is_empty()
-                && uncertain.intersection(tally.get_senders()).is_empty())
+        if precedes_request || failed.len() >= context.quorums.weak() || uncertain.is_empty() {
+            return Some(TaskMode::Fail(Box::new(Failure::ObjectLost(object))));
+        }
+        if uncertain.len() < context.quorums.weak()
+            && uncertain.difference(restarted).is_empty()
+            && uncertain.intersection(tally.get_senders()).is_empty()
         {
-            return Some(Failure::ObjectLost(object));
+            return Some(TaskMode::FailOrLose(object));
         }
         let senders =
             find_senders(&[InputLost, ResultLost, LossCertified]).union(tally.get_senders());
-        (senders == all).then_some(Failure::OutcomeLost)
+        (senders == all).then(|| TaskMode::Fail(Box::new(Failure::OutcomeLost)))
     }
 
     fn find_loss_cause(&self, context: &Context, stored: &StoredRequest) -> NoResultCause {

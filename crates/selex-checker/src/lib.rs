@@ -24,6 +24,7 @@ mod record;
 mod replay;
 mod report;
 mod selection;
+mod table_roots;
 
 use std::path::Path;
 use std::sync::Arc;

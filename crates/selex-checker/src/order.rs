@@ -23,6 +23,8 @@ pub(crate) struct OrderedRequest {
     /// The time of its block, or 0 if the service does not need it.
     pub time: Timestamp,
     pub running_time: Timestamp,
+    /// The records have both times.
+    pub has_times: bool,
     pub logic_version: LogicVersion,
     /// How often the caller accepted the result. It is 0 for a failed request.
     pub acceptance_count: u32,
@@ -135,6 +137,7 @@ fn resolve_failure(
         result,
         time,
         running_time: time,
+        has_times: false,
         acceptance_count: 0,
         accepted_at,
         clock_index: file.clock_index,
@@ -150,6 +153,7 @@ fn set_block_time(request: &mut OrderedRequest, history: &History) {
     if let Some(times) = times {
         request.time = times.block;
         request.running_time = times.running;
+        request.has_times = true;
     }
 }
 
@@ -188,6 +192,7 @@ fn merge_duplicates(
         result: first.result.clone(),
         time: Timestamp(0),
         running_time: Timestamp(0),
+        has_times: false,
         acceptance_count,
         accepted_at,
         clock_index: file.clock_index,

@@ -17,6 +17,7 @@ use crate::history::History;
 use crate::object_table::ObjectTable;
 use crate::order::{Order, OrderedRequest};
 use crate::selection::Selection;
+use crate::table_roots::{NodeWrite, TableRoots};
 use crate::{FinalState, HistoryError, Model, Report, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
@@ -48,7 +49,9 @@ pub(crate) fn replay_order(
         last_uses,
         pending_gap: order.first_gap,
         unknown_objects: HashSet::new(),
+        table_roots: TableRoots::default(),
     };
+    replay.table_roots.exclude_tables(history.iter_initial_object_ids());
     let mut next_index = 0;
     for state in history.final_states.iter().map(Some).chain([None]) {
         let last = state.map_or(Sequence(u64::MAX), |state| state.sequence);
@@ -97,19 +100,33 @@ impl Step<'_> {
         run_request(service, &self.create_context(), self.payload, &self.plan, inputs)
     }
 
+    /// Also returns what the request writes to growing tables, which may include its reply.
     fn check_reply(
         &self,
         model: &dyn Model,
         service: &dyn Service,
         inputs: Inputs,
-    ) -> Option<Violation> {
-        let expected = inputs.and_then(|inputs| self.execute(service, &inputs).0.result);
-        (expected != self.ordered.result).then(|| Violation::WrongReply {
+    ) -> (Option<Violation>, Vec<NodeWrite>) {
+        let mut node_writes = Vec::new();
+        let expected = inputs.and_then(|inputs| {
+            let (outcome, outputs) = self.execute(service, &inputs);
+            let writes = self.plan.accesses.iter().zip(inputs).filter(|pair| pair.0.is_write());
+            let nodes =
+                writes.zip(outputs).filter(|((access, _), _)| access.object.is_table_node());
+            node_writes.extend(nodes.map(|((access, input), output)| NodeWrite {
+                node: access.object,
+                input,
+                output,
+            }));
+            outcome.result
+        });
+        let violation = (expected != self.ordered.result).then(|| Violation::WrongReply {
             sequence: self.ordered.sequence,
             operation: truncate_text(&model.describe_payload(self.payload)),
             actual: describe_result(model, &self.ordered.result),
             expected: describe_result(model, &expected),
-        })
+        });
+        (violation, node_writes)
     }
 }
 
@@ -144,6 +161,7 @@ struct Replay<'a> {
     pending_gap: Option<Sequence>,
     /// Objects whose contents depend on whether and when an unanswered request took effect.
     unknown_objects: HashSet<ObjectId>,
+    table_roots: TableRoots,
 }
 
 impl<'a> Replay<'a> {
@@ -161,6 +179,13 @@ impl<'a> Replay<'a> {
             if step.ordered.sequence.0.is_multiple_of(GROWTH_SAMPLE_INTERVAL) {
                 self.report.state_growth.push((step.ordered.sequence, self.objects.growth_bytes()));
             }
+            // A table has entries of every shard, and an entry's expiry depends on the running time.
+            if self.shard != Shard::WHOLE
+                || !step.ordered.has_times
+                || !matches!(inputs, Some(Ok(_)))
+            {
+                self.table_roots.exclude_tables(step.plan.iter_writes());
+            }
             if self.shard.contains_request(&step.plan) {
                 self.report.unverified_count += u64::from(inputs.is_none());
                 executions.extend(inputs.map(|inputs| (step, inputs)));
@@ -169,12 +194,17 @@ impl<'a> Replay<'a> {
         self.apply_writes(&mut pending);
         executions.iter().for_each(|(step, _)| self.report.count_checked_request(step.ordered));
         let executions = executions.into_par_iter().with_max_len(4);
-        let violations: Vec<Violation> = executions
-            .filter_map(|(step, inputs)| {
-                step.check_reply(&*self.history.model, &*self.service, inputs)
+        let checks: Vec<_> = executions
+            .map(|(step, inputs)| {
+                (step, step.check_reply(&*self.history.model, &*self.service, inputs))
             })
             .collect();
-        violations.into_iter().for_each(|violation| self.report.add_violation(violation));
+        for (step, (violation, node_writes)) in checks {
+            violation.into_iter().for_each(|violation| self.report.add_violation(violation));
+            for write in node_writes {
+                self.table_roots.apply_write(write, step.ordered.running_time);
+            }
+        }
         Ok(request_count)
     }
 
@@ -291,7 +321,7 @@ impl<'a> Replay<'a> {
         self.pass_gap(sequence);
         let digests: HashMap<_, _> = state.digests.iter().copied().collect();
         let all_ids = self.objects.iter_object_ids().chain(digests.keys().copied());
-        // The clients' records do not determine the bytes of the engine's tables.
+        // `table_roots` has the expected bytes of the engine's tables.
         let is_checked = |&id: &ObjectId| self.shard.contains_object(id) && !id.is_key_table();
         let mut ids: Vec<ObjectId> = all_ids.filter(is_checked).collect();
         ids.par_sort_unstable();
@@ -300,10 +330,16 @@ impl<'a> Replay<'a> {
         self.report.unverified_count += unknown.count() as u64;
         let expected_digests = ids.par_iter().map(|&id| self.objects.compute_digest(id));
         let expected_digests = expected_digests.collect::<Result<Vec<_>, _>>()?;
-        for (object, expected) in ids.into_iter().zip(expected_digests) {
-            let actual = digests.get(&object).copied();
+        let pairs = ids.into_iter().zip(expected_digests);
+        let mut comparisons =
+            Vec::from_iter(pairs.map(|(id, expected)| (id, expected, digests.get(&id).copied())));
+        if self.shard == Shard::WHOLE {
+            self.table_roots.exclude_tables(self.unknown_objects.iter().copied());
+            comparisons.extend(self.table_roots.list_digests(&digests));
+        }
+        for (object, expected, actual) in comparisons {
             self.report.checked_object_count +=
-                u64::from(actual.or(expected).is_some() && !object.is_companion());
+                u64::from(actual.or(expected).is_some() && !object.exists_implicitly());
             if actual != expected {
                 let violation = Violation::WrongFinalState { sequence, object, actual, expected };
                 self.report.add_violation(violation);

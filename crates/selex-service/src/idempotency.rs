@@ -50,6 +50,10 @@ pub(crate) fn execute_once(
     let fingerprint = compute_canonical_fingerprint(context.revision);
     let create_view =
         |slot: Slot| inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
+    let is_other_notation = |first_fingerprint: Fingerprint| {
+        let notations = call_service(|| Ok(service.list_notations(payload))).unwrap_or_default();
+        notations.iter().any(|notation| compute_fingerprint(notation) == first_fingerprint)
+    };
     let mut last_lost_sequence = None;
     let find_value = |slot: Slot| {
         let table = create_view(slot);
@@ -70,10 +74,11 @@ pub(crate) fn execute_once(
             let may_be_same_operation = context.revision >= Revision::R3
                 && !table.is_table_node()
                 && table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared);
-            return fail(match may_be_same_operation {
-                true => Failure::IdempotencyKeyUnresolved { sequence },
-                false => Failure::IdempotencyKeyConflict { sequence },
-            });
+            if !may_be_same_operation {
+                return fail(Failure::IdempotencyKeyConflict { sequence });
+            } else if !is_other_notation(first_fingerprint) {
+                return fail(Failure::IdempotencyKeyUnresolved { sequence });
+            }
         }
         return fail(result.map_or_else(identity, |reply| Failure::Repeated { sequence, reply }));
     }
@@ -82,7 +87,10 @@ pub(crate) fn execute_once(
     let find_expired_use = |slot: Slot| {
         let value = slot.get_namespace().find_value(&create_view(slot), slot.key, Timestamp(0))?;
         let (first_fingerprint, sequence, _) = decode_evidence(&value);
-        [fingerprint, compute_fingerprint(payload)].contains(&first_fingerprint).then_some(sequence)
+        let is_same_operation = [fingerprint, compute_fingerprint(payload)]
+            .contains(&first_fingerprint)
+            || is_other_notation(first_fingerprint);
+        is_same_operation.then_some(sequence)
     };
     let has_legacy_table = context.revision >= Revision::R3
         && inputs.plan.accesses.iter().any(|access| access.object.is_legacy_key_table());
@@ -94,6 +102,10 @@ pub(crate) fn execute_once(
     });
     if let Some(sequence) = last_lost_sequence.or(expired_sequence.flatten()) {
         return fail(Failure::IdempotencyKeyUnresolved { sequence });
+    }
+    // A refusal that precedes the execution is the same for an abort, and for its replay.
+    if IndexNode::find(context, inputs).is_some_and(|node| !node.has_capacity(now)) {
+        return fail(Failure::IdempotencyKeyQuotaExceeded);
     }
     let (result, mut outputs) = execute();
     let is_denial =
@@ -189,6 +201,11 @@ impl<'a> IndexNode<'a> {
 
     fn create_view(&self) -> ObjectView {
         self.inputs.create_outputs().swap_remove(self.output_index)
+    }
+
+    /// Returns whether the node can take the key with the longest evidence.
+    fn has_capacity(&self, now: Timestamp) -> bool {
+        self.slot.get_namespace().has_capacity(&self.create_view(), self.slot.key, now)
     }
 
     /// Returns the node with `result` as the key's evidence, unless the node has the key.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, restrict_to_key_tables};
-pub use retention_table::{RetentionTable, TableFull};
+pub use retention_table::{RetentionTable, TableFull, copy_new_entries};
 pub use run::{
     abort_request, call_service, describe_changes, find_loss_failure, plan_request,
     plan_request_for_revision, run_request,
@@ -92,6 +92,13 @@ pub trait Service: Send + Sync + 'static {
     /// Implement it if [`Self::canonicalize_payload`] has changed with a release.
     fn canonicalize_for_revision(&self, payload: &[u8], _revision: Revision) -> Option<Vec<u8>> {
         self.canonicalize_payload(payload)
+    }
+
+    /// Returns other payloads that mean the same request as `payload`. A key of [`Revision::R1`] retains
+    /// only the digest of its payload as it was sent, so its repeat is compared in each of these. Keep
+    /// the list short. Like a plan, it is the same in every build, and must not crash or hang.
+    fn list_notations(&self, _payload: &[u8]) -> Vec<Vec<u8>> {
+        Vec::new()
     }
 
     /// Returns a name for the shared data that a request updated, such as `prices`, if it did. Metrics

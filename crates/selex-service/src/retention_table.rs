@@ -17,7 +17,7 @@ use std::time::Duration;
 use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 
-use crate::{Digest, ObjectId, ObjectView, Timestamp};
+use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Timestamp};
 
 const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
 const HEADER_BYTES: usize = KEY_BYTES + 4 + 2;
@@ -76,11 +76,21 @@ impl Namespace {
             "a value has {} bytes",
             value.len()
         );
-        let key = truncate_key(key);
-        let expiry = convert_to_minutes(now + retention).saturating_add(1).to_le_bytes();
+        insert_entry(object, self.create_entry(key, value, now + retention), now)
+    }
+
+    /// Returns whether [`Self::insert_value`] succeeds for `key` with any value.
+    pub fn has_capacity(self, object: &ObjectView, key: Digest, now: Timestamp) -> bool {
+        let entry = self.create_entry(key, &[0; RetentionTable::MAX_VALUE_BYTES], now);
+        let entries = merge_entry(object, find_leaf(object, truncate_key(key)), &entry, now);
+        entries.iter().map(|entry| entry.len()).sum::<usize>() <= PAGE_BYTES
+            || (object.len() < MAX_OBJECT_BYTES && find_split_offset(&entries).is_ok())
+    }
+
+    fn create_entry(self, key: Digest, value: &[u8], retained_until: Timestamp) -> Vec<u8> {
+        let expiry = convert_to_minutes(retained_until).saturating_add(1).to_le_bytes();
         let length_field = (value.len() as u16 | self as u16).to_le_bytes();
-        let entry = [&key[..], &expiry, &length_field, value].concat();
-        insert_entry(object, entry, now)
+        [&truncate_key(key)[..], &expiry, &length_field, value].concat()
     }
 }
 
@@ -115,8 +125,7 @@ impl RetentionTable {
         object: &ObjectView,
         now: Timestamp,
     ) -> impl Iterator<Item = (Digest, Timestamp, &[u8])> {
-        let leaves = usize::from(has_root(object))..object.len().div_ceil(PAGE_BYTES);
-        let entries = leaves.flat_map(move |page_index| iter_leaf(object, page_index, now));
+        let entries = iter_leaves(object, now);
         entries.filter(|entry| get_namespace(entry) == Namespace::Default).map(|entry| {
             let mut key = Digest::ZERO;
             key.0[..KEY_BYTES].copy_from_slice(&entry[..KEY_BYTES]);
@@ -157,6 +166,24 @@ pub(crate) fn merge_view(
     view.insertions.into_iter().try_for_each(|entry| insert_entry(output, entry, now))
 }
 
+/// Returns `node`, which has the identifier `id`, with the entries that a request at the running time
+/// `now` has inserted into another node. That one was `input` before the request, and is `output`.
+pub fn copy_new_entries(
+    id: ObjectId,
+    node: Object,
+    input: &Object,
+    output: &Object,
+    now: Timestamp,
+) -> Result<Object, TableFull> {
+    let access = Access { object: id, mode: AccessMode::Write };
+    let [mut node, input, output] =
+        [node, input.clone(), output.clone()].map(|object| ObjectView::new(access, object));
+    iter_leaves(&output, now)
+        .filter(|&entry| iter_leaves(&input, now).all(|other| other != entry))
+        .try_for_each(|entry| insert_entry(&mut node, entry.to_vec(), now))?;
+    Ok(node.into_object())
+}
+
 /// Another key's entry would be missed once the table has grown.
 fn assert_planned_key(object: &ObjectView, key: Digest) {
     let table = object.id();
@@ -166,13 +193,24 @@ fn assert_planned_key(object: &ObjectView, key: Digest) {
     );
 }
 
-fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Result<(), TableFull> {
-    let key: Key = *entry.first_chunk().expect("an entry starts with its key");
-    let leaf = find_leaf(object, key);
+/// Returns the unexpired entries of `leaf` with `entry`, which replaces that of its key.
+fn merge_entry<'a>(
+    object: &'a ObjectView,
+    leaf: Leaf,
+    entry: &'a [u8],
+    now: Timestamp,
+) -> Vec<&'a [u8]> {
+    let key = &entry[..KEY_BYTES];
     let mut entries: Vec<&[u8]> = iter_leaf(object, leaf.page_index, now)
-        .filter(|other| !other.starts_with(&key) || get_namespace(other) != get_namespace(&entry))
+        .filter(|other| !other.starts_with(key) || get_namespace(other) != get_namespace(entry))
         .collect();
-    entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < key[..]), &entry);
+    entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < *key), entry);
+    entries
+}
+
+fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Result<(), TableFull> {
+    let leaf = find_leaf(object, *entry.first_chunk().expect("an entry starts with its key"));
+    let entries = merge_entry(object, leaf, &entry, now);
     let bytes = entries.concat();
     if bytes.len() > PAGE_BYTES {
         let offset = find_split_offset(&entries)?;
@@ -240,6 +278,11 @@ fn get_namespace(entry: &[u8]) -> Namespace {
         0 => Namespace::Default,
         _ => Namespace::IdempotencyKeys,
     }
+}
+
+fn iter_leaves(object: &ObjectView, now: Timestamp) -> impl Iterator<Item = &[u8]> {
+    let leaves = usize::from(has_root(object))..object.len().div_ceil(PAGE_BYTES);
+    leaves.flat_map(move |page_index| iter_leaf(object, page_index, now))
 }
 
 /// Iterates over the encoded entries of a leaf that have not expired by `now`.

@@ -120,8 +120,12 @@ pub fn abort_request(
     } else {
         let service_plan = recover_service_plan(service, context, payload, plan);
         match execute_once(service, context, payload, &service_plan, inputs, fail) {
-            // Only the result tells a replay that it must not execute the request.
-            (Err(Failure::IdempotencyKeyQuotaExceeded), _) if !is_rejection => fail(),
+            // Under this revision, only the result tells a replay that it must not execute the request.
+            (Err(Failure::IdempotencyKeyQuotaExceeded), _)
+                if !is_rejection && context.revision == Revision::R2 =>
+            {
+                fail()
+            }
             execution => execution,
         }
     };

@@ -28,6 +28,10 @@ impl Service for AppendService {
         Some(payload.to_ascii_lowercase())
     }
 
+    fn list_notations(&self, payload: &[u8]) -> Vec<Vec<u8>> {
+        vec![payload.to_ascii_uppercase()]
+    }
+
     fn execute(
         &self,
         context: &Context,
@@ -106,6 +110,15 @@ fn create_key(number: u32) -> Digest {
     let mut key = Digest::of_bytes(&number.to_le_bytes());
     key.0[31] = 0;
     key
+}
+
+/// Returns the root of the table of the key index that has `key`.
+fn find_index_table(key: Digest) -> ObjectId {
+    let Server { service, context, .. } = Server::new(ObjectId::shared(1), 1);
+    let mut plan = plan_request(&service, b"").unwrap();
+    add_key_tables(&mut plan, context.caller.client, IdempotencyKey(key), context.revision)
+        .unwrap();
+    plan.iter_writes().find(|id| id.is_key_index_node()).unwrap().get_root_node()
 }
 
 #[test]
@@ -382,15 +395,45 @@ fn key_keeps_its_reply_if_its_index_is_omitted() {
 }
 
 #[test]
-fn key_of_revision_1_is_unresolved_in_another_notation() {
+fn key_of_revision_1_is_unresolved_in_a_notation_that_the_service_does_not_list() {
     for object in [ObjectId(1), ObjectId::shared(1)] {
         let mut server = Server::new(object, 1);
         server.context.revision = Revision::R1;
-        server.call(create_key(1), b"A").unwrap();
+        server.call(create_key(1), b"Ab").unwrap();
         server.context.revision = Revision::CURRENT;
         let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
+        assert_eq!(server.call(create_key(1), b"ab"), Err(expected));
+    }
+}
+
+#[test]
+fn key_of_revision_1_gets_its_first_reply_in_another_notation() {
+    for object in [ObjectId(1), ObjectId::shared(1)] {
+        let mut server = Server::new(object, 1);
+        server.context.revision = Revision::R1;
+        let reply = server.call(create_key(1), b"A").unwrap();
+        server.context.revision = Revision::CURRENT;
+        let expected = Failure::Repeated { sequence: Sequence(1), reply };
         assert_eq!(server.call(create_key(1), b"a"), Err(expected));
     }
+}
+
+#[test]
+fn abort_is_not_the_outcome_of_a_key_that_its_index_cannot_retain() {
+    let mut server = Server::new(ObjectId::shared(1), MAX_KEYED_REPLY_BYTES as u32);
+    server.is_growth_stalled = true;
+    let table = find_index_table(create_key(0));
+    let mut keys = (0..).map(create_key).filter(|&key| find_index_table(key) == table);
+    let refusal = Err(Failure::IdempotencyKeyQuotaExceeded);
+    keys.find(|&key| server.call(key, b"a") == refusal).unwrap();
+    let key = keys.take(3000).find(|&key| {
+        server.failure = Some(Failure::Aborted);
+        let result = server.call(key, b"a");
+        server.failure = None;
+        assert_eq!(server.call(key, b"a"), result);
+        result == refusal
+    });
+    assert!(key.is_some());
 }
 
 #[test]
@@ -444,13 +487,26 @@ fn repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_
 /// Shows the open part of journal/K14-notation-after-upgrade.md.
 #[test]
 #[should_panic(expected = "the repeat got Err(IdempotencyKeyUnresolved")]
-fn key_of_revision_1_gets_its_first_reply_in_another_notation() {
+fn key_of_revision_1_gets_its_first_reply_in_every_notation() {
     let mut server = Server::new(ObjectId(1), 1);
     server.context.revision = Revision::R1;
-    server.call(create_key(1), b"A").unwrap();
+    server.call(create_key(1), b"Ab").unwrap();
     server.context.revision = Revision::CURRENT;
-    let result = server.call(create_key(1), b"a");
+    let result = server.call(create_key(1), b"ab");
     assert!(matches!(result, Err(Failure::Repeated { .. })), "the repeat got {result:?}");
+}
+
+/// Shows the open part of journal/K1-key-reused-for-another-object.md.
+#[test]
+#[should_panic(expected = "the reuse got Ok")]
+fn key_of_revision_2_conflicts_with_an_operation_on_another_object() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R2;
+    server.call(create_key(1), b"a").unwrap();
+    server.context.revision = Revision::CURRENT;
+    server.service.access.object = ObjectId(2);
+    let result = server.call(create_key(1), b"b");
+    assert!(result.is_err(), "the reuse got {result:?}");
 }
 
 /// Sends the payload `A` under revision 1, and `repeated_payload` with the same key after a restore
@@ -474,7 +530,6 @@ fn shared_write_applies_once_across_an_upgrade_without_sessions() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was applied")]
 fn write_in_two_notations_applies_once_across_an_upgrade_without_sessions() {
     check_repeat_after_upgrade_without_sessions(ObjectId(1), b"a");
 }
@@ -485,12 +540,7 @@ fn write_in_two_notations_applies_once_across_an_upgrade_without_sessions() {
 fn space_of_expired_keys_is_reused_by_keys_of_other_nodes() {
     let mut table_keys = BTreeMap::<ObjectId, Vec<Digest>>::new();
     for key in (0..100_000).map(create_key) {
-        let Server { service, context, .. } = Server::new(ObjectId(1), 1);
-        let mut plan = plan_request(&service, b"fail").unwrap();
-        add_key_tables(&mut plan, context.caller.client, IdempotencyKey(key), context.revision)
-            .unwrap();
-        let node = plan.iter_writes().find(|id| id.is_key_index_node()).unwrap();
-        table_keys.entry(node.get_root_node()).or_default().push(key);
+        table_keys.entry(find_index_table(key)).or_default().push(key);
     }
     // Each of 16 rounds uses the keys of one table of the index, after all earlier keys have expired.
     let measure_state_bytes = |table_count| {

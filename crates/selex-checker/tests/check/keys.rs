@@ -1,7 +1,7 @@
 //! A write with an idempotency key has one result and one effect, however often it is repeated.
 
 use selex_checker::*;
-use selex_types::{Failure, Sequence};
+use selex_types::{Failure, ObjectId, Sequence};
 
 use crate::server::*;
 use crate::service::Operation;
@@ -70,4 +70,28 @@ fn repeat_explains_only_one_sequence_number() {
         matches!(violations[..], [Violation::UnexplainedSequences { gap_count: 1, .. }]),
         "{violations:?}"
     );
+}
+
+#[test]
+fn table_that_lacks_an_entry_fails() {
+    for is_index in [false, true] {
+        let mut server = Server::new();
+        let call_with_keys = |server: &mut Server, keys: std::ops::Range<u32>| {
+            for key in keys {
+                server.call_with_key(&Operation::Write(vec![3]), Some(&key.to_string()));
+            }
+        };
+        call_with_keys(&mut server, 0..500);
+        let mut outdated = server.objects.clone();
+        call_with_keys(&mut server, 500..501);
+        assert_eq!(server.check_history().violations, []);
+        let is_selected = |id: ObjectId| id.is_table_node() && id.is_key_index_node() == is_index;
+        server.objects.retain(|&id, _| !is_selected(id));
+        server.objects.extend(outdated.extract_if(.., |&id, _| is_selected(id)));
+        let violations = server.check_history().violations;
+        assert!(
+            matches!(violations[..], [Violation::WrongFinalState { object, .. }] if is_selected(object)),
+            "{violations:?}"
+        );
+    }
 }

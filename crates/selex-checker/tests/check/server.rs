@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use selex_checker::*;
-use selex_service::{Context, abort_request, add_key_tables, plan_request, run_request};
+use selex_service::{
+    Context, abort_request, add_key_tables, plan_request, resolve_tables, run_request,
+};
 use selex_types::{
     AccessMode, Caller, ClientId, Failure, IdempotencyKey, Object, ObjectId, Plan, Revision,
     Sequence, Timestamp, WallTime, encode,
@@ -58,6 +60,7 @@ impl Server {
             context.idempotency_key = Some(key.0);
             action = Action::KeyedWrite { payload: payload.clone(), key };
         }
+        resolve_tables(&mut plan, |node| self.objects.contains_key(&node), |_| false);
         let (outcome, outputs) = match self.collect_inputs(&plan) {
             Ok(inputs) => run_request(&*service, &context, &payload, &plan, &inputs),
             Err(failure) => {

@@ -1,0 +1,66 @@
+//! The expected bytes of the growing tables that still have one node.
+//!
+//! The serial execution keeps each entry in a deepest node, since the blocks decide when a table
+//! grows. Until it does, its root is the result of inserting those entries in the requests' order.
+
+use std::collections::{HashMap, HashSet};
+
+use selex_service::copy_new_entries;
+use selex_types::{Digest, Object, ObjectId, Timestamp};
+
+/// A deepest node before and after one request.
+pub(crate) struct NodeWrite {
+    pub node: ObjectId,
+    pub input: Object,
+    pub output: Object,
+}
+
+#[derive(Default)]
+pub(crate) struct TableRoots {
+    roots: HashMap<ObjectId, Object>,
+    /// The roots whose bytes the clients' records do not determine.
+    unknown_roots: HashSet<ObjectId>,
+}
+
+impl TableRoots {
+    pub fn apply_write(&mut self, write: NodeWrite, running_time: Timestamp) {
+        let id = write.node.get_root_node();
+        if self.unknown_roots.contains(&id) {
+            return;
+        }
+        let root = self.roots.remove(&id).unwrap_or_default();
+        match copy_new_entries(id, root, &write.input, &write.output, running_time) {
+            Ok(root) if root.len() <= id.get_full_node_bytes() => drop(self.roots.insert(id, root)),
+            _ => self.exclude_tables([id]),
+        }
+    }
+
+    /// Ends the comparison of each table that has one of `objects` as a node.
+    pub fn exclude_tables(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        for node in objects.into_iter().filter(|object| object.is_table_node()) {
+            self.roots.remove(&node.get_root_node());
+            self.unknown_roots.insert(node.get_root_node());
+        }
+    }
+
+    /// Returns each comparable root with its expected digest and that in `digests`. An empty root
+    /// counts as absent, since a request that inserts nothing creates one.
+    pub fn list_digests(
+        &mut self,
+        digests: &HashMap<ObjectId, Digest>,
+    ) -> Vec<(ObjectId, Option<Digest>, Option<Digest>)> {
+        let nodes = digests.keys().copied().filter(|object| object.is_table_node());
+        self.exclude_tables(nodes.clone().filter(|&node| node != node.get_root_node()));
+        let mut ids = Vec::from_iter(nodes.chain(self.roots.keys().copied()));
+        ids.retain(|id| !self.unknown_roots.contains(&id.get_root_node()));
+        ids.sort_unstable();
+        ids.dedup();
+        let empty_digest = Object::default().digest();
+        let omit_empty = |digest: Option<Digest>| digest.filter(|&digest| digest != empty_digest);
+        let find_digests = |id| {
+            let expected = self.roots.get(&id).map(Object::digest);
+            (id, omit_empty(expected), omit_empty(digests.get(&id).copied()))
+        };
+        ids.into_iter().map(find_digests).collect()
+    }
+}

@@ -39,7 +39,8 @@ pub struct BlockPayload<R = Request> {
 pub struct SelectionHints {
     /// For each replica, how much more work waits there than the selector assumes, in microseconds.
     pub load_corrections_us: Vec<i32>,
-    /// The execution threads of a typical replica.
+    /// The execution threads of a typical replica. In a block without requests, any but 0 says only
+    /// that the proposer has [`crate::Revision::R3`].
     pub thread_count: u16,
     /// The [`crate::SizeClass`] of each ordinary object that the block's requests access, in order.
     pub size_classes: Bytes,

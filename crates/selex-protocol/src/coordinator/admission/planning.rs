@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{
-    AbortVote, Block, BlockPayload, Digest, LocalTime, Report, Request, SelectionHints, Signed,
-    StartNonce, Timestamp,
+    AbortVote, Block, BlockPayload, Digest, LocalTime, Report, Request, Revision, SelectionHints,
+    Signed, StartNonce, Timestamp,
 };
 
 use super::cost::estimate_input_sizes;
@@ -55,6 +55,12 @@ pub(crate) struct PlannedBlock {
 }
 
 impl PlannedBlock {
+    /// Returns the revision of the release that proposed the block, if the block shows it.
+    pub fn find_revision(&self) -> Option<Revision> {
+        let revision = self.requests.first().map(|planned| planned.request.body.get_revision());
+        revision.or((self.hints.thread_count > 0).then_some(Revision::R3))
+    }
+
     pub fn sum_cost_us(&self) -> u64 {
         self.requests.iter().map(|request| request.get_charged_cost_us()).sum()
     }

@@ -87,7 +87,10 @@ impl Admission {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
             requests: requests.iter().map(|planned| &planned.request).collect(),
             hints: match requests.is_empty() {
-                true => SelectionHints::default(),
+                true => SelectionHints {
+                    thread_count: context.state.needs_running_time().into(),
+                    ..SelectionHints::default()
+                },
                 false => SelectionHints {
                     load_corrections_us: contents.load_corrections_us.clone(),
                     thread_count: context.conditions.median_thread_count.min(u16::MAX.into())

@@ -476,3 +476,34 @@ fn proposed_bytes_grow_while_log_writes_are_slow() {
     let slow_delays = order_burst(1000 * MILLISECOND, 20e6 / 8.0 / 3.0);
     assert!(slow_delays.iter().all(|&delay| delay < 2000 * MILLISECOND), "{slow_delays:?}");
 }
+
+#[test]
+fn stop_for_an_upgrade_is_no_running_time_in_a_state_without_sessions() {
+    let mut fixture = Fixture::new();
+    let state = &mut fixture.context.state;
+    (state.control.rules.revision, state.position.sequence) = (Revision::R1, Sequence(5));
+    let stopped_at = state.position.time;
+    fixture.context.block_clock = stopped_at + Duration::from_hours(48);
+    fixture.propose_block();
+    let block = fixture.ancestors.pop().expect("the proposal is not empty");
+    let planned = fixture.admission.unapplied_blocks.pop_front().unwrap();
+    let state = &mut fixture.context.state;
+    state.begin_block(&block, planned.find_revision());
+    let running_time = state.control.rules.get_running_time(block.time);
+    assert!((stopped_at..=stopped_at + Duration::from_secs(1)).contains(&running_time));
+    fixture.propose_block();
+    assert!(fixture.ancestors.is_empty());
+}
+
+#[test]
+fn empty_block_of_an_earlier_release_keeps_the_rules_of_a_state_without_sessions() {
+    let mut fixture = Fixture::new();
+    let state = &mut fixture.context.state;
+    (state.control.rules.revision, state.position.sequence) = (Revision::R1, Sequence(5));
+    let (expected, time) = (state.control.rules.clone(), state.position.time + MILLISECOND);
+    let block =
+        Block { height: Height(1), time, digest: Digest::ZERO, payload: Default::default() };
+    let planned = fixture.admission.begin_final_block(&fixture.context, &block).unwrap();
+    fixture.context.state.begin_block(&block, planned.find_revision());
+    assert_eq!(fixture.context.state.control.rules, expected);
+}

@@ -120,7 +120,7 @@ impl OrderingHalf {
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();
         let had_next_membership = state.control.next_membership.is_some();
-        state.begin_block(&block);
+        state.begin_block(&block, planned.find_revision());
         for report in &planned.reports {
             state.apply_report(self.context.config.cluster, report);
         }

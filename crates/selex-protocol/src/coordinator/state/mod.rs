@@ -94,7 +94,22 @@ impl ReplicatedState {
         self.base = base;
     }
 
-    pub fn begin_block(&mut self, block: &Block) {
+    /// Returns whether only the last block's time shows when an earlier release has stopped. That is
+    /// so after its restore, which keeps expiry times and drops the sessions, until the next request.
+    pub fn needs_running_time(&self) -> bool {
+        self.control.rules.revision < Revision::R2
+            && self.position.sequence > Sequence(0)
+            && self.position.time > Timestamp(0)
+            && self.registry.iter().all(|(_, record)| record.sessions.iter().next().is_none())
+    }
+
+    /// `revision` is that of the block's proposer, if the block shows it.
+    pub fn begin_block(&mut self, block: &Block, revision: Option<Revision>) {
+        if revision >= Some(Revision::R3) && self.needs_running_time() {
+            self.upgrade_rules(Revision::R2);
+            // The first request sets it, since a replay of the history has no blocks.
+            self.control.rules.legacy_key_expiry = Timestamp(u64::MAX);
+        }
         let (height, block_digest, time) = (block.height, block.digest, block.time);
         self.control.rules.advance_running_time(time.duration_since(self.position.time));
         self.position = Position { height, block_digest, time, sequence: self.position.sequence };
@@ -198,6 +213,7 @@ impl ReplicatedState {
         }
         if rules.revision < Revision::R3 && revision >= Revision::R3 {
             rules.unindexed_key_expiry = rules.compute_key_expiry();
+            rules.legacy_key_expiry = rules.legacy_key_expiry.min(rules.unindexed_key_expiry);
         }
         rules.revision = revision;
     }

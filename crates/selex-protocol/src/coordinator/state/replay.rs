@@ -53,9 +53,12 @@ impl RecordReplayer {
         let mut planned = PlannedRequest::new(service, record.request.clone())
             .map(Arc::new)
             .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
-        (state.position.sequence, state.position.time) = (record.sequence, record.time);
-        state.upgrade_rules(body.get_revision());
+        // The replicas derived the running time of an upgrade from blocks and sessions.
+        (state.position.sequence, state.position.time) = (record.sequence, record.running_time);
         state.control.rules.running_time = record.running_time;
+        state.upgrade_rules(body.get_revision());
+        (state.position.time, state.control.rules.running_time) =
+            (record.time, record.running_time);
         state.selector.full_nodes = Vec::from_iter(record.full_node);
         let decision = state.decide_request(service, record.caller, &mut planned);
         let logic_version = state.control.rules.logic_version;

@@ -25,8 +25,8 @@ pub struct CodecError {
 enum CodecErrorKind {
     /// Every client fails to convert the input.
     Invalid,
-    /// This client's directory lacks the key file of a client name.
-    UnresolvedName,
+    /// Another client may convert it: one with the key file of a client name, or of an earlier release.
+    Unresolved,
     ProgramFailed,
 }
 
@@ -40,7 +40,7 @@ impl From<CodecError> for PyErr {
     fn from(CodecError { kind, message }: CodecError) -> Self {
         match kind {
             CodecErrorKind::Invalid => PyValueError::new_err(message),
-            CodecErrorKind::UnresolvedName => PyLookupError::new_err(message),
+            CodecErrorKind::Unresolved => PyLookupError::new_err(message),
             CodecErrorKind::ProgramFailed => PyOSError::new_err(message),
         }
     }
@@ -69,7 +69,7 @@ impl Codec {
                     serde_json::from_str(json).map_err(describe_error)?;
                 operation
                     .resolve_owner(|name| directory.find_client_id(name))
-                    .map_err(|error| CodecErrorKind::UnresolvedName.with_message(error))?;
+                    .map_err(|error| CodecErrorKind::Unresolved.with_message(error))?;
                 Ok(operation.encode().into())
             }
             Self::Program(process) => {
@@ -115,7 +115,7 @@ fn run_conversion(program: &Mutex<CodecProgram>, conversion: &str) -> Result<Str
     let kind = match variant.as_str() {
         "Ok" => return Ok(value.get().into()),
         "Err" => CodecErrorKind::Invalid,
-        "UnresolvedName" => CodecErrorKind::UnresolvedName,
+        "UnresolvedName" | "OutdatedNotation" => CodecErrorKind::Unresolved,
         _ => CodecErrorKind::ProgramFailed,
     };
     Err(kind.with_message(serde_json::from_str(value.get()).unwrap_or(value.to_string())))

@@ -294,6 +294,19 @@ def test_local_failure_of_a_keyed_repeat_is_no_rejection(
                 other.call(operation)
 
 
+def test_outdated_notation_is_a_rejection_only_without_a_key(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    program = tmp_path / "program"
+    program.write_text("""#!/bin/sh\nwhile read _; do echo '{"OutdatedNotation":"old"}'; done\n""")
+    program.chmod(0o700)
+    with selex.Client(cluster.directory, cluster.get_key_path(), program=program) as client:
+        with pytest.raises(selex.ConfigurationError, match="old"):
+            client.call(DEPOSIT, idempotency_key="outdated")
+        with pytest.raises(selex.RejectedError, match="old"):
+            client.call(DEPOSIT)
+
+
 def test_killed_codec_process_is_restarted_without_sigpipe(
     cluster: Cluster, tmp_path: Path
 ) -> None:

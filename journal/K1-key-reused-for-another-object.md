@@ -25,9 +25,12 @@ the writes of one index as a chain, since a client can choose keys that are in o
 If the index has a key and the object's table does not, a restore has omitted that table. The answer is then `IdempotencyKeyUnresolved`, an unknown outcome.
 
 A key that release 0.3 stored is in no index. Its repeats are found, but its reuse for another portfolio is not, until it expires within 24 hours.
+No migration can index it. Its entry has 12 bytes of a hash of the client, the portfolio and the key, from which neither the client nor the key follows. The history has the keys, but replicas
+retain different parts of it, and a restore drops it. That leaves a lookup in every portfolio's table for each keyed request, or refusing every new key for 24 hours. Release 0.3 documented that scope
+of its keys, and a repeat is always found. **Expected to fail:** `key_of_revision_2_conflicts_with_an_operation_on_another_object`.
 
 **Tests.** `key_conflicts_with_an_operation_on_any_other_object`, `shared_write_is_not_proposed_behind_an_unfinished_write_of_its_key_index`, and the
 simulator's oracle, which now has one first use per client and key.
 
 **Cost.** [cost-of-fixes](cost-of-fixes.md) has the figures. A keyed request fetches index nodes unless its executor has them, and writes one more object. A client has up to 256 more objects until it has
-used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests, and a loss [can spread](ledger-2-loss-through-the-key-index.md).
+used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests. The loss of another object [does not spread to it](ledger-2-loss-through-the-key-index.md).

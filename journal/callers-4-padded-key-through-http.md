@@ -15,3 +15,7 @@
 **Not fixed:** If a library or a proxy removes the padding, nothing in the request determines the stored digest. Trying trailing spaces alone would
 take up to 254 lookups per call. A key also holds only one alias, which a quoted or doubly encoded one needs for itself. Release 0.3 applied
 those repeats twice as well. docs/upgrades.md has the step for the 24 hours in which such keys exist.
+
+No migration helps: the entry has only 12 bytes of a hash of the padded text. So the state after `"DEP-17 "` cannot be told from that after `"DEP-16"` with the same payload, except by guessing the padding, which is any sequence of five
+whitespace characters on either side. Refusing each new key as unknown while an earlier entry has the same payload would exclude the repeat. It would also refuse every second deposit of the same amount, under any key,
+for 24 hours after each upgrade. **Expected to fail:** `key_that_release_0_3_stored_with_padding_is_found_without_it`.

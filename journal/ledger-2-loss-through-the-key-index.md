@@ -10,8 +10,12 @@ other portfolio and the market were lost too: about 80 objects, against 2 in rel
 **Fix.** Such a request leaves the node intact, and inserts its key as unresolved. That changes no other key's outcome. It can change the node's later
 digests, so the fingerprints that detect a changed outcome after a restart leave the index out. A restore inserts the same entry.
 
-**Test.** `lost_outcome_does_not_spread_through_the_key_index`. The simulator's oracle lets only that one digest change after a lost outcome.
+If the receipts survive and only the executors restart, the request keeps its outcome, but cannot be executed again. A task in the mode `RebuildKeyIndex` then
+needs only the node's previous version. The lost inputs decided which entry the request inserted, so the task tries each of the three cases against the certified digest: the
+result, a mark for a reply beside the object, or nothing.
 
-**What remains.** If the receipts survive and only the executors restart, the request keeps its outcome, and nothing rebuilds its version of the node. The loss then spreads to
-later keyed requests whose outputs were also only in those executors' memory. `loss_of_certified_versions_does_not_spread_through_the_key_index` shows it. The node follows
-from its previous version and the certified result, so a task that rebuilds only the index would fix it. That is not built.
+**Tests.** `lost_outcome_does_not_spread_through_the_key_index`, `loss_of_certified_versions_does_not_spread_through_the_key_index`,
+`key_index_is_rebuilt_for_each_kind_of_certified_result` and `key_index_survives_the_loss_of_objects_under_keyed_load`. The simulator's oracle accepts no loss of an index node that
+follows from another loss. It lets the node's later digests change only if the lost outcome was not a successful write of an ordinary object.
+
+**Cost.** None within f faults.

@@ -6,17 +6,22 @@
 
 **Cause.** The running time starts at the sessions' last use, and a restore drops the sessions. It then starts at the present block time, which includes the stop.
 
-**Fix.** The tables of release 0.2 are read for 24 hours after the upgrade. An expired entry in them with the request's payload now gives an unknown outcome, so
-the repeat has no effect. Two designs that would correct the time itself were rejected:
+**Fix.** The time before the stop is in the state until the first block after it. While a restored state of release 0.1 or 0.2 has no sessions, proposers mark even an empty block as one of
+this release. The first marked block starts the running time at its predecessor's time. The mark is needed because a replica also applies the earlier release's last blocks again, whose
+roots must not change. A replay of the history has no blocks, so it takes the running time of the upgrade from the first record, and the expiry of the earlier keys is set only then.
 
-- *A time from before the stop.* Such a state has only its block time, which the first block after the stop overwrites. Its format cannot gain a field without changing old roots.
-- *Starting at 0.* Stored expiry times are block times, so old reservations and trade identifiers would last for decades.
+As a second defense, the tables of release 0.2 are read for 24 hours after the upgrade. An expired entry in them with the request's operation gives an unknown outcome.
 
-So the stop still expires such a cluster's keys of shared writes, its reservations, and the identifiers of its netted or cancelled trades. A repeat in
-another notation is not recognized either. The runbook avoids all of this with one call before the stop.
+Starting at 0 was rejected: stored expiry times are block times, so old reservations and trade identifiers would last for decades.
 
-**Tests.** `repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_its_key`.
+**Tests.** `stop_for_an_upgrade_is_no_running_time_in_a_state_without_sessions`, `empty_block_of_an_earlier_release_keeps_the_rules_of_a_state_without_sessions`,
+`repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_its_key` and `write_in_two_notations_applies_once_across_an_upgrade_without_sessions`.
+The case's script, with release 0.2 and a stop of 48 hours, now gets the first reply.
 
-**Cost.** For those 24 hours, any cluster from release 0.2 may give an unknown outcome for a deliberate reuse of an expired key with the same payload.
+**Cost.** For those 24 hours, any cluster from release 0.2 may give an unknown outcome for a deliberate reuse of an expired key with the same operation.
 
-**Expected to fail:** `shared_write_applies_once_across_an_upgrade_without_sessions`, `write_in_two_notations_applies_once_across_an_upgrade_without_sessions`.
+**What remains.** If the earlier release never started the restored cluster, its state has the time 0, and no file of it has the backup's time. So `selex migrate` has nothing to record.
+A faulty first leader can also omit the mark, and release 0.3 sets none. The time since the backup, or the stop, then expires the keys of shared writes, the reservations, and the identifiers of netted or cancelled trades.
+Restoring the backup with this release avoids that.
+
+**Expected to fail:** `shared_write_applies_once_across_an_upgrade_without_sessions`.

@@ -2,6 +2,7 @@
 
 use selex_service::Revision;
 
+use crate::decimal::MAX_SCALE;
 use crate::{Decimal, Operation, get_portfolio_object};
 
 impl Operation {
@@ -14,28 +15,51 @@ impl Operation {
                 *portfolio = get_portfolio_object(portfolio).0.into();
             }
         }
-        let normalize = |number: &mut Decimal| *number = number.normalize();
+        self.list_numbers_mut().into_iter().for_each(|number| *number = number.normalize());
         match &mut self {
-            Self::BookTrade { price: number, .. }
-            | Self::ClearTrade { price: number, .. }
-            | Self::CorrectTrade { price: number, .. }
-            | Self::AdjustCollateral { amount: number, .. }
-            | Self::SetPriceFloor { price_floor: number, .. } => normalize(number),
-            Self::CheckOrder { price, .. } | Self::ReserveMargin { price, .. } => {
-                price.iter_mut().for_each(normalize)
-            }
+            // A stable sort, since the order of two prices of one instrument matters.
             Self::UpdatePrices { prices, .. } => {
-                prices.iter_mut().for_each(|update| normalize(&mut update.price));
-                // A stable sort, since the order of two prices of one instrument matters.
-                prices.sort_by(|left, right| left.instrument.cmp(&right.instrument));
+                prices.sort_by(|left, right| left.instrument.cmp(&right.instrument))
             }
-            Self::ListInstrument { instrument_type, price, multiplier, price_floor, .. } => {
-                instrument_type.make_ascii_lowercase();
-                [price, multiplier].into_iter().chain(price_floor).for_each(normalize);
-            }
+            Self::ListInstrument { instrument_type, .. } => instrument_type.make_ascii_lowercase(),
             Self::GetGroupMargin { portfolios } => portfolios.sort(),
             _ => {}
         }
         self
+    }
+
+    /// Lists the operation and its canonical form, with the numbers padded to each count of decimals.
+    pub(crate) fn list_notations(self) -> Vec<Self> {
+        let mut notations = Vec::new();
+        for base in [self.clone().canonicalize(Revision::CURRENT), self] {
+            for scale in 0..=MAX_SCALE {
+                let mut notation = base.clone();
+                for number in notation.list_numbers_mut() {
+                    *number = number.rescale(scale).unwrap_or(number.normalize());
+                }
+                notations.push(notation);
+            }
+        }
+        notations
+    }
+
+    fn list_numbers_mut(&mut self) -> Vec<&mut Decimal> {
+        match self {
+            Self::BookTrade { price: number, .. }
+            | Self::ClearTrade { price: number, .. }
+            | Self::CorrectTrade { price: number, .. }
+            | Self::AdjustCollateral { amount: number, .. }
+            | Self::SetPriceFloor { price_floor: number, .. } => vec![number],
+            Self::CheckOrder { price, .. } | Self::ReserveMargin { price, .. } => {
+                price.iter_mut().collect()
+            }
+            Self::UpdatePrices { prices, .. } => {
+                prices.iter_mut().map(|update| &mut update.price).collect()
+            }
+            Self::ListInstrument { price, multiplier, price_floor, .. } => {
+                [price, multiplier].into_iter().chain(price_floor).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 }

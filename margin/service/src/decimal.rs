@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::MarginError;
 use crate::varint::{read_varint, write_varint};
 
-const MAX_SCALE: u8 = 18;
+pub(crate) const MAX_SCALE: u8 = 18;
 /// Every decimal of this many significant digits survives a conversion to `f64` and back.
 pub(crate) const MAX_FLOAT_DIGIT_COUNT: u32 = 15;
 

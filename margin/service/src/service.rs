@@ -97,6 +97,11 @@ impl Service for MarginService {
         Some(Operation::decode(payload).ok()?.canonicalize(revision).encode().into())
     }
 
+    fn list_notations(&self, payload: &[u8]) -> Vec<Vec<u8>> {
+        let notations = Operation::decode(payload).into_iter().flat_map(Operation::list_notations);
+        notations.map(|operation| operation.encode().into()).collect()
+    }
+
     fn authorize_watch(&self, caller: Caller) -> Result<(), String> {
         check_suspension(caller).map_err(|error| error.to_string())
     }

@@ -76,3 +76,22 @@ fn keyed_repeat_may_name_its_portfolio_by_its_object() {
         assert_eq!(send_deposit(Revision::CURRENT, repeated_name, "5.0"), expected);
     }
 }
+
+#[test]
+fn notations_have_each_count_of_decimals_and_one_meaning() {
+    let service = Fixture::with_empty_portfolios().service;
+    let encode_prices = |prices: [&str; 2]| {
+        let prices = Vec::from_iter(
+            (0..).zip(prices).map(|(index, price)| json!({"instrument": index, "price": price})),
+        );
+        let operation = json!({"operation": "update_prices", "prices": prices});
+        serde_json::from_value::<Operation>(operation).unwrap().encode().to_vec()
+    };
+    let payload = encode_prices(["250.5000", "7.0"]);
+    let notations = service.list_notations(&payload);
+    for prices in [["250.5", "7"], ["250.5", "7.0"], ["250.50", "7.00"]] {
+        assert!(notations.contains(&encode_prices(prices)), "{prices:?}");
+    }
+    let expected = service.canonicalize_payload(&payload);
+    assert!(notations.iter().all(|notation| service.canonicalize_payload(notation) == expected));
+}

@@ -23,4 +23,13 @@ that table could not grow, and the portfolio's trades failed.
 **What remains.** Nodes are never removed, and expired entries are reclaimed only by insertions into their page. So the quota bounds a client's unexpired keys
 and the growth per day. A client that chooses keys of other nodes each day still adds its quota's bytes each day. A restore refills all quotas.
 
+A request cannot reclaim that space, since it writes only the nodes on its key's path. These designs were calculated, and none was built:
+
+| Design | Why not |
+|---|---|
+| A depth limit for the index, by weight | It bounds a firm's index at 34 GB, and leaves the tables of its portfolios and their trade identifiers unbounded |
+| A quota of nodes per client | Honest use at the full quota needs up to 200,000 nodes, each of which a client can fill to 8 MiB. At the quota, trades fail |
+| A salt in the choice of the node | Every replica needs it to plan a request, so a client can learn it |
+| The order empties a node that no request has written for its longest retention | It would work. But checkpoints, stores and the replay of the history would need versions that no request has written |
+
 **Expected to fail:** `space_of_expired_keys_is_reused_by_keys_of_other_nodes`.

@@ -9,9 +9,16 @@
 **Fix.** A request is new from the block with the start nonce on, and one that waits for 1 s stays unanswered [across a restart](ordered-aborts.md). An accepted result needs f + 1 replicas,
 so `OutcomeLost` now needs f + 1 that may have had one, or a receipt.
 
-**Test.** `request_for_a_lost_object_loses_nothing_else_across_a_restart` (sim).
+Once a write of a lost object has failed, each replica that never had its result saves the object in `abort-votes`. No later request can be executed on it, so those in flight at a stop are rejected too.
+The first attempt saved only a loss that all replicas had stated before they had the request. Under continuous requests that never happens, because the search for each failed write's version is overtaken by the next request.
 
-**Cost.** A lost object already takes more than f faults. If a further replica denies its result, an accepted request can now be rejected, where it was reported as unknown.
-A request still gets `OutcomeLost` if over f replicas end within about a second of its block, since nothing tells it from an accepted one.
+After a restart, each failed write in a chain took about 0.45 s. Its version is now searched for once it has a digest, and an ignored query is repeated after 20 ms, with backoff.
+
+**Tests.** `request_for_a_lost_object_loses_nothing_else_across_a_restart` and `requests_for_a_known_loss_lose_nothing_else_across_an_immediate_power_loss` (sim).
+
+**Cost.** A lost object already takes more than f faults. If a further replica denies its result, an accepted request [can be rejected](keys-1-denied-result-of-a-lost-object.md).
+
+**What remains.** While no write of the object has failed yet, a request still gets `OutcomeLost` if over f replicas end within about a second of its block. The disks are then the same as after its acceptance, with the
+object in the executors' caches. Only a sync between each execution and its reply could tell the two apart, for every request of a cluster without any fault. That was not built; a restore with the archive brings the intact object back.
 
 **Expected to fail:** `request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss`.

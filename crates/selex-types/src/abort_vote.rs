@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ReplicaId, Sequence, Signable, Timestamp};
+use crate::{Digest, ObjectId, ReplicaId, Sequence, Signable, Timestamp};
 
 /// What a replica knows about a request whose execution did not return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,4 +43,7 @@ pub struct AbortVoteState {
     pub first_unanswered: Option<Sequence>,
     /// The latest [`AbortVote::deadline`] for each request.
     pub deadlines: BTreeMap<Sequence, Timestamp>,
+    /// Some lost objects, each with its digest and a request from which on none that names it has
+    /// been executed.
+    pub lost_objects: BTreeMap<ObjectId, (Digest, Sequence)>,
 }

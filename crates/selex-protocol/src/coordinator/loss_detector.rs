@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion, PeerMessage, ReplicaId,
-    ReplicaSet, Sequence, WorkerCommand, WorkerId,
+    Backoff, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion, PeerMessage,
+    ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
 use super::monitor::MAX_LISTED_COUNT;
@@ -25,7 +25,8 @@ use crate::PeerError;
 
 /// A version is searched for once it has been unavailable, under one stable checkpoint, this long.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
-const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
+const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// The versions that one replica may search for at a time.
 const MAX_SEARCH_COUNT: usize = 256;
 
@@ -33,6 +34,7 @@ const MAX_SEARCH_COUNT: usize = 256;
 struct Search {
     entry: ObjectEntry,
     next_query_at: LocalTime,
+    query_backoff: Backoff,
     lacking: ReplicaSet,
     /// The last request that one of `lacking` had applied when it first answered.
     last_applied: Sequence,
@@ -118,6 +120,8 @@ pub(super) struct LossDetector {
     lost: LostVersions,
     /// The last request that [`Self::follow_failed_writes`] has checked.
     checked_sequence: Sequence,
+    /// The outputs of requests with a lost input. Each is searched for once it has a trusted digest.
+    dependent_versions: Vec<ObjectVersion>,
 }
 
 /// What is valid only under one stable checkpoint.
@@ -247,13 +251,23 @@ impl LossDetector {
         self.follow_failed_writes(context, outbox, log);
         if has_new_losses {
             // Otherwise each version in a chain of writes would wait for a worker's report.
-            for stored in log.iter() {
-                if self.lost.find_lost_input(stored).is_some() {
-                    for object in stored.request.plan.iter_writes() {
-                        let key = ObjectVersion { object, version: stored.sequence };
-                        self.open_search(context, log, key, Duration::ZERO);
-                    }
-                }
+            let dependents =
+                log.iter().filter(|stored| self.lost.find_lost_input(stored).is_some());
+            let outputs = dependents.flat_map(|stored| {
+                let version = stored.sequence;
+                stored
+                    .request
+                    .plan
+                    .iter_writes()
+                    .map(move |object| ObjectVersion { object, version })
+            });
+            self.dependent_versions = outputs.collect();
+        }
+        for key in std::mem::take(&mut self.dependent_versions) {
+            match log.get(key.version).map(|producer| producer.tally.get_trusted()) {
+                Some(Some(_)) => self.open_search(context, log, key, Duration::ZERO),
+                Some(None) => self.dependent_versions.push(key),
+                None => {}
             }
         }
         self.send_query(context, outbox, log);
@@ -296,7 +310,7 @@ impl LossDetector {
         let mut versions = Vec::new();
         for (&key, search) in &mut self.round.searches {
             if context.now >= search.next_query_at {
-                search.next_query_at = context.now + QUERY_INTERVAL;
+                search.next_query_at = context.now + search.query_backoff.record_failure();
                 versions.push(key);
             }
         }
@@ -352,7 +366,16 @@ impl LossDetector {
             }
         } else if searches.len() < MAX_SEARCH_COUNT {
             let (lacking, last_applied) = (ReplicaSet::EMPTY, Sequence(0));
-            searches.insert(key, Search { entry, next_query_at, lacking, last_applied });
+            searches.insert(
+                key,
+                Search {
+                    entry,
+                    next_query_at,
+                    query_backoff: QUERY_BACKOFF,
+                    lacking,
+                    last_applied,
+                },
+            );
         }
     }
 

@@ -81,7 +81,7 @@ impl VoteFile {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{Sequence, Timestamp};
+    use selex_types::{ObjectId, Sequence, Timestamp};
 
     use super::*;
 
@@ -94,6 +94,7 @@ mod tests {
             unanswered: [Sequence(7)].into(),
             deadlines,
             first_unanswered: Some(Sequence(8)),
+            lost_objects: [(ObjectId(3), (Digest::ZERO, Sequence(5)))].into(),
         };
         let (file, _) = open_file(1);
         file.save_state(&state).unwrap();

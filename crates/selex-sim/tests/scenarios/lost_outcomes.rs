@@ -88,6 +88,29 @@ fn rejection_for_a_lost_object_is_repeated_after_a_restart() {
 }
 
 #[test]
+fn requests_for_a_known_loss_lose_nothing_else_across_an_immediate_power_loss() {
+    for checkpoint_interval_ms in [200, 10_000] {
+        let mut cluster = Cluster::start(Options { checkpoint_interval_ms, ..Options::new(1) });
+        cluster.wait_for_checkpoint();
+        cluster.lose_object(OBJECT);
+        let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+        for _ in 0..2 {
+            let result = cluster.call_operation(CLIENT, transfer.clone());
+            assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+        }
+        for _ in 0..2 {
+            for _ in 0..100 {
+                cluster.submit_operation(CLIENT, transfer.clone());
+                cluster.run_for(3 * MILLISECOND);
+            }
+            cut_power(&mut cluster);
+            cluster.wait_for_all_answers();
+            assert_only_lost(&mut cluster, &[OBJECT]);
+        }
+    }
+}
+
+#[test]
 fn lost_version_does_not_return_through_an_older_one_with_its_digest() {
     for worker_count in 1..=2 {
         let options = Options { checkpoint_interval_ms: 10_000, worker_count, ..Options::new(1) };

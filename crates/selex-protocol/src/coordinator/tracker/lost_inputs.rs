@@ -32,6 +32,7 @@ impl RequestTracker {
         lost: &LostVersions,
         has_new_losses: bool,
     ) {
+        self.record_failed_writes(outbox);
         if lost.is_empty() {
             return;
         }
@@ -58,11 +59,34 @@ impl RequestTracker {
             {
                 continue;
             }
-            if !input.precedes_request {
-                let cause = self.find_loss_cause(context, stored);
+            let cause = (!input.precedes_request).then(|| self.find_loss_cause(context, stored));
+            if let Some(cause) = cause {
                 self.statements.set_own_cause(context, sequence, cause);
             }
+            if cause.is_none_or(|cause| cause == InputLost)
+                && stored.request.plan.iter_writes().any(|object| object == input.object)
+                && let Some(key) = stored.iter_inputs().find(|key| key.object == input.object)
+                && let Some(entry) = self.log.find_entry(context, key)
+            {
+                self.vote_state.unexecuted_writes.insert(sequence, entry);
+            }
             self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+        }
+    }
+
+    /// A write of a lost object that has failed leaves no version on which a later request can be
+    /// executed. The disk says so, since a restart would otherwise lose the outcomes of those in flight.
+    fn record_failed_writes(&mut self, outbox: &mut Outbox) {
+        for (sequence, input) in std::mem::take(&mut self.vote_state.unexecuted_writes) {
+            let Some(stored) = self.log.get(sequence) else { continue };
+            match stored.tally.get_trusted().filter(|_| stored.tally.is_certified()) {
+                Some(Outcome { result: Err(Failure::ObjectLost(_)), .. }) => {
+                    self.vote_state.record_lost_input(input, sequence);
+                    self.vote_state.start_save(outbox);
+                }
+                Some(_) => {}
+                None => drop(self.vote_state.unexecuted_writes.insert(sequence, input)),
+            }
         }
     }
 
@@ -94,7 +118,11 @@ impl RequestTracker {
     }
 
     fn find_loss_cause(&self, context: &Context, stored: &StoredRequest) -> NoResultCause {
-        if self.is_unanswered(stored.sequence) {
+        let mut inputs = stored.iter_inputs().filter_map(|key| self.log.find_entry(context, key));
+        let follows_loss = inputs
+            .any(|input| self.vote_state.is_lost_before(input, stored.sequence))
+            && !self.fingerprints.is_recorded(stored.sequence);
+        if follows_loss || self.is_unanswered(stored.sequence) {
             return InputLost;
         }
         if self.fingerprints.is_object_lost(stored.sequence) {

@@ -6,10 +6,12 @@
 //! process knows as much. A worker's result of it then waits until the disk no longer lists it.
 //! A process that the service ends lists all that it has not answered, including future requests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use selex_types::{AbortVoteState, LocalTime, Sequence, Timestamp, WorkerEvent, WorkerId};
+use selex_types::{
+    AbortVoteState, LocalTime, ObjectEntry, Sequence, Timestamp, WorkerEvent, WorkerId,
+};
 
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
@@ -17,6 +19,7 @@ use crate::coordinator::{Action, Context, Outbox};
 /// The age at which a request is listed, and the least time between two listings.
 const LISTING_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_COUNT: usize = 4096;
+const MAX_LOST_OBJECT_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct VoteState {
@@ -27,6 +30,8 @@ pub(super) struct VoteState {
     first_unanswered: Option<Sequence>,
     /// The unanswered requests before `first_unanswered`.
     inherited: BTreeSet<Sequence>,
+    /// The undecided writes of a lost object of which this replica never had a result, with that input.
+    pub unexecuted_writes: BTreeMap<Sequence, ObjectEntry>,
     current: AbortVoteState,
     /// The disk has one of these two.
     saved: AbortVoteState,
@@ -52,6 +57,24 @@ impl VoteState {
     /// Ends the promises that no block after the one at `block_time` can use.
     pub fn expire_votes(&mut self, block_time: Timestamp) {
         self.current.deadlines.retain(|_, deadline| *deadline >= block_time);
+    }
+
+    /// Records that this replica executes no request on the lost `input` from `sequence` on.
+    pub fn record_lost_input(&mut self, input: ObjectEntry, sequence: Sequence) {
+        let lost_objects = &self.current.lost_objects;
+        if !self.is_lost_before(input, sequence)
+            && (lost_objects.len() < MAX_LOST_OBJECT_COUNT
+                || lost_objects.contains_key(&input.object))
+        {
+            self.current.lost_objects.insert(input.object, (input.digest, sequence));
+        }
+    }
+
+    /// Returns whether some process of this replica has recorded that for `sequence` or an earlier
+    /// request. Failed writes keep the digest, and an object that was brought back soon has another.
+    pub fn is_lost_before(&self, input: ObjectEntry, sequence: Sequence) -> bool {
+        let recorded = self.current.lost_objects.get(&input.object);
+        recorded.is_some_and(|&(digest, first)| digest == input.digest && first <= sequence)
     }
 
     pub fn remove_worker(&mut self, departed: WorkerId) {
@@ -89,7 +112,7 @@ impl RequestTracker {
         AbortVoteState {
             unanswered: stored.chain(unstored).take(MAX_UNANSWERED_COUNT).collect(),
             first_unanswered: state.first_unanswered.map(|first| first.max(next_sequence)),
-            deadlines: state.current.deadlines.clone(),
+            ..state.current.clone()
         }
     }
 

@@ -131,6 +131,11 @@ pub(crate) fn start_event_loop(name: &str) -> anyhow::Result<Handle> {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return Ok(Handle::current());
     }
+    spawn_event_loop(name)
+}
+
+/// Starts a runtime on a new thread with `name`.
+pub(crate) fn spawn_event_loop(name: &str) -> anyhow::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .thread_name(threads::JOB)
         .on_thread_start(threads::pin_thread)

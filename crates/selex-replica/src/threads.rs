@@ -10,10 +10,12 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 pub(crate) const TRACKING: &str = "tracking";
 pub(crate) const ORDERING: &str = "ordering";
 pub(crate) const AGREEMENT: &str = "agreement";
+/// The thread for clients' handshakes and feeds, in a process with one protocol thread.
+pub(crate) const ACCEPTOR: &str = "acceptor";
 pub(crate) const VERIFIER_PREFIX: &str = "verify-";
 /// The name of the threads for blocking work.
 pub(crate) const JOB: &str = "job";
-/// The four above have a core each.
+/// [`TRACKING`], [`ORDERING`], [`AGREEMENT`] and [`JOB`] have a core each.
 const FIXED_CORE_COUNT: u16 = 4;
 
 /// The core of each thread name.

@@ -93,7 +93,7 @@ impl Connection {
     }
 
     /// Makes the calling task's runtime poll the socket, in place of the one that accepted it.
-    pub(crate) fn move_to_current_runtime(&mut self) -> std::io::Result<()> {
+    pub fn move_to_current_runtime(&mut self) -> std::io::Result<()> {
         let socket = &mut self.stream.get_mut().0.get_mut().0;
         *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())

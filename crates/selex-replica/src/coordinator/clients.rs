@@ -21,9 +21,12 @@ use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
 use selex_types::{
     Answer, ClientMessage, Digest, PublicKey, Query, RateLimiter, ServerMessage, decode, encode,
 };
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::events::{ClientBatch, ClientEvent, ControlEvent, EventSender};
+use crate::process::{CriticalTasks, spawn_event_loop};
+use crate::threads;
 
 const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, 16 << 20);
 /// The bounds on messages that are read but not yet handled.
@@ -94,21 +97,48 @@ impl ClientConnection {
     }
 }
 
+/// A runtime polls its ready tasks in turn, so thousands of connections would leave agreement on the
+/// same thread almost no time. In a runtime with one thread, handshakes and the connections that prove
+/// a key, which are those of feeds and administrators, therefore get another thread.
 pub(super) async fn accept_connections(
+    listener: Listener,
+    service: Arc<dyn Service>,
+    events: EventSender,
+) -> anyhow::Result<ControlEvent> {
+    let caller_runtime = Handle::current();
+    if caller_runtime.runtime_flavor() != RuntimeFlavor::CurrentThread {
+        return run_acceptor(listener, service, events, None).await;
+    }
+    let mut task = CriticalTasks::new();
+    let acceptor = run_acceptor(listener, service, events, Some(caller_runtime));
+    task.spawn_on(acceptor, &spawn_event_loop(threads::ACCEPTOR)?);
+    task.join_next().await.expect("the acceptor was started")?
+}
+
+/// Anonymous connections, which carry the calls, move to `caller_runtime`.
+async fn run_acceptor(
     mut listener: Listener,
     service: Arc<dyn Service>,
     events: EventSender,
+    caller_runtime: Option<Handle>,
 ) -> anyhow::Result<ControlEvent> {
     let shared_budget = Arc::new(Semaphore::new(SHARED_BUDGET_BYTES));
     let mut id = ConnectionId(0);
     loop {
-        let connection = listener.accept().await;
+        let mut connection = listener.accept().await;
         if connection.purpose() != Purpose::Client {
             connection.refuse("this is a client_address, which serves only clients");
             continue;
         }
         id.0 += 1;
         let key = connection.peer_key();
+        let runtime = caller_runtime.as_ref().filter(|_| key.is_none());
+        let _guard = runtime.map(Handle::enter);
+        if runtime.is_some()
+            && let Err(error) = connection.move_to_current_runtime()
+        {
+            tracing::debug!(%error, "a client's socket stays on the acceptor's thread");
+        }
         let (sender, receiver) = connection.split(LIMITS);
         let (reply_cost_ns, close_signal) = Default::default();
         let client = ClientConnection { id, key, sender, reply_cost_ns, close_signal };
@@ -210,5 +240,50 @@ impl Reader {
             self.client.reject_frame(&[], error);
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::time::{ClockId, clock_gettime};
+    use selex_transport::Endpoint;
+    use selex_types::{ClusterId, SecretKey};
+
+    use super::super::events::create_queues;
+    use super::*;
+
+    fn read_thread_cpu_time() -> Duration {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+    }
+
+    #[tokio::test]
+    async fn connecting_feeds_take_little_time_of_a_single_protocol_thread() {
+        const FEED_COUNT: usize = 200;
+        let (cluster, key) = (ClusterId([1; 16]), SecretKey::generate());
+        let listener =
+            Listener::bind(&Endpoint::new(cluster, Some(&key)), "127.0.0.1:0").await.unwrap();
+        let address = listener.local_address().to_string();
+        let (events, mut inbox, _) = create_queues(std::sync::mpsc::channel().1);
+        let service = Arc::new(selex_testing::IncrementService { object_bytes: 1 });
+        tokio::spawn(accept_connections(listener, service, events));
+        let started_at = read_thread_cpu_time();
+        let feeds = spawn_event_loop("feeds").unwrap().spawn(async move {
+            let mut connections = Vec::new();
+            for _ in 0..FEED_COUNT {
+                let endpoint = Endpoint::new(cluster, Some(&SecretKey::generate()));
+                let connection = endpoint.connect(&address, key.public_key(), Purpose::Client);
+                connections.push(connection.await.unwrap().split(LIMITS));
+            }
+            (read_thread_cpu_time(), connections)
+        });
+        let (dialer_time, _connections) = feeds.await.unwrap();
+        let protocol_time = read_thread_cpu_time() - started_at;
+        for _ in 0..FEED_COUNT {
+            assert!(matches!(inbox.clients.recv().await, Some(ClientEvent::Opened(_))));
+        }
+        assert!(
+            protocol_time < dialer_time / 4,
+            "{protocol_time:?}; the dialers took {dialer_time:?}"
+        );
     }
 }

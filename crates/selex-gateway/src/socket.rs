@@ -129,7 +129,7 @@ impl SocketIo {
 
     fn read_input(&mut self, buffer: &mut ReadBuf) -> io::Result<()> {
         // Without input, the age would be that of the previous request.
-        self.socket.try_io(Interest::READABLE, || self.peek_byte())?;
+        self.socket.try_io(Interest::READABLE, || self.peek_input(&mut [0]))?;
         // It precedes the read, which opens the receive window for newer segments.
         let now = Instant::now();
         let age = Duration::from_millis(get_tcp_info(&self.socket)?.tcpi_last_data_recv.into());
@@ -147,12 +147,19 @@ impl SocketIo {
         Ok(())
     }
 
-    fn has_unread_input(&self) -> bool {
-        matches!(self.peek_byte(), Ok(1))
+    /// Some callers send an empty line after a request, which starts no other.
+    fn has_unread_request(&self) -> bool {
+        let mut bytes = [0; 64];
+        self.peek_input(&mut bytes).is_ok_and(|count| {
+            count == bytes.len() || bytes[..count].iter().any(|byte| !b"\r\n".contains(byte))
+        })
     }
 
-    fn peek_byte(&self) -> io::Result<usize> {
-        socket2::SockRef::from(&*self.socket).peek(&mut [MaybeUninit::uninit()])
+    #[expect(unsafe_code, reason = "socket2 peeks only into `MaybeUninit` bytes")]
+    fn peek_input(&self, bytes: &mut [u8]) -> io::Result<usize> {
+        // SAFETY: both slices have one layout, and `peek` writes only initialized bytes.
+        let buffer = unsafe { &mut *(std::ptr::from_mut(bytes) as *mut [MaybeUninit<u8>]) };
+        socket2::SockRef::from(&*self.socket).peek(buffer)
     }
 }
 
@@ -179,7 +186,7 @@ impl AsyncWrite for SocketIo {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         // Input that precedes the response is a pipelined request.
-        self.has_backlog = self.has_unread_input();
+        self.has_backlog = self.has_unread_request();
         while self.socket.poll_write_ready(context)?.is_ready() {
             match self.socket.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -221,6 +228,26 @@ mod tests {
     use super::*;
 
     const IDLE_TIME: Duration = Duration::from_millis(500);
+
+    #[tokio::test]
+    async fn only_input_other_than_empty_lines_before_a_response_dates_the_next_request() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+        for (early_input, is_pipelined) in [("\r\n", false), ("\r\nG", true)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let socket = Arc::new(listener.accept().await.unwrap().0);
+            let mut io = SocketIo::new(socket, StallDetector::default());
+            client.write_all(early_input.as_bytes()).unwrap();
+            sleep(IDLE_TIME).await;
+            io.write_all(b"response").await.unwrap();
+            let started_at = Instant::now();
+            client.write_all(b"request").unwrap();
+            assert!(io.read(&mut [0; 64]).await.unwrap() > 0);
+            let is_dated_early = io.input.lock().received_at < started_at - IDLE_TIME / 2;
+            assert_eq!(is_dated_early, is_pipelined, "{early_input:?}");
+        }
+    }
 
     /// A read consults the stall detector between the segment's age and its bytes, so blocking that
     /// lets a request arrive between the two.

@@ -17,7 +17,7 @@ its round trip plus 200 ms. Further calls, retries and polls wait in the client.
 | Use the length of the send queue | Not built. Buffers in the kernel or in a proxy hide it |
 | Markers, which are polls that a replica answers at once | Chosen. They need no new message |
 
-Calls with under 1 s left go last, or a lasting overload would send each call just before its deadline.
+Calls with under 3 s left go last, or a lasting overload would send each call just before its deadline.
 
 **Tests.** `burst_of_calls_succeeds_on_a_limited_client_link`, in which about 1,650 calls had failed, and
 `limited_client_link_stays_useful_in_a_lasting_overload` (sim).

@@ -7,9 +7,10 @@ use super::congestion::refuse_call;
 use crate::driver::BATCH_SIZE;
 use crate::{PreparedRequest, ResultSender, Waiter};
 
-/// Calls with less time than this are sent last. In a lasting overload, each call would otherwise
-/// leave just before its deadline, and expire on its way.
-const MIN_PREFERRED_LIFETIME: Duration = Duration::from_secs(1);
+/// Calls with less time than this are sent last, the newest first. In a lasting overload, each call
+/// would otherwise leave just before its deadline. It would then expire on its way, or be ordered and
+/// repeated because its answer is late.
+const MIN_PREFERRED_LIFETIME: Duration = Duration::from_secs(3);
 
 impl<S: ResultSender> Tracker<S> {
     /// Sends `request` once the cluster's time is known, and the link's window and its identity's

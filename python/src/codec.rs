@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use pyo3::PyErr;
 use pyo3::exceptions::{PyLookupError, PyOSError, PyValueError};
 use selex_config::ClusterDirectory;
-use selex_margin::{Operation, Reply};
+use selex_margin::{Operation, Reply, normalize_json_numbers};
 use selex_types::Failure;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -65,8 +65,7 @@ impl Codec {
     pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, CodecError> {
         match self {
             Self::Margin(directory) => {
-                let mut operation: Operation =
-                    serde_json::from_str(json).map_err(describe_error)?;
+                let mut operation = parse_operation(json)?;
                 operation
                     .resolve_owner(|name| directory.find_client_id(name))
                     .map_err(|error| CodecErrorKind::Unresolved.with_message(error))?;
@@ -99,6 +98,16 @@ impl Codec {
             _ => failure.to_string(),
         }
     }
+}
+
+fn parse_operation(json: &str) -> Result<Operation, CodecError> {
+    let parse_text = |text: &str| serde_json::from_str(text).map_err(|error| error.to_string());
+    let normalized = normalize_json_numbers(json).map_err(|error| error.to_string());
+    // Earlier releases parsed the numbers without that step.
+    normalized.and_then(|text| parse_text(&text)).map_err(|message| match parse_text(json) {
+        Ok(_) => CodecErrorKind::Unresolved.with_message(message),
+        Err(_) => describe_error(message),
+    })
 }
 
 fn describe_error(error: impl ToString) -> CodecError {

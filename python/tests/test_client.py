@@ -37,10 +37,8 @@ def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Clien
     assert client.call(selex.GetMarket()).risk_classes[0].shocks_bp[:2] == [-1000, 1000]
     for portfolio in "AB":
         assert client.call(selex.OpenPortfolio(portfolio=portfolio, owner="firm-100")).owner == 100
-        assert (
-            client.call(selex.AdjustCollateral(portfolio=portfolio, amount=1000)).margin.excess
-            == 1000
-        )
+        margin = client.call(selex.AdjustCollateral(portfolio=portfolio, amount=1000)).margin
+        assert margin is not None and margin.excess == 1000
 
     assert client.call(selex.CheckOrder(portfolio="A", instrument="ZN", quantity=5)).would_pass
     reservation = selex.ReserveMargin(portfolio="A", order_id=1, instrument="ZN", quantity=5)
@@ -139,7 +137,7 @@ def test_concurrent_asyncio_calls_execute_once(cluster: Cluster, client: selex.C
     async def deposit_concurrently() -> set[int]:
         async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as client:
             replies = await asyncio.gather(*(client.call(DEPOSIT) for _ in range(200)))
-            return {int(reply.margin.collateral) for reply in replies}
+            return {int(reply.margin.collateral) for reply in replies if reply.margin}
 
     for _ in range(2):
         collateral = get_collateral(client)
@@ -165,8 +163,16 @@ def test_unknown_outcome_is_resolved_by_the_same_request(
     assert get_collateral(client) == collateral + 1
 
 
+def test_float_of_over_15_digits_is_refused(client: selex.Client) -> None:
+    deposit = {"operation": "adjust_collateral", "portfolio": 0, "amount": 98765432109876.19}
+    with pytest.raises(selex.RejectedError, match="more than 15 digits"):
+        client.call(deposit)
+    with pytest.raises(selex.ConfigurationError, match="more than 15 digits"):
+        client.call(deposit, idempotency_key="rounded")
+
+
 def test_key_has_one_effect_across_clients(cluster: Cluster, client: selex.Client) -> None:
-    async def repeat_deposit() -> selex.WriteReply:
+    async def repeat_deposit() -> selex.CollateralReply:
         async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as other:
             return await other.call(DEPOSIT, idempotency_key="a")
 

@@ -32,9 +32,13 @@ class PreparedRequest(Generic[_T_co]):
     keep it once it is settled.
     """
 
-    def __init__(self, native: _native.Request, decode_reply: Callable[[Any], _T_co]) -> None:
+    def __init__(
+        self, prepare_native: Callable[[], _native.Request], decode_reply: Callable[[Any], _T_co]
+    ) -> None:
         self._decode_reply = decode_reply
-        self._native = native
+        self._prepare_native = prepare_native
+        self._native = prepare_native()
+        self._is_key_refused = False
         self._is_held_by_caller = True
 
     def _decode_outcome(self, outcome: str) -> _T_co:
@@ -48,6 +52,8 @@ class PreparedRequest(Generic[_T_co]):
             case "unauthorized":
                 raise errors.UnauthorizedError(fields["message"])
             case _ if kind in _REPEATABLE_ERRORS:
+                # Only a refusal for the key quota is ordered. The session would repeat it for ever.
+                self._is_key_refused = kind == "overloaded" and fields["sequence"] is not None
                 raise self._attach_to(_REPEATABLE_ERRORS[kind](fields["message"]))
             case _:
                 raise errors.SelexError(f"the request took effect, but: {fields['message']}")
@@ -55,6 +61,13 @@ class PreparedRequest(Generic[_T_co]):
     def _attach_to(self, error: errors.OutcomeUnknownError) -> errors.OutcomeUnknownError:
         error._request, self._is_held_by_caller = self, True
         return error
+
+    def _renew_if_key_refused(self) -> None:
+        if self._is_key_refused:
+            try:
+                self._native, self._is_key_refused = self._prepare_native(), False
+            except (ValueError, LookupError, OSError) as error:
+                raise errors.ConfigurationError(f"cannot send the request again: {error}") from None
 
     def _finish_call(self) -> None:
         if not self._is_held_by_caller:
@@ -106,14 +119,14 @@ class _BaseClient:
                 text, decode_reply = json.dumps(dict(operation)), _keep_reply
             else:
                 text, decode_reply = _codec.encode_operation(operation), _codec.decode_reply
-            native = self._connection.prepare_request(text, idempotency_key)
+            prepare_native = partial(self._connection.prepare_request, text, idempotency_key)
+            return PreparedRequest(prepare_native, decode_reply)
         except (ValueError, LookupError, OSError) as error:
             is_unknown_name = isinstance(error, LookupError)
             if isinstance(error, ValueError) or (is_unknown_name and idempotency_key is None):
                 raise errors.RejectedError(f"{operation!r} is invalid: {error}") from None
             # Another client may have sent the same operation with this key.
             raise errors.ConfigurationError(f"cannot send {operation!r}: {error}") from None
-        return PreparedRequest(native, decode_reply)
 
     def close(self) -> None:
         """Closes the connections. Calls in progress raise `OutcomeUnknownError`."""
@@ -133,6 +146,7 @@ class _BaseClient:
             request._is_held_by_caller = False
         elif idempotency_key is not None:
             raise TypeError("a prepared request gets its idempotency_key from prepare_request")
+        request._renew_if_key_refused()
         return request
 
     def _get_timeout(self, timeout: float | None) -> float:

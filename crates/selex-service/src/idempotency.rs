@@ -71,9 +71,18 @@ pub(crate) fn execute_once(
         let mut fingerprints = std::iter::once(fingerprint)
             .chain(earlier_revisions.map(compute_canonical_fingerprint));
         if !fingerprints.any(|fingerprint| fingerprint == first_fingerprint) {
-            let may_be_same_operation = context.revision >= Revision::R3
-                && !table.is_table_node()
-                && table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared);
+            let is_indexed = |index: Slot| {
+                index.get_namespace().find_value(&create_view(index), index.key, now).is_some()
+            };
+            let is_ambiguous =
+                || call_service(|| Ok(service.has_ambiguous_earlier_form(payload))) == Ok(true);
+            let may_be_same_operation =
+                slots.index.is_some_and(|index| match table.is_table_node() {
+                    true => !is_indexed(index) && is_ambiguous(),
+                    false => {
+                        table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared)
+                    }
+                });
             if !may_be_same_operation {
                 return fail(Failure::IdempotencyKeyConflict { sequence });
             } else if !is_other_notation(first_fingerprint) {

@@ -101,6 +101,13 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Returns whether a payload that means the same request may have had another canonical form than
+    /// `payload` under [`Revision::R2`]. Its reuse of a key of that revision then has an unknown outcome,
+    /// and is no conflict. Like a plan, the answer is the same in every build.
+    fn has_ambiguous_earlier_form(&self, _payload: &[u8]) -> bool {
+        false
+    }
+
     /// Returns a name for the shared data that a request updated, such as `prices`, if it did. Metrics
     /// show the time since each name's last update. It is called for writes of shared objects only.
     fn name_shared_update(&self, _payload: &[u8], _reply: &[u8]) -> Option<&'static str> {

@@ -3,7 +3,7 @@
 use selex_service::Revision;
 
 use crate::decimal::MAX_SCALE;
-use crate::{Decimal, Operation, get_portfolio_object};
+use crate::{Decimal, Name, Operation, get_portfolio_object};
 
 impl Operation {
     /// Removes the differences between notations of one request. The result is only compared, never
@@ -41,6 +41,16 @@ impl Operation {
             }
         }
         notations
+    }
+
+    /// Returns whether the same request can name its portfolios in a way that is neither this one nor
+    /// by their numbers alone. The hash of a name is below 2^32 for one name in a billion.
+    pub(crate) fn has_ambiguous_portfolios(&self) -> bool {
+        let portfolios = self.list_portfolios();
+        let mut hashed =
+            portfolios.iter().filter(|it| get_portfolio_object(it).0 > u32::MAX.into());
+        !matches!(self, Self::OpenPortfolio { .. })
+            && (hashed.clone().count() > 1 || hashed.any(|it| matches!(it, Name::Number(_))))
     }
 
     fn list_numbers_mut(&mut self) -> Vec<&mut Decimal> {

@@ -97,6 +97,10 @@ impl Service for MarginService {
         Some(Operation::decode(payload).ok()?.canonicalize(revision).encode().into())
     }
 
+    fn has_ambiguous_earlier_form(&self, payload: &[u8]) -> bool {
+        Operation::decode(payload).is_ok_and(|operation| operation.has_ambiguous_portfolios())
+    }
+
     fn list_notations(&self, payload: &[u8]) -> Vec<Vec<u8>> {
         let notations = Operation::decode(payload).into_iter().flat_map(Operation::list_notations);
         notations.map(|operation| operation.encode().into()).collect()

@@ -53,9 +53,14 @@ fn order_of_prices_matters_only_within_one_instrument() {
 fn keyed_repeat_may_name_its_portfolio_by_its_object() {
     let name: Name = parse("GSI-HOUSE-01");
     let number = Name::from(get_portfolio_object(&name).0);
-    for (first_revision, repeated_name) in
-        [(Revision::CURRENT, number), (Revision::R2, name.clone())]
-    {
+    let sequence = Sequence(1);
+    for (first_revision, repeated_name, amount, failure) in [
+        (Revision::CURRENT, &number, "5.0", None),
+        (Revision::R2, &name, "5.0", None),
+        (Revision::R2, &number, "5.0", Some(Failure::IdempotencyKeyUnresolved { sequence })),
+        (Revision::R2, &name, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
+        (Revision::CURRENT, &number, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
+    ] {
         let mut fixture = Fixture::with_futures();
         let (key, client) = (IdempotencyKey::from_text("key"), HOUSE.client);
         let mut send_deposit = |revision, portfolio, amount| {
@@ -72,8 +77,8 @@ fn keyed_repeat_may_name_its_portfolio_by_its_object() {
             outcome.result
         };
         let reply = send_deposit(first_revision, name.clone(), "5.00").unwrap();
-        let expected = Err(Failure::Repeated { sequence: Sequence(1), reply });
-        assert_eq!(send_deposit(Revision::CURRENT, repeated_name, "5.0"), expected);
+        let expected = Err(failure.unwrap_or(Failure::Repeated { sequence, reply }));
+        assert_eq!(send_deposit(Revision::CURRENT, repeated_name.clone(), amount), expected);
     }
 }
 

@@ -135,12 +135,27 @@ impl Watchdog {
         progress.elapsed_time += CHECK_INTERVAL;
         let retry_count = self.guard.retry_count.load(Relaxed);
         let attempt = Attempt { retry_count, ..Attempt::default() };
-        if cpu_time.saturating_sub(progress.initial_cpu_time) >= attempt.get_cpu_time_limit() {
-            self.guard.end_process(fingerprint, AttemptRecord::ExceededCpuLimit);
-        } else if progress.elapsed_time >= attempt.get_elapsed_time_limit() {
-            self.guard.end_process(fingerprint, AttemptRecord::Hung);
+        let used_cpu_time = cpu_time.saturating_sub(progress.initial_cpu_time);
+        if let Some(record) = classify_timeout(attempt, used_cpu_time, progress.elapsed_time) {
+            self.guard.end_process(fingerprint, record);
         }
     }
+}
+
+/// Returns `None` while `attempt` is within its limits.
+///
+/// With under half a core, the limit on elapsed time comes first in every retry. So the cause is
+/// judged by the initial limit on CPU time, within which every correct execution ends.
+fn classify_timeout(
+    attempt: Attempt,
+    cpu_time: Duration,
+    elapsed_time: Duration,
+) -> Option<AttemptRecord> {
+    if cpu_time < attempt.get_cpu_time_limit() && elapsed_time < attempt.get_elapsed_time_limit() {
+        return None;
+    }
+    let is_service_failure = cpu_time >= Attempt::default().get_cpu_time_limit();
+    Some(if is_service_failure { AttemptRecord::ExceededCpuLimit } else { AttemptRecord::Hung })
 }
 
 /// Watches the tasks of `guard` until `thread` ends.
@@ -199,4 +214,29 @@ fn read_clock(clock: libc::clockid_t) -> Duration {
     // SAFETY: `time` is writable, and an invalid clock leaves it unchanged.
     unsafe { libc::clock_gettime(clock, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::AttemptRecord::{ExceededCpuLimit, Hung};
+
+    use super::*;
+
+    /// Returns the records of four attempts of an endless loop that gets `core_share` of a core.
+    fn list_records(core_share: f64) -> [AttemptRecord; 4] {
+        [0, 1, 2, 3].map(|retry_count| {
+            let attempt = Attempt { retry_count, ..Attempt::default() };
+            let mut times = (1..).map(|check_count| CHECK_INTERVAL * check_count);
+            times
+                .find_map(|time| classify_timeout(attempt, time.mul_f64(core_share), time))
+                .unwrap()
+        })
+    }
+
+    #[test]
+    fn endless_loop_is_a_failure_of_the_service_also_on_a_shared_core() {
+        assert_eq!(list_records(1.0), [ExceededCpuLimit; 4]);
+        assert_eq!(list_records(0.2), [Hung, Hung, ExceededCpuLimit, ExceededCpuLimit]);
+        assert_eq!(list_records(0.01), [Hung; 4]);
+    }
 }

@@ -66,7 +66,7 @@ pub enum Health {
     Overloaded,
     /// No request, or only some, can be accepted.
     Outage(Outage),
-    /// Too few replicas answer. The cluster may be down, or only this observer may be cut off.
+    /// Too few replicas answer for a call to be sent. The cluster may be down, or only this observer may be cut off.
     Unknown,
 }
 
@@ -237,7 +237,7 @@ impl ClusterStatus {
             Health::Unknown => {
                 let count = self.replicas.iter().filter(|report| report.status.is_some()).count();
                 format!(
-                    "UNKNOWN: {count} of {replica_count} replicas answer, and too few of them agree. \
+                    "UNKNOWN: {count} of {replica_count} replicas answer, and too few of them serve requests. \
                      The cluster is down, or this machine cannot reach it."
                 )
             }
@@ -274,6 +274,12 @@ impl Reports<'_> {
     /// so an outage is reported only if progress is not.
     fn evaluate_health(&self) -> Health {
         if self.is_confirmed(|status| status.progress.outage.is_none()) {
+            // A client sends no call without the block times of 2f + 1 voting replicas. One that
+            // applies blocks also stops voting for moments, whenever it has to fetch one.
+            let is_available = |status: &ReplicaStatus| status.is_voting || is_ordering(status);
+            if self.count_claims(is_available) < self.quorums.strong() {
+                return Health::Unknown;
+            }
             let is_overloaded = self.is_confirmed(|status| status.progress.is_overloaded);
             return if is_overloaded { Health::Overloaded } else { Health::Serving };
         }

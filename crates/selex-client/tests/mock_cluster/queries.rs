@@ -50,6 +50,23 @@ async fn one_faulty_replica_changes_only_its_own_row() {
 }
 
 #[test]
+fn health_is_unknown_without_the_voting_replicas_that_a_call_needs() {
+    let unreachable = Err(QueryError::Timeout { replica: ReplicaId(3), timeout: LONG_TIMEOUT });
+    let fetching = ReplicaStatus { is_voting: false, ..create_status() };
+    let mut stalled = fetching.clone();
+    stalled.progress.outage = Some(Outage::NotOrdering);
+    for (third_report, expected) in [
+        (Ok(create_status()), Health::Serving),
+        (Ok(fetching), Health::Serving),
+        (Ok(stalled), Health::Unknown),
+        (unreachable.clone(), Health::Unknown),
+    ] {
+        let reports = [Ok(create_status()), Ok(create_status()), third_report, unreachable.clone()];
+        assert_eq!(ClusterStatus::compare_reports(reports.into()).health, expected);
+    }
+}
+
+#[test]
 fn claims_of_a_weak_quorum_count() {
     let mut statuses = vec![create_status(); 10];
     for status in &mut statuses[..4] {

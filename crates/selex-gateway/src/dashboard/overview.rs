@@ -116,10 +116,7 @@ impl Overview {
         }
         self.history.retain(|point| LocalTime(point.time_us) + HISTORY_DURATION > sampled_at);
         // Clients queue and end calls themselves after refusals, and without 2f + 1 connections.
-        let reachable_count =
-            status.replicas.iter().filter(|report| report.status.is_some()).count();
-        let is_each_call_sent =
-            status.health == Health::Serving && reachable_count > 2 * status.max_fault_count;
+        let is_each_call_sent = status.health == Health::Serving;
         let replica_refusals_per_s = get_rate(|activity| Some(activity.refused_count as f64));
         self.history.push_back(Point {
             time_us: sampled_at.0,

@@ -1,12 +1,16 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
 
-use selex_types::{ArchivedRange, HistoryItem, QueryResponse, Sequence};
+use std::time::Duration;
+
+use selex_types::{ArchivedRange, HistoryItem, LocalTime, QueryResponse, Sequence};
 
 use super::{History, count_bytes};
 use crate::coordinator::Requester;
 
 /// Acknowledgements that may wait for one write. A further one gets no response.
 const MAX_CONFIRMATION_COUNT: usize = 64;
+/// The time for an acknowledgement to reach the peers, and for their earlier inventories to expire.
+const ACKNOWLEDGEMENT_TTL: Duration = Duration::from_secs(10);
 
 /// The responses that wait until the archiver's position in them is synced.
 #[derive(Default)]
@@ -30,6 +34,7 @@ impl History {
         if !self.has_archiver_reported {
             return;
         }
+        self.acknowledgement_expires_at = None;
         // Of several archivers, the most advanced one shows which records are safe.
         self.set_archived_sequence(
             range
@@ -53,16 +58,22 @@ impl History {
         None
     }
 
-    /// Takes the archiver's position from the peers, since this replica may have been down or have
-    /// lost its disk while the archiver is away.
-    pub(super) fn adopt_archived_sequence(&mut self) {
+    /// Takes the archiver's position from the peers, since this replica may have missed an
+    /// acknowledgement or a detachment, or have lost its disk while the archiver is away.
+    pub(super) fn adopt_archived_sequence(&mut self, now: LocalTime) {
         // Right after a detachment, the peers' inventories still name the archiver.
-        if self.has_archiver_reported {
+        if self.has_archiver_reported
+            && now < *self.acknowledgement_expires_at.get_or_insert(now + ACKNOWLEDGEMENT_TTL)
+        {
             return;
         }
         let (known, confirmed) =
             (self.index.get_archived_sequence(), self.inventories.get_archived_sequence());
-        if confirmed > known || (known.is_some() && self.inventories.is_archiver_detached(known)) {
+        let is_detached = known.is_some_and(|sequence| match self.has_archiver_reported {
+            true => self.inventories.is_detachment_confirmed(sequence),
+            false => self.inventories.is_archiver_detached(known),
+        });
+        if confirmed > known || is_detached {
             self.set_archived_sequence(confirmed);
         }
     }

@@ -120,6 +120,8 @@ pub(super) struct History {
     queued_metadata: HistoryMetadata,
     /// The latest acknowledgement since this replica started has set the archiver's position.
     has_archiver_reported: bool,
+    /// Until then, that acknowledgement overrides the peers' inventories. The next inventory sets it.
+    acknowledgement_expires_at: Option<LocalTime>,
     /// The position of an archiver that lacks records which this replica has released.
     passed_archived_sequence: Option<Sequence>,
     confirmations: Confirmations,
@@ -179,6 +181,7 @@ impl History {
             metadata,
             queued_metadata: metadata,
             has_archiver_reported: false,
+            acknowledgement_expires_at: None,
             passed_archived_sequence: None,
             confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),

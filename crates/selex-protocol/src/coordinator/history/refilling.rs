@@ -34,7 +34,7 @@ impl History {
         now: LocalTime,
     ) {
         self.inventories.insert(sender, inventory, now);
-        self.adopt_archived_sequence();
+        self.adopt_archived_sequence(now);
     }
 
     /// Takes a peer's response to a request for the records through a sequence number.

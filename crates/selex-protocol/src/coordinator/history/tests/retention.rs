@@ -66,6 +66,28 @@ fn stale_inventories_do_not_undo_a_detachment() {
 }
 
 #[test]
+fn missed_detachment_or_attachment_is_adopted_from_the_peers() {
+    for (range, reports, expected) in
+        [(Some(create_range(0, 15)), &[][..], None), (None, &[20; 9], Some(20))]
+    {
+        let mut fixture = create_complete_fixture();
+        fixture.history.acknowledge_archive(range);
+        assert_ne!(report_archiver(&mut fixture, reports), expected);
+        fixture.run_for(10 * SECOND);
+        assert_eq!(report_archiver(&mut fixture, reports), expected);
+    }
+}
+
+#[test]
+fn peers_that_have_released_unarchived_records_do_not_detach_the_archiver() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(create_range(0, 15)));
+    fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(31));
+    fixture.run_for(20 * SECOND);
+    assert_eq!(report_archiver(&mut fixture, &[]), Some(15));
+}
+
+#[test]
 fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 15)));

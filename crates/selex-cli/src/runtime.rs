@@ -22,3 +22,24 @@ pub fn block_on_until_signal<T>(
         }
     })
 }
+
+/// Makes SIGINT and SIGTERM call `clean_up` on another thread, and then end the process with status 1.
+/// It is for blocking commands, which cannot be dropped.
+pub(crate) fn exit_on_signal(clean_up: fn()) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _context = runtime.enter();
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        });
+        clean_up();
+        crate::eprintln!("error: interrupted by a signal");
+        std::process::exit(1);
+    })?;
+    Ok(())
+}

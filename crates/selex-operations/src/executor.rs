@@ -20,10 +20,10 @@ use selex_store::{Loaded, ObjectStore};
 use selex_types::{
     Digest, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Outcome, Sequence,
 };
-use tempfile::TempDir;
 
 use crate::backup::ObjectIndex;
 use crate::error::{OperationError, Result};
+use crate::scratch::ScratchDirectory;
 
 const CACHE_BYTES: u64 = 256 << 20;
 
@@ -41,14 +41,12 @@ pub(crate) struct VersionStore {
     // Dropped before `directory`.
     store: ObjectStore,
     cache: Cache<ObjectVersion, Object, ObjectWeighter>,
-    directory: TempDir,
+    directory: ScratchDirectory,
 }
 
 impl VersionStore {
     pub fn create(parent: &Path, bucket_count: u16) -> Result<Self> {
-        let directory = TempDir::with_prefix_in("selex-replay-", parent);
-        let directory =
-            directory.map_err(OperationError::from_io("create a directory in", parent))?;
+        let directory = ScratchDirectory::create(parent)?;
         // One shard, since a shard's capacity limits the size of a cached object.
         let options = quick_cache::OptionsBuilder::new()
             .shards(1)

@@ -12,6 +12,7 @@ mod file;
 mod remote;
 mod replay;
 mod restore;
+mod scratch;
 mod trust;
 
 pub use archive::{Archive, Archiver, ArchiverMonitor, Attachment, AuditSummary};
@@ -21,3 +22,4 @@ pub use error::{OperationError, format_objects};
 pub use remote::{CheckpointReader, RemoteCluster};
 pub use replay::{RecoveredState, ReplayOptions};
 pub use restore::{LostObjectPolicy, OmittedObject, RestoredCluster, load_state, restore_cluster};
+pub use scratch::remove_scratch_directories;

@@ -36,10 +36,11 @@ pub fn run_command(
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
         let status = wait_for_reports(&connection.client, sequence).await?;
         let (command, voters) = if force {
-            (AdminCommand::AbortRequest { sequence }, "2f + 1 replicas")
+            (AdminCommand::AbortRequest { sequence }, "2f + 1 replicas".into())
         } else {
             let replicas = select_excluded_replicas(&status, sequence)?;
-            (AdminCommand::ExcludeFromAbort { sequence, replicas }, "all reachable replicas")
+            let voters = format!("all replicas except {replicas:?}");
+            (AdminCommand::ExcludeFromAbort { sequence, replicas }, voters)
         };
         connection.client.call_admin(&identity, command).await?;
         println!(
@@ -71,12 +72,17 @@ async fn wait_for_reports(client: &Client, sequence: Sequence) -> anyhow::Result
     }
 }
 
-/// Returns the unreachable replicas, if all others report that they have never answered the request.
+/// Returns the replicas that cannot vote, because they are unreachable or have no worker that reports
+/// the request. All others must report that they have never answered it.
 fn select_excluded_replicas(
     status: &ClusterStatus,
     sequence: Sequence,
 ) -> anyhow::Result<ReplicaSet> {
     let uncertain = find_replicas(status, |report| !report.unanswered_requests.contains(&sequence));
+    let workerless = find_replicas(status, |report| {
+        report.worker_count == 0 && !report.interrupted_requests.contains(&sequence)
+    });
+    let uncertain = uncertain.difference(workerless);
     ensure!(
         uncertain.is_empty(),
         "a client may have accepted a result of request {sequence}: replicas {uncertain:?} do not \
@@ -84,7 +90,7 @@ fn select_excluded_replicas(
          ended. Use --force only if its caller has no result and the service never returns"
     );
     let unreachable = status.replicas.iter().filter(|report| report.status.is_none());
-    Ok(unreachable.map(|report| report.replica).collect())
+    Ok(workerless.union(unreachable.map(|report| report.replica).collect()))
 }
 
 /// Returns the reachable replicas whose report `is_selected` accepts.
@@ -95,4 +101,34 @@ fn find_replicas(
     let reports = status.replicas.iter();
     let selected = reports.filter(|report| report.status.as_ref().is_some_and(&is_selected));
     selected.map(|report| report.replica).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::ReplicaId;
+
+    use super::*;
+
+    #[test]
+    fn replica_without_a_worker_is_excluded_unless_it_reports_the_request() {
+        let sequence = Sequence(7);
+        let create_report = |worker_count, is_interrupted: bool, is_unanswered: bool| {
+            Ok(ReplicaStatus {
+                worker_count,
+                interrupted_requests: Vec::from_iter(is_interrupted.then_some(sequence)),
+                unanswered_requests: Vec::from_iter(is_unanswered.then_some(sequence)),
+                ..ReplicaStatus::default()
+            })
+        };
+        for (last_report, expected) in [
+            (create_report(0, false, false), Some(ReplicaSet::single(ReplicaId(3)))),
+            (create_report(0, true, true), Some(ReplicaSet::EMPTY)),
+            (create_report(0, true, false), None),
+            (create_report(1, false, false), None),
+        ] {
+            let reports = [vec![create_report(1, true, true); 3], vec![last_report]].concat();
+            let status = ClusterStatus::compare_reports(reports);
+            assert_eq!(select_excluded_replicas(&status, sequence).ok(), expected);
+        }
+    }
 }

@@ -1,7 +1,11 @@
 //! `selex add-worker`: creates a worker's directory, and authorizes its key in `replica.toml`.
 
-use anyhow::Context;
-use selex_config::{AuthorizedWorker, ProcessId, WorkerSettings};
+use std::fs::File;
+
+use anyhow::{Context, ensure};
+use selex_config::{
+    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings,
+};
 use selex_replica::{allocate_ports, provide_process_key};
 use selex_types::{PublicKey, ReplicaId, WorkerId};
 
@@ -29,6 +33,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, replica, address, metrics_address, public_key } = arguments;
     let directory = cluster.get_directory();
+    let _lock = lock_settings(&directory, replica)?;
     let mut replica_settings = directory.load_replica(replica)?;
     let used_ids = replica_settings.list_worker_ids();
     let is_unused = |&id: &WorkerId| {
@@ -46,6 +51,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             )
         }
     };
+    check_address_unused(&directory, replica, &replica_settings, &address)?;
     let process = ProcessId::worker(replica, id);
     let settings = WorkerSettings { address, metrics_address, ..WorkerSettings::default() };
     directory.save_worker(replica, id, &settings)?;
@@ -61,5 +67,35 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         directory.get_process_path(process).display()
     );
     println!("Start it with: selex worker --cluster {path} --replica {replica} --worker {id}");
+    Ok(())
+}
+
+/// Waits for other commands that add a worker to `replica`. It locks the coordinator's directory,
+/// because a save replaces `replica.toml`.
+fn lock_settings(directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<File> {
+    let path = directory.get_process_path(ProcessId::coordinator(replica));
+    let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
+    lock.with_context(|| format!("cannot lock {}", path.display()))
+}
+
+/// Checks the embedded worker, and the authorized ones whose directories have not been moved.
+fn check_address_unused(
+    directory: &ClusterDirectory,
+    replica: ReplicaId,
+    settings: &ReplicaSettings,
+    address: &str,
+) -> anyhow::Result<()> {
+    ensure!(
+        settings.embedded_worker.as_ref().is_none_or(|worker| worker.address != address),
+        "the embedded worker of replica {replica} already has the address {address}"
+    );
+    for &AuthorizedWorker { id, .. } in &settings.workers {
+        ensure!(
+            !directory.load_worker(replica, id).is_ok_and(|worker| worker.address == address),
+            "worker {id} already has the address {address}, so nothing was changed; start it from \
+             {}, or first delete its entry from `workers` in replica.toml",
+            directory.get_process_path(ProcessId::worker(replica, id)).display()
+        );
+    }
     Ok(())
 }

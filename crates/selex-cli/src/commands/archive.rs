@@ -67,12 +67,15 @@ pub fn run_command(
         last_sequence >= Some(until_sequence),
         "interrupted before request {until_sequence} was archived"
     );
-    let base_sequence = Archive::open(&output, None)?.base_sequence();
+    let archive = Archive::open(&output, None)?;
+    let base_sequence = archive.base_sequence();
     anyhow::ensure!(
         until_sequence == Sequence(0) || until_sequence > base_sequence,
         "request {until_sequence} is not in the archive, which starts after request {base_sequence}"
     );
-    Ok(())
+    // The file that has the request may be missing or damaged.
+    let previous_sequence = Sequence(until_sequence.0.saturating_sub(1));
+    archive.read_records(previous_sequence, until_sequence, |_, _| Ok(()))
 }
 
 fn describe_other_archive(sequence: Sequence) -> String {

@@ -1,9 +1,9 @@
 //! `selex keygen`: creates a key on the machine that will use it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
-use selex_config::{ClientKey, save_secret_key};
+use anyhow::bail;
+use selex_config::{ClientKey, load_secret_key, save_secret_key};
 use selex_types::{ClientId, SecretKey};
 
 #[derive(clap::Args)]
@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(Arguments { path, client }: Arguments) -> anyhow::Result<()> {
-    ensure!(!path.exists(), "{} exists; a key is never overwritten", path.display());
+    check_key_file_absent(&path)?;
     let key = SecretKey::generate();
     let public_key = key.public_key();
     match client {
@@ -24,4 +24,19 @@ pub fn run_command(Arguments { path, client }: Arguments) -> anyhow::Result<()> 
         None => save_secret_key(&path, &key)?,
     }
     crate::output::print_line(public_key)
+}
+
+/// The error has the public key of an existing file, which an interrupted command may not have used.
+pub(super) fn check_key_file_absent(path: &Path) -> anyhow::Result<()> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let message = format!("{} exists; a key is never overwritten", path.display());
+    let Ok(key) = load_secret_key(path) else { bail!(message) };
+    let owner = ClientKey::load(path).map(|key| format!(" for client {}", key.client));
+    bail!(
+        "{message}. If an interrupted command created it{}, continue with --public-key {}",
+        owner.unwrap_or_default(),
+        key.public_key()
+    )
 }

@@ -3,11 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use selex_config::{ClusterConfig, ClusterDirectory};
-use selex_operations::{Archive, Backup, LostObjectPolicy, RecoveredState, ReplayOptions};
+use selex_operations::{
+    Archive, Backup, LostObjectPolicy, RecoveredState, ReplayOptions, remove_scratch_directories,
+};
 use selex_service::ServiceFactory;
 use selex_types::Sequence;
 
 use crate::progress::Progress;
+use crate::runtime::exit_on_signal;
 
 #[derive(clap::Args)]
 pub struct SourceArgument {
@@ -86,8 +89,10 @@ impl RecoveryArguments {
     }
 }
 
-/// Runs [`RecoveredState::replay_archive`] with a progress bar.
+/// Runs [`RecoveredState::replay_archive`] with a progress bar. From then on, SIGINT and SIGTERM
+/// remove its scratch directory before they end the process.
 pub fn replay_archive(backup: Backup, options: &ReplayOptions) -> anyhow::Result<RecoveredState> {
+    exit_on_signal(remove_scratch_directories)?;
     let progress = Progress::new("requests");
     Ok(RecoveredState::replay_archive(backup, options, |done, total| {
         progress.set_counts(done, total)

@@ -71,8 +71,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT).await?;
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
-        directory.save_cluster(&cluster)?;
+        // The old replica is already excluded, so this file must not keep the new one from starting.
+        let update_result = directory.save_cluster(&cluster);
         output_directory.save_cluster(&cluster)?;
+        if let Err(error) = update_result {
+            eprintln!("warning: {error}; replace it with a copy of {output}/cluster.toml");
+        }
         println!(
             "Replica {replica} has a new key from epoch {epoch} on. The old one counts for nothing."
         );

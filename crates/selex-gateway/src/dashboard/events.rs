@@ -35,11 +35,19 @@ pub(super) struct EventLog {
 }
 
 impl EventLog {
-    /// Returns an empty log if `path` does not exist.
+    /// Returns an empty log if `path` does not exist, or is an empty or truncated file. Any other
+    /// content is an error, because a save would overwrite it.
     pub fn load(path: &Path) -> io::Result<Self> {
-        match std::fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            result => Ok(serde_json::from_slice(&result?)?),
+        let bytes = match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            result => result?,
+        };
+        match serde_json::from_slice(&bytes) {
+            Err(error) if error.is_eof() && path.is_file() => {
+                tracing::warn!(path = %path.display(), "discarding the truncated event file");
+                Ok(Self::default())
+            }
+            result => Ok(result?),
         }
     }
 
@@ -159,6 +167,20 @@ mod tests {
             assert_eq!(log.events.iter().filter(|event| **event == expected).count(), 1);
             log.save(path.clone()).unwrap();
         }
+    }
+
+    #[test]
+    fn truncated_event_file_is_discarded_and_another_file_is_refused() {
+        let mut log = EventLog::default();
+        log.add_event(1, "an event".into());
+        let (bytes, file) =
+            (serde_json::to_vec(&log).unwrap(), tempfile::NamedTempFile::new().unwrap());
+        for byte_count in 0..bytes.len() {
+            std::fs::write(&file, &bytes[..byte_count]).unwrap();
+            assert_eq!(EventLog::load(file.path()).unwrap().events, []);
+        }
+        std::fs::write(&file, "version = 1\n").unwrap();
+        assert!(EventLog::load(file.path()).is_err());
     }
 
     #[test]

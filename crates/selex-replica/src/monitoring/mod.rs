@@ -36,6 +36,8 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Lets a supervisor distinguish its child from another process that has the address.
+pub(crate) const PROCESS_ID_HEADER: &str = "selex-process-id";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// A process's readiness and metrics at one moment.
@@ -171,6 +173,7 @@ impl<R: HealthReport> Handler<R> {
 fn create_response(status: StatusCode, text: &str) -> Response<String> {
     let mut response = Response::new(format!("{text}\n"));
     *response.status_mut() = status;
+    response.headers_mut().insert(PROCESS_ID_HEADER, std::process::id().into());
     response
 }
 

@@ -7,9 +7,25 @@ use selex_types::ReplicaId;
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
+use crate::monitoring::PROCESS_ID_HEADER;
+
 /// Fails with the reasons unless `/readyz` succeeds at `metrics_address`.
 pub fn check_readiness(metrics_address: &str) -> anyhow::Result<()> {
-    check_response(create_agent().get(format!("http://{metrics_address}/readyz")).call()).map(drop)
+    check_process_readiness(metrics_address, None)
+}
+
+/// Like [`check_readiness`], but also fails if another process than `process_id` responds.
+pub(super) fn check_process_readiness(
+    metrics_address: &str,
+    process_id: Option<u32>,
+) -> anyhow::Result<()> {
+    let response = create_agent().get(format!("http://{metrics_address}/readyz")).call()?;
+    let responder_id = response.headers().get(PROCESS_ID_HEADER);
+    ensure!(
+        process_id.is_none_or(|expected| responder_id == Some(&expected.into())),
+        "another process listens on its metrics_address {metrics_address}"
+    );
+    check_response(Ok(response)).map(drop)
 }
 
 /// Returns the text of `/metrics`.

@@ -221,7 +221,11 @@ impl LocalCluster {
     pub fn check_readiness(&self) -> anyhow::Result<()> {
         for process in self.list_running_processes() {
             if let Some(address) = self.directory.load_metrics_address(process)? {
-                check_readiness(&address).with_context(|| format!("{process} is not ready"))?;
+                // Another program may be a wrapper, or a release that reports no process identifier.
+                let process_id =
+                    self.get_process_id(process).filter(|_| self.options.program.is_none());
+                control::check_process_readiness(&address, process_id)
+                    .with_context(|| format!("{process} is not ready"))?;
             }
         }
         Ok(())

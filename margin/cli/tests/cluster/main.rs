@@ -16,6 +16,7 @@ mod idempotency;
 mod import_export;
 mod lifecycle;
 mod recovery;
+mod repetition;
 mod restore;
 mod scrub;
 mod status;

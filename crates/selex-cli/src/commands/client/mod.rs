@@ -4,11 +4,12 @@ mod list;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use selex_client::{CallError, Client, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
 use selex_types::{AdminCommand, ClientId, PublicKey, SecretKey};
 
+use super::keygen::check_key_file_absent;
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::runtime::block_on;
 use crate::{Application, ClientTemplate};
@@ -150,7 +151,7 @@ impl NewKey {
     ) -> anyhow::Result<()> {
         let key = match &self.new_key_file {
             Some(path) => {
-                ensure!(!path.exists(), "{} exists; a key is never overwritten", path.display());
+                check_key_file_absent(path)?;
                 let key = ClientKey { client: id, key: SecretKey::generate() };
                 key.save(path).map(|()| key.key.public_key())?
             }

@@ -122,3 +122,38 @@ fn session_from_a_clock_that_is_hours_ahead_locks_no_one_out() {
         cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     }
 }
+
+/// Makes calls at each age of the client's report of the time, while block clocks slew back at 2%.
+/// Each request reaches the replicas 10 ms after `timeout`, and the oracle checks its block's time.
+fn delay_calls_while_clocks_slew(timeout: Duration) {
+    for step_count in 80..130 {
+        let mut cluster = start_cluster(1);
+        let replicas = cluster.get_replicas();
+        replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, SECOND));
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        for step in 1..=step_count {
+            cluster.run_for(100 * MILLISECOND);
+            let skew = SECOND - step * 2 * MILLISECOND;
+            replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, skew));
+        }
+        let request = prepare_write(&mut cluster, CLIENT);
+        replicas.iter().for_each(|replica| cluster.pause_replica(replica));
+        cluster.send_request(&request, timeout);
+        cluster.run_for(timeout + 10 * MILLISECOND);
+        replicas.iter().for_each(|replica| cluster.resume_replica(replica));
+        cluster.run_for(SECOND);
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn call_is_not_ordered_after_its_timeout_while_clocks_slew() {
+    delay_calls_while_clocks_slew(500 * MILLISECOND);
+}
+
+/// See journal/client-3-short-timeout-while-clocks-slew.md.
+#[test]
+#[should_panic(expected = "is out of order, late, or contradicts its rejection")]
+fn call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew() {
+    delay_calls_while_clocks_slew(100 * MILLISECOND);
+}

@@ -9,7 +9,25 @@ Like an HTTP caller, it repeated each call at once after a timeout of 4 s, as a 
 
 The backlog of about 4,000 calls drained at 80 and 40 a second, which is all the spare capacity. In the first run, 19,200 keys took 74,456 requests, of which only 19,214 were ordered.
 
-**Cause.** Unknown. A shortage of executors alone did not cause it, since the excess expired before it was ordered. Ordered repeats need answers that arrive after the timeout, as from
-a coordinator or gateway without CPU time, which the simulator does not model.
+**Reproduced in part** on real processes, at load averages of 100 to 240. Ten replicas got keyed deposits through a gateway for 40 s, and were all paused for 8 s. As in the recorder, each call
+was repeated after 50 ms, with timeouts that grew from 0.5 to 4 s. Each row is one run, and the other load makes them noisy.
 
-**Fix and test.** None.
+| Cores of all replicas, offered rate | Build | Ordered repeats, of all ordered requests | Longest wait |
+|---|---|---|---|
+| 3, 500/s | `f913109` | 2% | 12.5 s |
+| 2 with the gateway, 600/s | Release 0.3; `f913109` | 1%; 1% | 33 s; 47 s |
+| The same, on a busier machine | `f913109`; with the window | 7%; 7% | over 60 s each |
+| 2, 600/s | With the window of [callers-6](callers-6-burst-on-the-clients-link.md), two runs | 1%; 6% | 11 s; 52 s, with 16 s without an answer |
+| 1, 450/s, which exceeds its capacity | `f913109`, two runs | 19%; 15% | 50 s; over 60 s |
+| | With the window, three runs | 33%; 24%; 12% | over 60 s |
+| | And calls with under 3 s left are sent last, two runs | 18%; 8% | over 60 s |
+| | And a call that times out halves the congestion window | 16% | over 60 s, with 8 s without an answer |
+
+So the overload ends wherever the cluster has spare capacity. Without any, a tenth to a third of its work is repeats, and all builds had seconds without an answer.
+
+**Cause.** A request is ordered, but answered after its timeout. Admission's estimate misses a coordinator without CPU time, and pools held up to 2,000 requests at 300/s. Where metrics were sampled, few blocks
+became final during the gaps. The gap of 16 s had no samples, and did not recur in three runs with them.
+
+**Fix.** None. Halving the window did not help, and calls for one blocked object would then limit all calls of their identity. It was not kept.
+
+**Test.** None: the simulator charges no CPU time for coordinators.

@@ -7,3 +7,7 @@
 **Cause.** The client advances a report of the time with its monotonic clock for up to 5 s, so it can be 100 ms ahead. A last attempt expires only a quarter of the timeout early.
 By reading, a leader that dates its block 100 ms ahead has the same effect, since replicas report the later of that time and their clocks.
 
+**Fix.** None was tried. A least margin of 100 ms would leave shorter calls no time at all. The next thing to try is to hold such a call until 2f + 1 reports are younger than 12.5 times its
+timeout, and to have replicas report their block clocks alone.
+
+**Test.** `call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew` in crates/selex-sim/tests/scenarios/deadlines.rs, expected to fail.

@@ -59,22 +59,28 @@ impl DominanceTracker {
         self.excess_bytes = self.excess_bytes.saturating_sub(allowed_bytes as u64).min(max_bytes);
     }
 
-    /// Returns the client whose excess is over half of `max_bytes`, if the history has `byte_count`
-    /// bytes that nearly fill it, and another client's call after `released_sequence`.
-    pub fn find_dominant_client(
-        &self,
+    /// Returns the client whose excess is over half of `max_bytes`, if it displaces records: no archiver
+    /// protects them, the history has `byte_count` bytes that nearly fill it, and it has another
+    /// client's call after `released_sequence`.
+    ///
+    /// Otherwise the excess stays at that limit. A refusal thus lasts only as long as the client's rate
+    /// needs for the records of its last checkpoints, and does not grow with the history's size.
+    pub fn update_dominant_client(
+        &mut self,
+        has_archiver: bool,
         byte_count: u64,
         max_bytes: u64,
         released_sequence: Sequence,
     ) -> Option<ClientId> {
-        let has_other_call = |client: &ClientId| {
-            let mut calls = self.latest_calls.iter().flatten();
-            calls.any(|(caller, sequence)| caller != client && *sequence > released_sequence)
-        };
+        let mut calls = self.latest_calls.iter().flatten();
+        let has_other_call = calls
+            .any(|&(caller, sequence)| Some(caller) != self.client && sequence > released_sequence);
         let is_nearly_full = byte_count > max_bytes - max_bytes / 4;
-        self.client
-            .filter(|_| is_nearly_full && self.excess_bytes > max_bytes / 2)
-            .filter(has_other_call)
+        let max_excess_bytes = max_bytes / 2;
+        if has_archiver || !is_nearly_full || !has_other_call {
+            self.excess_bytes = self.excess_bytes.min(max_excess_bytes);
+        }
+        self.client.filter(|_| self.excess_bytes > max_excess_bytes)
     }
 }
 
@@ -91,7 +97,7 @@ mod tests {
     fn measure_rates<const COUNT: usize>(clients: [(u16, usize); COUNT]) -> [usize; COUNT] {
         let (mut tracker, mut byte_counts) = (DominanceTracker::default(), [0; COUNT]);
         for second in 1..=86_400 {
-            let dominant = tracker.find_dominant_client(MAX_BYTES, MAX_BYTES, Sequence(0));
+            let dominant = tracker.update_dominant_client(false, MAX_BYTES, MAX_BYTES, Sequence(0));
             let records = (0..).map(ClientId).zip(clients.map(|(_, rate)| rate));
             let records = Vec::from_iter(records.filter(|&(client, _)| Some(client) != dominant));
             for &(client, byte_count) in &records {
@@ -133,16 +139,41 @@ mod tests {
 
     #[test]
     fn client_is_not_limited_while_it_displaces_no_record() {
-        let mut tracker = DominanceTracker::default();
-        tracker.record_call(ClientId(1), Sequence(1));
-        tracker.record_call(ClientId(0), Sequence(2));
-        let records = [(ClientId(0), MAX_BYTES as usize)];
-        tracker.add_records(records.into_iter(), Timestamp(0), MAX_BYTES, |_| 1);
-        let find_client = |byte_count, released| {
-            tracker.find_dominant_client(byte_count, MAX_BYTES, Sequence(released))
+        let find_client = |has_archiver, byte_count, released| {
+            let mut tracker = DominanceTracker::default();
+            tracker.record_call(ClientId(1), Sequence(1));
+            tracker.record_call(ClientId(0), Sequence(2));
+            let records = [(ClientId(0), MAX_BYTES as usize)];
+            tracker.add_records(records.into_iter(), Timestamp(0), MAX_BYTES, |_| 1);
+            tracker.update_dominant_client(has_archiver, byte_count, MAX_BYTES, Sequence(released))
         };
-        assert_eq!(find_client(MAX_BYTES, 0), Some(ClientId(0)));
-        assert_eq!(find_client(MAX_BYTES / 3 * 2, 0), None);
-        assert_eq!(find_client(MAX_BYTES, 1), None);
+        assert_eq!(find_client(false, MAX_BYTES, 0), Some(ClientId(0)));
+        assert_eq!(find_client(true, MAX_BYTES, 0), None);
+        assert_eq!(find_client(false, MAX_BYTES / 3 * 2, 0), None);
+        assert_eq!(find_client(false, MAX_BYTES, 1), None);
+    }
+
+    #[test]
+    fn refusal_does_not_charge_for_records_that_displaced_nothing() {
+        const RATE: usize = 640_000;
+        // The other client calls while the history fills, or long after it is full.
+        for other_call_second in [1, 10_000] {
+            let (mut tracker, mut byte_count) = (DominanceTracker::default(), 0);
+            let (mut dominant, mut refused_s, mut max_refused_s) = (None, 0, 0);
+            for second in 1..=20_000 {
+                if second == other_call_second {
+                    tracker.record_call(ClientId(1), Sequence(second));
+                }
+                let record = dominant.is_none().then_some((ClientId(0), RATE));
+                byte_count = (byte_count + record.map_or(0, |_| RATE as u64)).min(MAX_BYTES);
+                let time = Timestamp(0) + Duration::from_secs(second);
+                tracker.add_records(record.into_iter(), time, MAX_BYTES, |_| 1);
+                dominant =
+                    tracker.update_dominant_client(false, byte_count, MAX_BYTES, Sequence(0));
+                refused_s = if dominant.is_some() { refused_s + 1 } else { 0 };
+                max_refused_s = max_refused_s.max(refused_s);
+            }
+            assert_eq!(max_refused_s, 9, "one second at ten times the allowed rate");
+        }
     }
 }

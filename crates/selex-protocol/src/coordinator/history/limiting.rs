@@ -20,8 +20,9 @@ impl History {
         let byte_count = self.index.get_byte_count()
             + count_bytes(self.queued_chunks.iter().chain(chunks)) as u64;
         let released = self.index.get_released_sequence();
-        let client = self.dominance.find_dominant_client(byte_count, max_bytes, released);
-        let client = client.filter(|_| self.index.get_archived_sequence().is_none());
+        let has_archiver = self.index.get_archived_sequence().is_some();
+        let client =
+            self.dominance.update_dominant_client(has_archiver, byte_count, max_bytes, released);
         if std::mem::replace(&mut self.dominant_client, client) != client
             && let Some(client) = client
         {

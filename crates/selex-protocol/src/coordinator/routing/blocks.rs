@@ -95,7 +95,7 @@ impl TrackingHalf {
             |tracker, (request, ordered, call)| {
                 traffic.record_request(context, &request, &ordered.result_slot);
                 let body = &request.request.body;
-                if matches!(body.command, Command::Service(_)) {
+                if matches!(body.command, Command::Service(_)) && ordered.decision.is_ok() {
                     history.record_call(body.id.client, ordered.sequence);
                 }
                 tracker.store_request(context, outbox, request, ordered, call, block.is_late)

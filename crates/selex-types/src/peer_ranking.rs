@@ -29,6 +29,8 @@ impl Default for PeerRecord {
 #[derive(Clone, Debug)]
 pub struct PeerRanking<K> {
     records: BTreeMap<K, PeerRecord>,
+    /// Whether two adjacent peers belong to one replica, and thus count once for the timeout.
+    is_same_group: fn(&K, &K) -> bool,
     min_timeout: Duration,
     max_timeout: Duration,
     timeout: Duration,
@@ -37,11 +39,17 @@ pub struct PeerRanking<K> {
 impl<K: Copy + Ord> PeerRanking<K> {
     /// Creates a ranking whose timeout starts at `min_timeout`, and stays within both limits.
     pub fn new(min_timeout: Duration, max_timeout: Duration) -> Self {
-        Self { records: BTreeMap::new(), min_timeout, max_timeout, timeout: min_timeout }
+        let (records, timeout) = (BTreeMap::new(), min_timeout);
+        Self { records, is_same_group: K::eq, min_timeout, max_timeout, timeout }
+    }
+
+    /// Makes the peers for which `is_same_group` holds count as one. They must be adjacent in the order of `K`.
+    pub fn group_peers(self, is_same_group: fn(&K, &K) -> bool) -> Self {
+        Self { is_same_group, ..self }
     }
 
     /// Returns how long to wait for one peer before also asking the next. It is the median over the
-    /// peers, so that a minority of slow or faulty ones cannot raise it.
+    /// groups of peers, so that a minority of slow or faulty ones cannot raise it.
     pub fn get_timeout(&self) -> Duration {
         self.timeout
     }
@@ -72,12 +80,13 @@ impl<K: Copy + Ord> PeerRanking<K> {
         } else {
             record.estimate = Some((sample, sample / 2));
         }
-        let estimates = self.records.values().filter_map(|record| record.estimate);
-        let mut timeouts: Vec<_> =
-            estimates.map(|(mean, deviation)| mean + 4 * deviation).collect();
-        let middle = (timeouts.len() - 1) / 2;
-        self.timeout =
-            (*timeouts.select_nth_unstable(middle).1).clamp(self.min_timeout, self.max_timeout);
+        let estimates = self.records.iter().filter_map(|(&peer, record)| {
+            record.estimate.map(|(mean, deviation)| (peer, mean + 4 * deviation))
+        });
+        let mut timeouts: Vec<_> = estimates.collect();
+        let groups = timeouts.chunk_by_mut(|left, right| (self.is_same_group)(&left.0, &right.0));
+        let mut medians: Vec<_> = groups.map(select_median).collect();
+        self.timeout = select_median(&mut medians).1.clamp(self.min_timeout, self.max_timeout);
     }
 
     /// Records a timeout or a failed link. Failures during one penalty count once.
@@ -97,6 +106,10 @@ impl<K: Copy + Ord> PeerRanking<K> {
     pub fn retain_peers(&mut self, is_kept: impl Fn(K) -> bool) {
         self.records.retain(|&peer, _| is_kept(peer));
     }
+}
+
+fn select_median<K: Copy>(timeouts: &mut [(K, Duration)]) -> (K, Duration) {
+    *timeouts.select_nth_unstable_by_key((timeouts.len() - 1) / 2, |&(_, timeout)| timeout).1
 }
 
 #[cfg(test)]

@@ -31,8 +31,11 @@ impl Sources {
             own_address,
             cluster: None,
             owners: Vec::new(),
-            rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT]
-                .map(|minimum| PeerRanking::new(minimum, MAX_TIMEOUT)),
+            // A faulty replica can announce more workers than all others have.
+            rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(|minimum| {
+                PeerRanking::<WorkerAddress>::new(minimum, MAX_TIMEOUT)
+                    .group_peers(|left, right| left.replica == right.replica)
+            }),
         }
     }
 
@@ -122,4 +125,30 @@ impl Sources {
 fn is_announced(directory: &Directory, source: WorkerAddress) -> bool {
     let workers = directory.workers.get(source.replica.index());
     workers.is_some_and(|workers| workers.iter().any(|info| info.id == source.worker))
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::WorkerId;
+
+    use super::*;
+
+    #[test]
+    fn many_slow_workers_of_one_replica_do_not_raise_the_timeout() {
+        let create_address = |replica, worker| WorkerAddress {
+            replica: ReplicaId(replica),
+            worker: WorkerId(worker),
+        };
+        let mut sources = Sources::new(create_address(0, 0));
+        let ranking = sources.get_ranking(false);
+        for _ in 0..20 {
+            for replica in [1, 3] {
+                ranking.record_response(create_address(replica, 0), Duration::from_millis(1));
+            }
+            for worker in 0..8 {
+                ranking.record_response(create_address(2, worker), ranking.get_timeout());
+            }
+        }
+        assert_eq!(ranking.get_timeout(), MIN_FOREGROUND_TIMEOUT);
+    }
 }

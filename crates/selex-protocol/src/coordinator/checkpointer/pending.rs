@@ -32,6 +32,8 @@ pub(crate) struct PendingCheckpoint {
     pub(super) unsent_claims: Option<Claims>,
     /// Each replica's vote for this root.
     votes: Vec<Option<Signed<CheckpointVote>>>,
+    /// The replicas that have voted for another root.
+    pub(super) dissenters: ReplicaSet,
     /// It has 2f + 1 votes.
     pub(super) is_certified: bool,
     /// Votes that also have f + 1 holders for every bucket.
@@ -55,6 +57,7 @@ impl PendingCheckpoint {
             session_bytes,
             unsent_claims: Some(Claims::default()),
             votes: vec![None; snapshot.control().membership.members.len()],
+            dissenters: ReplicaSet::EMPTY,
             is_certified: false,
             stable_certificate: None,
             snapshot,
@@ -100,12 +103,17 @@ impl PendingCheckpoint {
 
     pub(super) fn remove_voter(&mut self, voter: ReplicaId) {
         self.votes[voter.index()] = None;
+        self.dissenters.remove(voter);
     }
 
     /// Counts a verified vote for this height.
     pub(super) fn count_vote(&mut self, context: &Context, vote: Signed<CheckpointVote>) {
         let known = &mut self.votes[vote.body.voter.index()];
-        if vote.body.root != self.snapshot.root() || !is_newer_vote(&vote, known.as_ref()) {
+        if vote.body.root != self.snapshot.root() {
+            self.dissenters.insert(vote.body.voter);
+            return;
+        }
+        if !is_newer_vote(&vote, known.as_ref()) {
             return;
         }
         *known = Some(vote);

@@ -79,7 +79,7 @@ impl Agreement {
 
 impl Cluster {
     /// Returns the leader of the model agreement's next round.
-    pub fn get_next_leader(&self) -> ReplicaId {
+    fn get_next_leader(&self) -> ReplicaId {
         ReplicaId((self.agreement.round % self.members.len()) as u8)
     }
 

@@ -91,13 +91,27 @@ fn start_cluster_with_late_receipts() -> Cluster {
     cluster
 }
 
-/// Crashes an executor of `operation`. A late replica that leads selects itself, and its substitutes
-/// would then hide the crash. So this waits until the next leader is another one.
-fn crash_required_executor(cluster: &mut Cluster, operation: &Operation) {
-    while get_ranked(cluster, 0..3).contains(cluster.get_next_leader()) {
-        cluster.call_operation(CLIENT, operation.clone()).unwrap();
+/// Returns the latency of the first call that waits for a silent executor which is not yet suspected.
+/// The selector may choose other executors, so the call is repeated. The late replicas become silent
+/// too, or their replies would stand in for that executor's.
+fn measure_wait_for_silent_executor(cluster: &mut Cluster, operation: &Operation) -> Duration {
+    for replica in get_ranked(cluster, 0..3).iter() {
+        cluster.add_behavior(replica, Withhold::drop_all(Traffic::Receipts));
+        cluster.add_behavior(replica, Withhold::drop_all(Traffic::Replies));
     }
-    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let silent = cluster.rank_replicas(OBJECT)[2];
+    let count_substitutions =
+        |cluster: &Cluster| cluster.get_status(silent).counters.escalated_request_count;
+    let measure_wait = |_| {
+        let previous_count = count_substitutions(cluster);
+        let request = cluster.submit_operation(CLIENT, operation.clone());
+        let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+        // As a late executor's substitute, it is replaced only after a second timeout.
+        let is_executor = count_substitutions(cluster) == previous_count;
+        assert!(latency < 200 * MILLISECOND, "{latency:?}");
+        (is_executor && latency > 30 * MILLISECOND).then_some(latency)
+    };
+    (0..100).find_map(measure_wait).expect("no call has waited for the silent executor")
 }
 
 #[test]
@@ -113,10 +127,7 @@ fn receipts_just_inside_the_timeout_do_not_raise_it() {
             let max_count = if cluster.now() < suspected_at { 0 } else { previous_count + 2 };
             assert!(count_escalations(&cluster) <= max_count, "{operation:?}");
         }
-        // This replica is not suspected, so the next request waits for one whole timeout.
-        crash_required_executor(&mut cluster, &operation);
-        let request = cluster.submit_operation(CLIENT, operation);
-        let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+        let latency = measure_wait_for_silent_executor(&mut cluster, &operation);
         assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
     }
 }
@@ -144,10 +155,7 @@ fn receipts_just_inside_the_timeout_move_executions_and_demote_no_one() {
         |rank| cluster.get_status(cluster.rank_replicas(OBJECT)[rank]).counters.execution_count;
     assert!(2 * count_executions(0) < count_executions(2));
     // The load has not raised the timeout.
-    crash_required_executor(&mut cluster, &Operation::read(OBJECT));
-    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
-    // The lower bound shows that the crashed replica was an executor.
-    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    let latency = measure_wait_for_silent_executor(&mut cluster, &Operation::read(OBJECT));
     assert!((80 * MILLISECOND..200 * MILLISECOND).contains(&latency), "{latency:?}");
 }
 

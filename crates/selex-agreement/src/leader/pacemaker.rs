@@ -197,17 +197,19 @@ impl Pacemaker {
         }
     }
 
-    /// Records the leader's proposal, and how long work had to wait for it.
-    pub fn record_peer_proposal(&mut self, view: u64, has_payload: bool, now: Instant) {
+    /// Records the leader's proposal, and how long work had to wait for it. `has_payload` is `None` if
+    /// the block has not arrived.
+    pub fn record_peer_proposal(&mut self, view: u64, has_payload: Option<bool>, now: Instant) {
         // An empty block leaves the work waiting, so it counts as late.
-        let omission = if has_payload { Duration::ZERO } else { self.get_busy_interval() };
+        let omission =
+            if has_payload == Some(false) { self.get_busy_interval() } else { Duration::ZERO };
         let due_at = self.work_since.take().map_or(now, |work_since| {
             let latest = now.checked_sub(omission).unwrap_or(now);
             self.get_earliest_proposal().max(work_since).min(latest)
         });
         self.record_proposal(view, due_at);
         self.last_proposal_at = now;
-        if has_payload {
+        if has_payload == Some(true) {
             self.record_activity(now);
         }
     }
@@ -274,8 +276,7 @@ impl Pacemaker {
     /// The leader stays busy for longer than its followers, so that they never expect too much.
     fn is_leader_busy(&self) -> bool {
         self.get_busy_since(self.view.entered_at, 2).is_some()
-            || self.suspicion.has_rejoining_peer()
-            || self.suspicion.count_abandoning(self.view.position) > 0
+            || self.suspicion.has_waiting_peer(self.view.position)
     }
 
     /// Returns the longest time between this replica's frames, if its followers expect any.

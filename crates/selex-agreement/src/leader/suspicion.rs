@@ -220,8 +220,15 @@ impl Suspicion {
         headers.filter(|header| header.is_abandoning && is_in_term(header.position)).count()
     }
 
-    pub fn has_rejoining_peer(&self) -> bool {
-        self.iterate_headers().any(|(_, header)| header.is_rejoining)
+    /// Returns whether a peer needs the views after `position` soon, because it is rejoining or wants to
+    /// abandon the term. A peer that lags does not count: more views would lengthen the queue of its link.
+    pub fn has_waiting_peer(&self, position: Position) -> bool {
+        let previous = Position { view: position.view.saturating_sub(1), ..position };
+        self.iterate_headers().any(|(_, header)| {
+            let is_abandoning =
+                header.is_abandoning && get_term(header.position.view) == get_term(position.view);
+            (header.is_rejoining || is_abandoning) && header.position >= previous
+        })
     }
 
     /// Iterates over the latest headers of the peers that are not silent.

@@ -1,9 +1,11 @@
 //! Heartbeats and announcements for the peers, and the directory for the workers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    Directory, Heartbeat, LocalTime, PeerMessage, RecoveryStatus, StartNonce, WorkerCommand,
+    Directory, Heartbeat, LocalTime, PeerMessage, RecoveryStatus, ReplicaId, StartNonce,
+    WorkerCommand,
 };
 
 use super::{Context, Outbox};
@@ -16,14 +18,24 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Announcer {
     next_heartbeat_at: LocalTime,
     next_announcement_at: LocalTime,
+    /// When each peer's last heartbeat arrived, and its nonce.
+    last_heartbeats: BTreeMap<ReplicaId, (LocalTime, Option<StartNonce>)>,
     /// What the workers were last told.
     directory: Option<Box<Directory>>,
 }
 
 impl Announcer {
-    /// Repeats the announcement soon, for a peer that may have missed it.
-    pub fn schedule_announcement(&mut self, context: &Context) {
-        self.next_announcement_at = self.next_announcement_at.min(context.now + HEARTBEAT_INTERVAL);
+    /// Repeats the announcement soon if `peer` may have missed it, because it has started or was silent.
+    /// For a peer that only lags, repeats would lengthen the queue of its link.
+    pub fn record_heartbeat(&mut self, context: &Context, peer: ReplicaId, heartbeat: &Heartbeat) {
+        let previous = self.last_heartbeats.insert(peer, (context.now, heartbeat.start_nonce));
+        if previous.is_none_or(|(received_at, nonce)| {
+            context.now >= received_at + context.config.tuning.suspicion_silence
+                || (heartbeat.start_nonce.is_some() && heartbeat.start_nonce != nonce)
+        }) {
+            self.next_announcement_at =
+                self.next_announcement_at.min(context.now + HEARTBEAT_INTERVAL);
+        }
     }
 
     /// Tells the workers now, and the peers at the next tick, that this replica's workers changed.

@@ -116,7 +116,7 @@ impl FailureDetector {
         }
     }
 
-    pub fn is_responsive(&self, context: &Context, peer: ReplicaId) -> bool {
+    fn is_responsive(&self, context: &Context, peer: ReplicaId) -> bool {
         self.faults[peer.index()].get_silence(context.now) < context.config.tuning.suspicion_silence
     }
 

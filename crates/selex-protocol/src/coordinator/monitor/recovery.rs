@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    Digest, Height, LocalTime, RecoveryStatus, ReplicaId, ReplicaSet, StartNonce,
+    Digest, Heartbeat, Height, LocalTime, RecoveryStatus, ReplicaId, ReplicaSet, StartNonce,
     find_unrecovered_replicas,
 };
 
@@ -24,11 +24,19 @@ enum Start {
     Ordered(Height),
 }
 
+struct PeerStart {
+    nonce: StartNonce,
+    /// The last final block that had `nonce`.
+    ordered_height: Height,
+    /// A heartbeat since the last proposal needs a block with `nonce`, so its peer has not stopped.
+    is_due: bool,
+}
+
 pub(crate) struct RecoveryMonitor {
     start: Start,
     start_count: u64,
-    /// The nonces in the heartbeats since the last proposal, so none is from a peer that has stopped.
-    peer_nonces: BTreeMap<ReplicaId, Option<StartNonce>>,
+    /// The peers whose last heartbeat had a nonce.
+    peer_starts: BTreeMap<ReplicaId, PeerStart>,
     next_proposal_at: LocalTime,
 }
 
@@ -37,7 +45,7 @@ impl RecoveryMonitor {
         Self {
             start: Start::Unordered(create_nonce(context, 0)),
             start_count: 0,
-            peer_nonces: BTreeMap::new(),
+            peer_starts: BTreeMap::new(),
             // The first proposal then has the nonces of all replicas that started together.
             next_proposal_at: context.now + PROPOSAL_INTERVAL,
         }
@@ -57,8 +65,16 @@ impl RecoveryMonitor {
         }
     }
 
-    pub fn record_heartbeat(&mut self, peer: ReplicaId, nonce: Option<StartNonce>) {
-        self.peer_nonces.insert(peer, nonce);
+    /// A nonce is ordered again only if `peer` has skipped its block. Each payload raises the block
+    /// rate for a while, so repeats would keep a peer behind a slow link from ever reaching that block.
+    pub fn record_heartbeat(&mut self, peer: ReplicaId, heartbeat: &Heartbeat) {
+        let previous = self.peer_starts.remove(&peer);
+        if let Some(nonce) = heartbeat.start_nonce {
+            let previous = previous.filter(|previous| previous.nonce == nonce);
+            let ordered_height = previous.map_or(Height(0), |previous| previous.ordered_height);
+            let is_due = heartbeat.applied_height >= ordered_height;
+            self.peer_starts.insert(peer, PeerStart { nonce, ordered_height, is_due });
+        }
     }
 
     /// Returns the nonces for this replica's next proposal.
@@ -66,8 +82,11 @@ impl RecoveryMonitor {
         if context.now < self.next_proposal_at {
             return Vec::new();
         }
-        let nonces = std::mem::take(&mut self.peer_nonces).into_values().flatten();
-        let nonces: Vec<_> = nonces.chain(self.get_unordered_nonce()).collect();
+        let own_nonce = self.get_unordered_nonce();
+        let starts = self.peer_starts.values_mut();
+        let nonces =
+            starts.filter_map(|start| std::mem::take(&mut start.is_due).then_some(start.nonce));
+        let nonces: Vec<_> = nonces.chain(own_nonce).collect();
         if !nonces.is_empty() {
             self.next_proposal_at = context.now + PROPOSAL_INTERVAL;
         }
@@ -78,6 +97,9 @@ impl RecoveryMonitor {
     pub fn record_block(&mut self, height: Height, nonces: &[StartNonce]) {
         if self.get_unordered_nonce().is_some_and(|nonce| nonces.contains(&nonce)) {
             self.start = Start::Ordered(height);
+        }
+        for start in self.peer_starts.values_mut().filter(|start| nonces.contains(&start.nonce)) {
+            (start.ordered_height, start.is_due) = (height, false);
         }
     }
 
@@ -133,15 +155,33 @@ mod tests {
         let mut monitor = RecoveryMonitor::new(&context);
         monitor.record_block(Height(1), monitor.get_unordered_nonce().as_slice());
         let nonce = StartNonce(Digest::ZERO);
+        let heartbeat = Heartbeat { start_nonce: Some(nonce), ..Heartbeat::default() };
         for _ in 0..2 {
             context.now = context.now + PROPOSAL_INTERVAL;
-            monitor.record_heartbeat(ReplicaId(3), Some(nonce));
+            monitor.record_heartbeat(ReplicaId(3), &heartbeat);
             assert_eq!(monitor.select_nonces(&context), [nonce]);
         }
-        monitor.record_heartbeat(ReplicaId(3), Some(nonce));
+        monitor.record_heartbeat(ReplicaId(3), &heartbeat);
         for expected in [&[][..], &[nonce], &[]] {
             assert_eq!(monitor.select_nonces(&context), expected);
             context.now = context.now + PROPOSAL_INTERVAL;
+        }
+    }
+
+    #[test]
+    fn ordered_nonce_is_proposed_again_only_if_its_peer_has_skipped_the_block() {
+        let mut context = create_context(1);
+        let mut monitor = RecoveryMonitor::new(&context);
+        monitor.record_block(Height(1), monitor.get_unordered_nonce().as_slice());
+        let nonce = StartNonce(Digest::ZERO);
+        let heartbeat = Heartbeat { start_nonce: Some(nonce), ..Heartbeat::default() };
+        monitor.record_heartbeat(ReplicaId(3), &heartbeat);
+        monitor.record_block(Height(5), &[nonce]);
+        for (height, expected) in [(4, &[][..]), (5, &[nonce])] {
+            context.now = context.now + PROPOSAL_INTERVAL;
+            let heartbeat = Heartbeat { applied_height: Height(height), ..heartbeat };
+            monitor.record_heartbeat(ReplicaId(3), &heartbeat);
+            assert_eq!(monitor.select_nonces(&context), expected);
         }
     }
 }

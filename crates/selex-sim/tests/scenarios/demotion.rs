@@ -37,9 +37,13 @@ fn f_false_reporters_demote_no_one_until_they_go_silent() {
     let reporters = ReplicaSet::all(2);
     reporters.iter().for_each(|reporter| cluster.add_behavior(reporter, FalseReports));
     cluster.run_workload(6 * SECOND, 20);
-    let replicas = &cluster.get_stable_snapshot().control().replicas;
-    assert!(replicas[2..].iter().all(|record| record.reports.len() == 2));
-    assert!(replicas[2..].iter().all(|record| record.demotion_count == 0));
+    // The reporters choose their subjects at random, and reports expire.
+    cluster.run_until(30 * SECOND, |cluster| {
+        let replicas = &cluster.get_stable_snapshot().control().replicas;
+        assert!(replicas[2..].iter().all(|record| record.demotion_count == 0));
+        let is_accused_by_both = replicas[2..].iter().all(|record| record.reports.len() == 2);
+        is_accused_by_both.then_some(()).ok_or("a replica has fewer than 2 reports".into())
+    });
     crash_replicas(&mut cluster, reporters, DataLoss::None);
     cluster.wait_until_demoted(reporters);
 }

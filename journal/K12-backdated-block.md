@@ -15,3 +15,16 @@ limit still grows to 2 s. A voter cannot tell a backdated block from a delayed o
 **Cost.** A pause of all replicas for 0.4 to 2 s now ends the term of a block that was on its way.
 
 **Expected to fail:** `lying_leader_cannot_backdate_a_block_after_a_period_of_slow_links`.
+
+**A second attempt, which failed.** Voters allowed a fixed 410 ms, leaders dated their blocks ahead by the measured delay of their votes less 150 ms, and voters waited for
+an early block. That bounds the backdating, but a correct leader's block then fails whenever its delay is 260 ms over the estimate, and every other block waits for the
+slowest expected vote. One simulated run each, with four replicas and attempts of 1 s:
+
+| Cluster | Accepted with the present rule | With the fixed limit |
+|---|---|---|
+| Log writes of 0 to 1 s, timeouts of 10 s | 480 of 480, median 3 s | 416 of 480, median 6 s |
+| Log writes of 0 to 0.5 s, timeouts of 5 s | 5,999 of 6,000 | 5,800 of 6,000 |
+| Links of 1 Mbit/s, the first 20 s of 150 calls per second | 2,267 of 3,000 | 624 of 3,000 |
+
+It was not kept. It would not give a caller a new guarantee either: the votes for a timely block can be delayed, so a call whose outcome is unknown can take effect
+after its timeout under any rule. A backdated block changes no definite outcome, since `Expired` is proven by block time.

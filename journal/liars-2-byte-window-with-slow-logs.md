@@ -17,3 +17,21 @@ for release 0.3. The case of leads-13 has a longest gap of 3 s, and its links ca
 
 **Cost.** A link that needs over 0.5 s for 64 KiB looks like a slow log, and gets a longer queue. If blocks need well over 3 s to become final, the
 limit still stays at 64 KiB.
+
+## The remainder at 400 ms
+
+**Cause.** A block then takes 1.2 to 2.4 s, and three rules assumed much less:
+
+- A replica that applied a block older than 2 s took itself for catching up. It answered `NotReady`, and waited for its peers' receipts before it executed.
+- Admission measured periods of 250 ms, and allowed a pooled request 260 ms. It took the requests in unfinished blocks for a backlog, cut its estimate of the
+  cluster's speed, and refused calls as overloaded.
+- An attempt of 1 s often expired between two bursts of proposals, and the next one waited 2 s for the proof.
+
+The tester's script was not kept. In the case below it was no regression: release 0.3 was as slow.
+
+**Fix.** Agreement measures the [ordering delay](ordering-7-slow-log.md#the-remainders), and all three rules follow it.
+
+**Test.** `load_is_accepted_while_every_log_write_takes_400_ms`. On real processes, with 400 deposits per second through a gateway and timeouts of 5 s, these
+shares were accepted from second 10 to 50 on a busy machine: 51% by release 0.3 and 53% before this fix (one run each), and 89%, 89% and 100% with it.
+
+**Cost.** The first seconds after the disks slow down still lose calls, until the view timeout has adapted. A call takes about 3 s, so a failed term still exceeds a timeout of 5 s.

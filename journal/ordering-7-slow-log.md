@@ -18,11 +18,28 @@ timeout later.
 
 **Test.** `ordering_continues_with_one_slow_log_in_the_quorum` and the three tests after it. The tester's deposit is now accepted after 29 s.
 
-**Cost.** After the disks recover, the timeout needs several seconds to return. If every leader's writes take seconds, attempts that expire before a
-block's later time are not ordered. That can affect every attempt of the command line and the gateway, which last 1 s, and a new client's, which last
-2 s. The status still calls such a cluster stalled.
+**Cost.** After the disks recover, the timeout needs several seconds to return.
 
-**Still open.** With writes of 2.5 s on every running replica, blocks were ordered, but no `selex call` was accepted in 180 s.
-`short_attempt_is_ordered_while_every_log_write_takes_seconds` shows this, and is expected to fail.
+## The remainders
 
-**Expected to fail:** `slow_cluster_that_answers_every_call_reports_no_outage` shows the wrong status with disk delays of up to 1 s.
+**Symptom.** With writes of 2.5 s on every running replica, blocks were ordered, but no `selex call` was accepted in 180 s. With shorter writes, or 0.8 s of delay
+between the replicas, the status reported an outage although every call succeeded.
+
+**Cause.** Attempts of 1 s expired before the later time of their block, and the outage rule had a fixed 2 s. The leader's estimate of its vote's wait was also often
+short by one write, which began while it built the block, and it left out the link. Most terms then failed after one block.
+
+**Fix.** Each replica times the rounds of votes in which no leader has a part. The **ordering delay** is three times the second longest of the last six, so one outage
+does not raise it. A stall, and a block that is late, need three ordering delays and at least 2 s. Replicas report the delay with their time. If f + 1 reports exceed an
+attempt's lifetime, the client signs the next one at its expiry, for twice the delay but at most the call's age. So a caller can still bound how long an abandoned call can
+apply. A leader dates its block for the longest expected wait, and voters wait for a block that is early instead of refusing it.
+
+Longer first attempts would save signatures, but a caller that has disconnected could not learn their deadline. The view timeout as the measure of slowness would
+also follow failed terms, and so delay the report of a real outage.
+
+**Test.** The simulator's `slow_ordering` scenarios, `only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts` and
+`no_term_fails_once_the_timeout_has_adapted_to_slow_logs_and_links`. `short_attempts_are_ordered_while_every_log_write_takes_seconds` replaces an expected failure
+in the agreement's tests, which had no client and so assumed that attempts never grow.
+
+**Cost.** A call takes about ten log writes, and is signed several times. On such a cluster, an outage is reported later in proportion. Until the delay has been
+measured, the status reports an outage, and with writes of seconds it often shows single replicas as catching up or repairing. An attempt lasts at most 50 s, so
+writes of over about 25 s still order no call.

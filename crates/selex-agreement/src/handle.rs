@@ -39,6 +39,8 @@ pub struct Status {
     pub rejected_frame_count: u64,
     /// The view timeout, with its backoff.
     pub view_timeout: Duration,
+    /// The time from a proposal to its delivery, as the logs and links of a quorum currently permit.
+    pub ordering_delay: Duration,
     /// Views that this replica timed out since it started.
     pub timeout_count: u64,
     /// Durable writes of the log since this replica started.

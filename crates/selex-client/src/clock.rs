@@ -38,6 +38,10 @@ pub(crate) struct ClusterClock {
     /// When each replica was first asked for a report that has not yet arrived.
     unanswered_since: Vec<Option<Instant>>,
     median: Option<TimeSample>,
+    /// The ordering delay that each replica has last reported.
+    ordering_delays: Vec<Duration>,
+    /// The highest that f + 1 of them reach.
+    ordering_delay: Duration,
     requested_at: Instant,
     is_doubtful: bool,
 }
@@ -51,6 +55,8 @@ impl ClusterClock {
             samples,
             unanswered_since,
             median: None,
+            ordering_delays: vec![Duration::ZERO; quorums.replica_count],
+            ordering_delay: Duration::ZERO,
             requested_at: now,
             is_doubtful: false,
         }
@@ -71,7 +77,20 @@ impl ClusterClock {
         self.update_median();
     }
 
+    /// Returns how long a block takes to become final. f replicas cannot raise it.
+    pub fn get_ordering_delay(&self) -> Duration {
+        self.ordering_delay
+    }
+
+    pub fn record_ordering_delay(&mut self, replica: ReplicaId, delay: Duration) {
+        self.ordering_delays[replica.index()] = delay;
+        let mut delays = self.ordering_delays.clone();
+        delays.sort_unstable();
+        self.ordering_delay = delays[delays.len() - self.quorums.weak()];
+    }
+
     pub fn remove_replica(&mut self, replica: ReplicaId) {
+        self.record_ordering_delay(replica, Duration::ZERO);
         self.samples[replica.index()] = None;
         self.update_median();
     }

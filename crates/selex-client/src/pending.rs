@@ -6,7 +6,7 @@ use bytes::Bytes;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::Attempt;
-use crate::tracker::{FlowId, LinkProbe, MIN_RETRY_DELAY};
+use crate::tracker::{FlowId, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
 };
@@ -16,6 +16,8 @@ pub(crate) struct Pending<S> {
     /// The attempt that was last sent, and when the cluster's time passes its deadline.
     pub attempt: Attempt,
     pub expires_at: Instant,
+    /// When to sign the next attempt without a proof that this one has expired.
+    pub renewal_due_at: Option<Instant>,
     /// The replicas that have answered `Expired` for that attempt.
     pub expired: ReplicaSet,
     pub expiry_polled_at: Option<Instant>,
@@ -74,6 +76,7 @@ impl<S: ResultSender> Pending<S> {
             request,
             attempt,
             expires_at,
+            renewal_due_at: None,
             expired: ReplicaSet::EMPTY,
             expiry_polled_at: None,
             link_probe: LinkProbe::default(),
@@ -128,6 +131,26 @@ impl<S: ResultSender> Pending<S> {
     /// Returns the longest lifetime of the next attempt.
     pub fn get_max_lifetime(&self) -> Duration {
         self.link_probe.extend_lifetime(self.request.get_max_lifetime())
+    }
+
+    /// Returns the lifetime of an attempt that is signed at `now`. If the cluster's `ordering_delay`
+    /// exceeds the usual one, leaders propose seldom and may date their blocks ahead, so it grows. It
+    /// stays below the request's age, so that a caller can bound it.
+    pub fn compute_lifetime(&self, ordering_delay: Duration, now: Instant) -> Duration {
+        let lifetime = self.get_max_lifetime();
+        match ordering_delay > lifetime {
+            true => {
+                (2 * ordering_delay).min(now - self.submitted_at).min(MAX_LIFETIME).max(lifetime)
+            }
+            false => lifetime,
+        }
+    }
+
+    /// On such a cluster, the proof of an attempt's expiry takes longer than the attempt lasted. So the
+    /// next attempt does not wait for it.
+    pub fn schedule_renewal(&mut self, ordering_delay: Duration, now: Instant) {
+        let is_due = now < self.expires_at && ordering_delay > self.get_max_lifetime();
+        self.renewal_due_at = is_due.then_some(self.expires_at);
     }
 
     /// Returns when to ask whether the last attempt has expired.
@@ -235,6 +258,7 @@ impl<S: ResultSender> Pending<S> {
 
     pub fn get_next_timeout(&self, quorums: Quorums) -> Instant {
         let timeouts = self.waiters.iter().map(|waiter| waiter.ends_at).chain(self.retry_due_at);
+        let timeouts = timeouts.chain(self.renewal_due_at);
         timeouts.chain(self.poll_due_at).fold(self.get_expiry_poll_time(quorums), Instant::min)
     }
 

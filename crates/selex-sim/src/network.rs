@@ -26,6 +26,8 @@ pub struct Conditions {
     pub duplication_probability: f64,
     pub max_message_delay: Duration,
     pub max_disk_delay: Duration,
+    /// Added to each write of the production agreement's log.
+    pub log_write_delay: Duration,
     /// The time that a chunk of checkpoint tables takes, as on a throttled link.
     pub chunk_delay: Duration,
 }
@@ -37,6 +39,7 @@ impl Default for Conditions {
             duplication_probability: 0.0,
             max_message_delay: Duration::from_millis(1),
             max_disk_delay: Duration::from_millis(4),
+            log_write_delay: Duration::ZERO,
             chunk_delay: Duration::ZERO,
         }
     }

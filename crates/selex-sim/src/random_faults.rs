@@ -254,6 +254,7 @@ impl Cluster {
             duplication_probability: draw_value([0, 0, 5, 30]) as f64 / 100.0,
             max_message_delay: Duration::from_millis(draw_value([1, 10, 50, 300])),
             max_disk_delay: Duration::from_millis(draw_value([4, 4, 50, 500])),
+            log_write_delay: Duration::ZERO,
             chunk_delay: Duration::from_millis(draw_value([0, 0, 200, 1500])),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use selex_agreement::state_machine::{Action, Command, Node, Write};
-use selex_agreement::{Config, Timeouts, Verdict};
+use selex_agreement::{Config, Status, Timeouts, Verdict};
 use selex_protocol::coordinator::{AgreementCommand, OrderingInput};
 use selex_types::{Block, Membership, Position, ReplicaId, Timestamp, WallTime};
 
@@ -30,6 +30,7 @@ pub(crate) struct Simplex {
     /// The earliest scheduled [`SimplexEvent::Step`].
     step_at: Option<Timestamp>,
     is_voting: bool,
+    ordering_delay: Duration,
     is_equivocating: bool,
 }
 
@@ -61,6 +62,7 @@ impl Cluster {
             write: None,
             step_at: None,
             is_voting: false,
+            ordering_delay: Duration::ZERO,
             is_equivocating: false,
         }));
         self.schedule_simplex_step(node, Duration::ZERO);
@@ -149,8 +151,9 @@ impl Cluster {
         let now = self.get_local_time().to_instant();
         let simplex = self.get_simplex(node);
         let actions: Vec<_> = simplex.node.process_inputs().expect("the chain is valid").collect();
-        let (delay, is_voting) =
-            (simplex.node.get_deadline() - now, simplex.node.get_status().is_voting);
+        let delay = simplex.node.get_deadline() - now;
+        let Status { is_voting, ordering_delay, .. } = simplex.node.get_status();
+        let previous_delay = std::mem::replace(&mut simplex.ordering_delay, ordering_delay);
         let was_voting = std::mem::replace(&mut simplex.is_voting, is_voting);
         if std::mem::replace(&mut simplex.is_equivocating, is_equivocating) != is_equivocating {
             self.pass_command(node, Command::SetEquivocating(is_equivocating));
@@ -159,6 +162,9 @@ impl Cluster {
         self.schedule_simplex_step(node, delay + Duration::from_nanos(999));
         if is_voting != was_voting {
             self.handle_ordering_input(node, OrderingInput::Voting(is_voting));
+        }
+        if ordering_delay != previous_delay {
+            self.handle_ordering_input(node, OrderingInput::OrderingDelay(ordering_delay));
         }
         for action in actions {
             // A replaced replica halts at the block that removes it.
@@ -175,7 +181,8 @@ impl Cluster {
             }
             Action::Write(write) => {
                 self.get_simplex(node).write = Some(write);
-                let delay = self.draw_delay(self.conditions.max_disk_delay);
+                let delay = self.conditions.log_write_delay
+                    + self.draw_delay(self.conditions.max_disk_delay);
                 self.schedule_on_node(
                     node,
                     delay,

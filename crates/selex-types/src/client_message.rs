@@ -52,8 +52,12 @@ pub enum ServerMessage {
         query_id: u64,
         response: QueryResponse,
     },
-    /// The replica's estimate of the time that a block proposed now would have.
-    Time(Timestamp),
+    Time {
+        /// The replica's estimate of the time that a block proposed now would have.
+        time: Timestamp,
+        /// Its estimate of how long that block would take to become final.
+        ordering_delay_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

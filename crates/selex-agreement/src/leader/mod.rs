@@ -4,8 +4,10 @@
 //! nullify a view, which is always safe.
 
 mod pacemaker;
+mod recent_durations;
 mod suspicion;
 mod view_timeout;
+mod vote_round;
 mod write_latency;
 
 pub use self::pacemaker::Pacemaker;

@@ -21,6 +21,7 @@ use selex_types::{Digest, Quorums, ReplicaId};
 
 use super::Suspicion;
 use super::view_timeout::ViewTimeout;
+use super::vote_round::VoteRound;
 use super::write_latency::WriteLatency;
 use crate::Timeouts;
 use crate::engine::{TERM_LENGTH, get_leader, get_next_term_start, get_term};
@@ -29,6 +30,8 @@ use crate::wire::{Header, Position};
 const INITIAL_BLOCK_INTERVAL: Duration = Duration::from_millis(4);
 /// Tokio's timers fire up to this late. Such a delay of one proposal does not postpone the next.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+/// A block waits for the leader's vote, the notarize votes and the finalize votes.
+const VOTE_ROUND_COUNT: u32 = 3;
 
 pub struct Pacemaker {
     pub suspicion: Suspicion,
@@ -37,6 +40,7 @@ pub struct Pacemaker {
     quorums: Quorums,
     timeouts: Timeouts,
     view_timeout: ViewTimeout,
+    vote_round: VoteRound,
     block_interval: Duration,
     view: View,
     /// For each later view that has a proposal, its [`View::proposal_due_at`].
@@ -92,6 +96,7 @@ impl Pacemaker {
             quorums,
             timeouts,
             view_timeout: ViewTimeout::new(&timeouts, now),
+            vote_round: VoteRound::default(),
             block_interval: INITIAL_BLOCK_INTERVAL,
             view: View::new(Position::default(), now),
             early_proposals: BTreeMap::new(),
@@ -116,6 +121,7 @@ impl Pacemaker {
             let view_count = finalized.view.saturating_sub(self.finalized.view);
             (self.finalized, self.unfinalized_since) = (finalized, None);
             self.view_timeout.record_finalization(view_count, now);
+            self.vote_round.record_finalization(finalized, now);
         }
         if position != self.view.position {
             self.enter_view(position, now);
@@ -138,13 +144,20 @@ impl Pacemaker {
             self.view_timeout
                 .set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
+        if previous.position.view + 1 == position.view
+            && previous.position > self.finalized
+            && previous.nullified_at.is_none()
+        {
+            self.vote_round.record_notarization(previous.position, now);
+        }
         if previous.nullified_at.is_some()
             && get_term(previous.position.view) != get_term(position.view)
         {
             let started_at = previous.quorum_abandoning_since.unwrap_or(now);
             // This replica counts its own vote before the peers get it.
-            let delay = (now - started_at).max(self.write_latency.get_write_duration());
+            let delay = (now - started_at).max(self.write_latency.durations.get_lasting_duration());
             self.view_timeout.record_vote_delay(delay, now);
+            self.vote_round.durations.record_sample(delay);
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
         self.early_proposals.retain(|&view, _| is_same_epoch && view >= position.view);
@@ -395,6 +408,24 @@ impl Pacemaker {
 
     pub fn get_timeout(&self) -> Duration {
         self.view_timeout.get_timeout()
+    }
+
+    /// Returns the expected time from a proposal until this replica delivers it.
+    pub fn get_ordering_delay(&self) -> Duration {
+        // The engine counts this replica's own vote before it is durable.
+        let round = self
+            .vote_round
+            .durations
+            .get_high_duration()
+            .max(self.write_latency.durations.get_high_duration());
+        round * VOTE_ROUND_COUNT
+    }
+
+    /// Returns the longest expected time until a new vote of this replica arrives. It waits for the write
+    /// in progress, and then for its own write and the link.
+    pub fn estimate_vote_delay(&self) -> Duration {
+        let write_duration = self.write_latency.durations.get_high_duration();
+        write_duration + self.vote_round.durations.get_lasting_duration().max(write_duration)
     }
 
     pub fn get_timeout_count(&self) -> u64 {

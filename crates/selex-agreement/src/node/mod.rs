@@ -336,6 +336,7 @@ impl Node {
             self.rejoin.get_deadline(),
             self.fetcher.get_deadline(),
             self.get_proposal_deadline(),
+            self.get_verification_deadline(),
             self.get_announcement_deadline(),
             self.get_vote_repeat_deadline(),
         ];
@@ -360,6 +361,7 @@ impl Node {
             block_clock: self.read_block_clock(),
             rejected_frame_count: self.rejected_frame_count,
             view_timeout: self.pacemaker.get_timeout(),
+            ordering_delay: self.pacemaker.get_ordering_delay(),
             timeout_count: self.pacemaker.get_timeout_count(),
             sync_count: self.log.get_durable_write(),
             written_bytes: self.log.get_written_bytes(),

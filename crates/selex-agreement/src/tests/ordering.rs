@@ -198,22 +198,18 @@ async fn ordering_continues_while_every_log_write_exceeds_the_block_time_lag() {
     check_slow_logs(&[2500, 3000, 3500, 4000]).await;
 }
 
-/// A known issue: each leader dates its blocks past the deadline of an attempt that lasts 1 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "passed without a block within 1 s of its last request")]
-async fn short_attempt_is_ordered_while_every_log_write_takes_seconds() {
+async fn no_term_fails_once_the_timeout_has_adapted_to_slow_logs_and_links() {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.instances.iter().for_each(|instance| instance.disk.0.lock().latency = millis(3000));
-    cluster.run_for(millis(10_000)).await;
-    let initial_count = cluster.world.lock().submitted_at.len();
-    let is_timely = |cluster: &Cluster| {
-        let error_ms = cluster.get_block_time_error_ms();
-        let world = cluster.world.lock();
-        let ordered_count = world.latencies.len();
-        ordered_count > initial_count
-            && world.submitted_at[ordered_count - 1].elapsed().as_millis() as i64 + error_ms < 1000
-    };
-    cluster.wait_until(millis(150_000), "a block within 1 s of its last request", is_timely).await;
+    for index in 0..4 {
+        cluster.instances[index].disk.0.lock().latency = millis(2000);
+        cluster.update_endpoint(index, |endpoint| endpoint.delay = millis(400));
+    }
+    cluster.run_for(millis(80_000)).await;
+    let (height, timeout_count) = (cluster.get_height(), cluster.get_status(0).timeout_count);
+    cluster.run_for(millis(80_000)).await;
+    assert_eq!(cluster.get_status(0).timeout_count, timeout_count);
+    assert!(cluster.get_height().0 > height.0 + 16);
 }
 
 #[tokio::test(start_paused = true)]

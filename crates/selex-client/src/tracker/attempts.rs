@@ -88,9 +88,8 @@ impl<S: ResultSender> Tracker<S> {
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
-                pending
-                    .request
-                    .extend_attempt(time, pending.get_max_lifetime().min(order_by - now));
+                let lifetime = pending.compute_lifetime(self.clock.get_ordering_delay(), now);
+                pending.request.extend_attempt(time, lifetime.min(order_by - now));
             }
             if !pending.over_quota.is_empty() {
                 pending.request.update_acknowledgement(time);
@@ -98,7 +97,9 @@ impl<S: ResultSender> Tracker<S> {
         }
         let attempt = pending.request.get_encoded_attempt().expect("a sent request is signed");
         let expires_at = get_expiry_time(&attempt, time, now);
-        pending.adopt_attempt(attempt, expires_at)
+        let is_extended = pending.adopt_attempt(attempt, expires_at);
+        pending.schedule_renewal(self.clock.get_ordering_delay(), now);
+        is_extended
     }
 
     pub(super) fn handle_expiry(

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use selex_types::{Quorums, ReplicaId, ReplicaSet, Timestamp};
 
 /// Replicas hold back an attempt whose deadline is a minute ahead.
-const MAX_LIFETIME: Duration = Duration::from_secs(50);
+pub(crate) const MAX_LIFETIME: Duration = Duration::from_secs(50);
 
 #[derive(Default)]
 pub(crate) struct LinkProbe {

@@ -39,7 +39,7 @@ use selex_types::{
 use self::budget::RetryBudget;
 use self::congestion::Congestion;
 pub(crate) use self::congestion::FlowId;
-pub(crate) use self::link_probe::LinkProbe;
+pub(crate) use self::link_probe::{LinkProbe, MAX_LIFETIME};
 use self::outbox::{Outbox, parse_marker};
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
@@ -204,6 +204,7 @@ impl<S: ResultSender> Tracker<S> {
         if pending.adopt_attempt(attempt, expires_at) {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
+        pending.schedule_renewal(self.clock.get_ordering_delay(), now);
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
         if let Some(flow) = added_flow {
@@ -257,7 +258,11 @@ impl<S: ResultSender> Tracker<S> {
             ServerMessage::Refusal { request_digest, reason } => {
                 self.handle_refusal(replica, request_digest, reason, now);
             }
-            ServerMessage::Time(time) => self.handle_time(replica, time, now),
+            ServerMessage::Time { time, ordering_delay_ms } => {
+                let delay = Duration::from_millis(ordering_delay_ms.into());
+                self.clock.record_ordering_delay(replica, delay);
+                self.handle_time(replica, time, now)
+            }
             ServerMessage::QueryResponse { .. } => {}
         }
     }

@@ -430,7 +430,10 @@ fn call_that_is_cancelled_or_has_timed_out_before_its_submission_is_not_signed()
 /// Returns the longest lifetime of an attempt within 20 s, if replicas order none and the link has
 /// `round_trip`. The client's time lags by one way, so that is an attempt's age on arrival.
 fn measure_attempt_lifetime(round_trip: Duration) -> Duration {
-    let mut fixture = Fixture::new();
+    measure_attempt_lifetime_with(Fixture::new(), round_trip)
+}
+
+fn measure_attempt_lifetime_with(mut fixture: Fixture, round_trip: Duration) -> Duration {
     fixture.identity.shorten_attempts();
     let (started_at, digest) = (fixture.now, fixture.submit_request());
     let mut expiries = BTreeSet::from([(round_trip.max(SECOND), SECOND)]);
@@ -493,4 +496,21 @@ fn backlog_is_neither_signed_nor_sent_until_a_weak_quorum_has_read_the_earlier_f
     assert!(count_signed() < 100 && sent_bytes < 32 << 10, "{sent_bytes} bytes were sent");
     fixture.advance_clock(300);
     assert_eq!(count_signed(), requests.len());
+}
+
+#[test]
+fn only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts() {
+    let measure_lifetime = |(reporter_count, ordering_delay_ms)| {
+        let mut fixture = Fixture::new();
+        for replica in (0..reporter_count).map(ReplicaId) {
+            let message = ServerMessage::Time { time: Timestamp(0), ordering_delay_ms };
+            fixture.tracker.handle_message(replica, message, fixture.now);
+        }
+        measure_attempt_lifetime_with(fixture, SECOND / 100)
+    };
+    let weak_quorum = Fixture::new().tracker.quorums.weak() as u8;
+    let cases = [(weak_quorum - 1, u32::MAX), (weak_quorum, 900), (weak_quorum, 2000)];
+    assert_eq!(cases.map(measure_lifetime), [SECOND, SECOND, 4 * SECOND]);
+    // No attempt lasts longer than its call has, which is at most 20 s.
+    assert!(measure_lifetime((weak_quorum, u32::MAX)) <= 20 * SECOND);
 }

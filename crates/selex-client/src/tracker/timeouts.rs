@@ -69,6 +69,11 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
+        if pending.renewal_due_at.take_if(|due_at| *due_at <= now).is_some()
+            && pending.first_answer_at.is_none()
+        {
+            pending.retry_due_at.get_or_insert(now);
+        }
         if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some()
             && !self.try_defer_attempt(&pending.attempt)
         {

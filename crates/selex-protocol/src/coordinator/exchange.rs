@@ -76,6 +76,8 @@ pub(crate) struct OrderingStatus {
     pub pooled_request_count: u64,
     /// Refusals count as overload only then, since anyone can cause one.
     pub is_saturated: bool,
+    /// See [`super::OrderingInput::OrderingDelay`].
+    pub ordering_delay: std::time::Duration,
     /// The uncertified work at which a proposer stops.
     pub window_cost_us: u64,
     /// These two count from the previous status.

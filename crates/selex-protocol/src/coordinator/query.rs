@@ -60,6 +60,7 @@ impl TrackingHalf {
     }
 
     pub(super) fn update_monitors(&mut self) {
+        self.progress.set_ordering_delay(self.ordering.ordering_delay);
         self.progress.handle_tick(
             &self.context,
             &self.outbox,

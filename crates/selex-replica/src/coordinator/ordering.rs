@@ -121,7 +121,9 @@ impl OrderingDriver {
     }
 
     fn handle_tick(&mut self) {
-        let is_voting = self.agreement.slot.get_status().is_voting;
+        let selex_agreement::Status { is_voting, ordering_delay, .. } =
+            self.agreement.slot.get_status();
+        self.handle_input(OrderingInput::OrderingDelay(ordering_delay));
         if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
             self.handle_input(OrderingInput::Voting(is_voting));
         }

@@ -215,6 +215,12 @@ impl Cluster {
         self.clients.identities.insert(client, identity);
     }
 
+    /// Gives the client a new session with the short attempts of the command line and the gateway.
+    pub fn shorten_attempts(&mut self, client: ClientId) {
+        self.open_session(client, create_client_key(client));
+        self.clients.identities[&client].shorten_attempts();
+    }
+
     /// Sends a signed attempt. Only one from [`Self::create_request`] is renewed when it expires.
     pub fn submit_request(&mut self, request: Request) -> RequestHandle {
         let unsent = self.clients.unsent.remove(&request.compute_digest());

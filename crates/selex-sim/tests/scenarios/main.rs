@@ -22,6 +22,7 @@ mod report_limits;
 mod selection;
 mod sessions;
 mod slow_disks;
+mod slow_ordering;
 mod stalls;
 mod standbys;
 mod workers;

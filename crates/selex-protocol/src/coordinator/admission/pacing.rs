@@ -5,7 +5,7 @@ use std::time::Duration;
 use selex_types::LocalTime;
 
 use super::Admission;
-use super::window::Sample;
+use super::window::{MAX_ORDERING_DELAY, Sample};
 use crate::coordinator::AgreementCommand;
 use crate::coordinator::ordering::{Context, Outbox};
 
@@ -52,16 +52,24 @@ pub(super) struct Period {
     certification_wait_us: u64,
 }
 
+/// Returns the part of the ordering delay that the window does not cover, as on slow logs or links.
+pub(super) fn compute_excess_delay(context: &Context) -> Duration {
+    context.ordering_delay.saturating_sub(MAX_ORDERING_DELAY)
+}
+
 impl Admission {
     /// Ends the period if it is due.
     pub(super) fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox) {
         let period = &mut self.pacing.period;
+        // On slow logs or links, blocks become final in bursts, and a period must span several.
+        let excess_delay = compute_excess_delay(context);
+        let length = PACING_PERIOD + excess_delay;
         // A stall says nothing about the capacity.
-        let is_stalled = context.now > self.pacing.last_ordered_at + PACING_PERIOD;
+        let is_stalled = context.now > self.pacing.last_ordered_at + length;
         let pooled_ns = if is_stalled { 0 } else { self.pool.queue.get_normal_time_ns() };
         period.min_pooled_ns = period.min_pooled_ns.min(pooled_ns);
         let elapsed = context.now.duration_since(period.start);
-        if elapsed < PACING_PERIOD {
+        if elapsed < length {
             return;
         }
         let next = Period {
@@ -79,10 +87,10 @@ impl Admission {
             let mean_cost_us = period.cost_us / period.request_count.max(1);
             let throughput = period.time_ns as f64 / elapsed.as_nanos() as f64;
             // Requests stay pooled until they are final. Little's law gives how long they wait.
-            let max_wait = context.config.tuning.window + self.window.get_ordering_delay();
+            let max_wait =
+                context.config.tuning.window + self.window.get_ordering_delay() + excess_delay;
             // A stall that began early in the period leaves a low throughput, and is not yet detected.
-            let is_mostly_stalled =
-                context.now > self.pacing.last_ordered_at + PACING_PERIOD * 3 / 4;
+            let is_mostly_stalled = context.now > self.pacing.last_ordered_at + length * 3 / 4;
             self.pacing.is_saturated = !is_mostly_stalled
                 && Duration::from_nanos(period.min_pooled_ns) > max_wait.mul_f64(throughput);
             let sample = Sample {

@@ -14,6 +14,7 @@ use selex_types::{
 };
 
 use super::fairness::{Class, Demand};
+use super::pacing::compute_excess_delay;
 use super::proposing::get_open_share;
 use super::{Admission, PlannedRequest};
 use crate::RandomHashMap;
@@ -94,6 +95,8 @@ impl Admission {
         let remaining = request
             .get_deadline()
             .duration_since(context.block_clock + self.window.get_ordering_delay());
+        // A slow cluster's pool has many requests that are already proposed, and its clients renew attempts.
+        let remaining = remaining + compute_excess_delay(context);
         let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
         if self.estimate_wait_s(context, demand) > max_wait_s
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())

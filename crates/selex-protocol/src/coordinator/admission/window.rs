@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use selex_types::update_average;
 
-const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
+pub(super) const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
 /// A request passes through about this many ordering delays between its proposal and the arrival of
 /// its receipts.
 const ORDERING_DELAY_COUNT: u32 = 3;

@@ -19,8 +19,10 @@ use super::{Context, Outbox, RequestLog};
 
 /// Longer than a change of leader or the replacement of a silent executor.
 pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
-/// A faulty leader can date its blocks 2 s back, so recent blocks count as progress up to this age.
-const MAX_BLOCK_AGE: Duration = Duration::from_secs(4);
+/// A request waits for the blocks in progress and then for its own, and those delays vary.
+const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
+/// A faulty leader can date its blocks this far back, so recent blocks count as progress for this much longer.
+const MAX_BACKDATING: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter time without waiting requests may lie between an expired attempt and the next one.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -31,7 +33,13 @@ const STATUS_PERIOD: Duration = Duration::from_secs(5);
 /// The status lists at most this many lost objects, and as many interrupted requests.
 pub(super) const MAX_LISTED_COUNT: usize = 16;
 
+/// Returns the time without progress that a cluster with `ordering_delay` does not explain.
+pub(super) fn compute_stall_threshold(ordering_delay: Duration) -> Duration {
+    OUTAGE_THRESHOLD.max(ordering_delay * OUTAGE_ORDERING_DELAY_COUNT)
+}
+
 pub(super) struct ProgressMonitor {
+    stall_threshold: Duration,
     /// For each peer, until when its last ready heartbeat counts.
     working_until: Vec<LocalTime>,
     /// The first and the last time at which requests waited since one finished.
@@ -54,6 +62,7 @@ pub(super) struct ProgressMonitor {
 impl ProgressMonitor {
     pub fn new(context: &Context) -> Self {
         Self {
+            stall_threshold: OUTAGE_THRESHOLD,
             working_until: vec![context.now; context.quorums.replica_count],
             stall: None,
             last_block: (context.state.position.height, context.state.position.time),
@@ -67,6 +76,10 @@ impl ProgressMonitor {
             demotion_events: VecDeque::new(),
             logged_epoch: None,
         }
+    }
+
+    pub fn set_ordering_delay(&mut self, ordering_delay: Duration) {
+        self.stall_threshold = compute_stall_threshold(ordering_delay);
     }
 
     /// Records that `peer` has caught up and has a worker.
@@ -181,8 +194,8 @@ impl ProgressMonitor {
         let working_count = self.working_until.iter().filter(|&&until| context.now < until).count()
             + usize::from(context.is_ready() && context.workers.has_owners());
         let block_time = context.state.position.time;
-        let deadline = block_time.max(self.last_block.1) + OUTAGE_THRESHOLD;
-        if context.block_clock > deadline.min(block_time + MAX_BLOCK_AGE) {
+        let ordered_at = self.last_block.1.clamp(block_time, block_time + MAX_BACKDATING);
+        if context.block_clock > ordered_at + self.stall_threshold {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {
             Some(Outage::TooFewWorkers)
@@ -191,7 +204,7 @@ impl ProgressMonitor {
         } else if self
             .stall
             .as_ref()
-            .is_some_and(|stall| stall.end > stall.start + OUTAGE_THRESHOLD)
+            .is_some_and(|stall| stall.end > stall.start + self.stall_threshold)
         {
             Some(Outage::NotFinishing)
         } else {

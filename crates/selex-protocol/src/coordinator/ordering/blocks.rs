@@ -8,12 +8,12 @@ use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Tim
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
 use crate::coordinator::admission::{PendingCall, PlannedBlock};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
-use crate::coordinator::monitor::OUTAGE_THRESHOLD;
+use crate::coordinator::monitor::compute_stall_threshold;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::state::{OrderedRequest, ReplicatedState};
 use crate::coordinator::{AgreementCommand, DecodedBlock, PlannedRequest};
 
-/// A block is late if it is this far behind f + 1 peers, or older than [`OUTAGE_THRESHOLD`].
+/// A block is late if it is this far behind f + 1 peers, or older than the ordering delay explains.
 const MAX_HEIGHT_LAG: u64 = 32;
 
 impl OrderingHalf {
@@ -60,7 +60,7 @@ impl OrderingHalf {
             return;
         }
         let delay = context.block_clock.duration_since(block.time);
-        let is_late = delay > OUTAGE_THRESHOLD
+        let is_late = delay > compute_stall_threshold(context.ordering_delay)
             || block.height.0 + MAX_HEIGHT_LAG < context.conditions.quorum_height.0;
         self.apply_block(block, is_late);
         if !is_late {
@@ -116,6 +116,7 @@ impl OrderingHalf {
             Err(reason) => return self.outbox.push(OrderingAction::Halt(reason)),
         };
         self.context.is_caught_up = !is_late;
+        self.proposal_contents.start_nonces.retain(|nonce| !planned.start_nonces.contains(nonce));
         self.context.has_applied_start_nonce |= !planned.start_nonces.is_empty();
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();

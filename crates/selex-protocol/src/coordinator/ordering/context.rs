@@ -1,5 +1,7 @@
 //! What admission may read. Only the [`OrderingHalf`](super::OrderingHalf) changes it.
 
+use std::time::Duration;
+
 use selex_types::{LocalTime, LogicVersion, Now, Quorums, Timestamp};
 
 use crate::coordinator::CoordinatorConfig;
@@ -19,6 +21,8 @@ pub(crate) struct Context {
     /// `false` from an empty disk until a checkpoint is installed; `state` is a placeholder.
     pub has_state: bool,
     pub is_voting: bool,
+    /// See [`OrderingInput::OrderingDelay`](super::OrderingInput::OrderingDelay).
+    pub ordering_delay: Duration,
     /// The last applied block was recent.
     pub is_caught_up: bool,
     /// No earlier release proposed a block with a start nonce, so none of its blocks follows one.
@@ -43,6 +47,7 @@ impl Context {
             now: now.local,
             has_state: true,
             is_voting: false,
+            ordering_delay: Duration::ZERO,
             is_caught_up: false,
             has_applied_start_nonce: false,
             state,

@@ -1,5 +1,7 @@
 //! What a driver gives the ordering half, and what it does for it.
 
+use std::time::Duration;
+
 use selex_types::{Block, Digest, Query, RequestId, ServerMessage, Timestamp};
 
 use crate::coordinator::{
@@ -27,6 +29,8 @@ pub enum OrderingInput {
     Block(Block),
     /// Whether agreement has caught up and votes.
     Voting(bool),
+    /// Agreement's estimate of the time from a proposal until it is final.
+    OrderingDelay(Duration),
     /// The requests that [`BlockVerdict::Valid`] listed for the block with this digest are signed.
     SignaturesVerified(Digest),
     Tracking(TrackingEvents),

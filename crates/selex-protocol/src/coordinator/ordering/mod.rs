@@ -83,7 +83,8 @@ impl OrderingHalf {
             }
             OrderingInput::GetTime(connection) if context.is_voting => {
                 let time = context.block_clock.max(context.state.position.time);
-                outbox.send_to_client(connection, ServerMessage::Time(time));
+                let ordering_delay_ms = context.ordering_delay.as_millis() as u32;
+                outbox.send_to_client(connection, ServerMessage::Time { time, ordering_delay_ms });
             }
             OrderingInput::GetTime(_) => {}
             OrderingInput::Query(requester, query) => self.authorize_query(requester, query),
@@ -92,6 +93,7 @@ impl OrderingHalf {
                 context.is_voting = is_voting;
                 outbox.send_to_tracking(OrderingEvent::Voting(is_voting));
             }
+            OrderingInput::OrderingDelay(delay) => context.ordering_delay = delay,
             OrderingInput::SignaturesVerified(digest) => self.speculator.record_verified(digest),
             OrderingInput::Tracking(events) => {
                 events.0.into_iter().for_each(|event| self.handle_tracking_event(event))
@@ -150,6 +152,7 @@ impl OrderingHalf {
             administrator_keys: context.state.registry.get_administrator_keys().to_vec(),
             pooled_request_count: admission.count_pooled_requests() as u64,
             is_saturated: admission.is_saturated(context),
+            ordering_delay: context.ordering_delay,
             window_cost_us: admission.get_window_cost_us(context),
             refused_request_count: take(&mut outbox.refused_request_count),
             stages: take(&mut outbox.stages),

@@ -1,0 +1,123 @@
+//! Slow logs and links under the production agreement.
+
+use selex_client::Health;
+use selex_sim::{AgreementKind, Conditions, Hardware, Operation};
+
+use crate::*;
+
+fn start_cluster_with_short_attempts(hardware: Hardware) -> Cluster {
+    let agreement = AgreementKind::Simplex;
+    let mut cluster =
+        Cluster::start(Options { agreement, hardware, object_count: 1000, ..Options::new(1) });
+    cluster.run_for(3 * SECOND);
+    cluster.shorten_attempts(CLIENT);
+    cluster
+}
+
+/// Gives the view timeout 30 log writes to adapt.
+fn delay_log_writes(cluster: &mut Cluster, log_write_delay: Duration) {
+    cluster.set_conditions(Conditions { log_write_delay, ..Conditions::default() });
+    cluster.run_for(30 * log_write_delay);
+}
+
+/// Sends `call_count` writes, one per `interval`, and returns how many of them failed. The status must
+/// show no outage meanwhile.
+fn count_failed_calls(
+    cluster: &mut Cluster,
+    call_count: u64,
+    interval: Duration,
+    timeout: Duration,
+) -> usize {
+    let first = cluster.get_submissions().len();
+    for index in 0..call_count {
+        let operation = Operation { cost_us: 100, ..Operation::write(ObjectId(index % 1000)) };
+        let request = cluster.prepare_operation(CLIENT, operation, Default::default());
+        cluster.send_request(&request, timeout);
+        cluster.run_for(interval);
+        if index % call_count.div_ceil(100) == 0 {
+            let health = cluster.get_cluster_status().health;
+            assert!(health.is_serving(), "the status at call {index} is {health:?}");
+        }
+    }
+    cluster.run_for(timeout);
+    cluster.get_submissions()[first..].iter().filter_map(Submission::get_error).count()
+}
+
+#[test]
+fn load_is_accepted_while_every_log_write_takes_400_ms() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 400 * MILLISECOND);
+    let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
+    assert!(failure_count < 120, "{failure_count} of 6000 calls failed");
+}
+
+#[test]
+fn short_attempts_are_ordered_while_every_log_write_takes_seconds() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 3 * SECOND);
+    assert_eq!(count_failed_calls(&mut cluster, 40, 2 * SECOND, 90 * SECOND), 0);
+}
+
+#[test]
+fn cluster_with_slow_links_serves_without_an_outage() {
+    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
+}
+
+#[test]
+fn outage_after_slow_logs_is_reported_after_2_s_again() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, SECOND);
+    cluster.set_conditions(Conditions::default());
+    cluster.run_for(10 * SECOND);
+    for _ in 0..2 {
+        assert!(cluster.get_cluster_status().health.is_serving());
+        [0, 1].into_iter().for_each(|replica| cluster.pause_replica(ReplicaId(replica)));
+        cluster.run_for(2200 * MILLISECOND);
+        assert!(matches!(cluster.get_cluster_status().health, Health::Outage(_)));
+        cluster.run_for(5 * SECOND);
+        [0, 1].into_iter().for_each(|replica| cluster.resume_replica(ReplicaId(replica)));
+        cluster.run_for(2 * SECOND);
+    }
+}
+
+#[test]
+fn slow_cluster_that_answers_every_call_reports_no_outage() {
+    let mut cluster =
+        Cluster::start(Options { agreement: AgreementKind::Simplex, ..Options::new(1) });
+    cluster.wait_until_healthy();
+    cluster.set_conditions(Conditions { max_disk_delay: SECOND, ..Conditions::default() });
+    // The view timeout adapts.
+    cluster.run_for(30 * SECOND);
+    let mut outage = None;
+    for _ in 0..120 {
+        cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        cluster.run_for(250 * MILLISECOND);
+        let health = cluster.get_cluster_status().health;
+        outage = outage.or(matches!(health, Health::Outage(_)).then_some(health));
+    }
+    cluster.wait_for_all_answers();
+    assert!(cluster.get_submissions().iter().all(|submission| submission.get_result().is_ok()));
+    assert!(outage.is_none(), "every call succeeded, but the status was {outage:?}");
+}
+
+/// Returns whether a wiped replica is ready after 120 s, if its links share `bytes_per_second`.
+fn is_ready_behind_limited_link(bytes_per_second: u64) -> bool {
+    let options = Options { agreement: AgreementKind::Simplex, ..Options::new(1) };
+    let (mut cluster, replica) = (Cluster::start(options), ReplicaId(1));
+    cluster.wait_until_healthy();
+    cluster.crash_replica(replica, DataLoss::Wipe);
+    cluster.run_for(15 * SECOND);
+    cluster.set_link_speed(replica, bytes_per_second);
+    cluster.resume_replica(replica);
+    cluster.run_for(120 * SECOND);
+    cluster.get_status(replica).is_ready
+}
+
+#[test]
+fn wiped_replica_becomes_ready_behind_a_very_slow_link() {
+    assert!(is_ready_behind_limited_link(128_000));
+    assert!(is_ready_behind_limited_link(32_000), "the replica is not ready at 32 KB/s");
+}

@@ -47,8 +47,7 @@ fn count_failed_calls(
 fn load_is_accepted_while_every_log_write_takes_400_ms() {
     let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
     delay_log_writes(&mut cluster, 400 * MILLISECOND);
-    let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
-    assert!(failure_count < 120, "{failure_count} of 6000 calls failed");
+    assert_eq!(count_failed_calls(&mut cluster, 6000, SECOND / 400, 10 * SECOND), 0);
 }
 
 #[test]

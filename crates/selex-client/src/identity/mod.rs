@@ -114,7 +114,8 @@ impl Identity {
 
     /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
     /// dropped. A call that takes longer signs its request again twice a second. Only if a request needs
-    /// over 0.5 s to reach the replicas and return, it may last as long again as its call has.
+    /// over 0.5 s to reach the replicas and return, or a block over 1 s to become final,
+    /// it may last as long again as its call has.
     pub fn shorten_attempts(&self) {
         *self.signer.max_attempt_lifetime.lock() = SHORT_ATTEMPT_LIFETIME;
     }

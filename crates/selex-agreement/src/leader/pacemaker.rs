@@ -141,6 +141,11 @@ impl Pacemaker {
         {
             let leader = get_leader(previous.position.view, self.quorums.replica_count);
             self.suspicion.record_view_duration(leader, now - due_at, now);
+            if previous.nullified_at.is_none()
+                && position.view == get_next_term_start(previous.position.view)
+            {
+                self.suspicion.record_completed_term(leader);
+            }
             self.view_timeout
                 .set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
@@ -381,7 +386,7 @@ impl Pacemaker {
             self.failed_term = term;
             self.timeout_count += 1;
             self.view_timeout.record_timeout(now);
-            self.suspicion.penalize_replica(self.get_leader(), now);
+            self.suspicion.record_term_timeout(self.get_leader(), now);
         }
     }
 

@@ -44,6 +44,8 @@ struct Peer {
     /// How long its views take from the time that a block is due, on average.
     view_duration: Duration,
     penalty: Option<Penalty>,
+    /// Its terms that timed out since it last completed one.
+    timeout_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +74,7 @@ impl Suspicion {
             lag: Duration::ZERO,
             view_duration: Duration::ZERO,
             penalty: None,
+            timeout_count: 0,
         };
         Self {
             replica,
@@ -147,6 +150,16 @@ impl Suspicion {
         *values.select_nth_unstable(self.peers.len() / 2).1
     }
 
+    pub fn record_term_timeout(&mut self, leader: ReplicaId, now: Instant) {
+        let count = &mut self.peers[leader.index()].timeout_count;
+        *count = count.saturating_add(1);
+        self.penalize_replica(leader, now);
+    }
+
+    pub fn record_completed_term(&mut self, leader: ReplicaId) {
+        self.peers[leader.index()].timeout_count = 0;
+    }
+
     pub fn penalize_replica(&mut self, replica: ReplicaId, now: Instant) {
         let penalty = &mut self.peers[replica.index()].penalty;
         let exponent = penalty.map_or(0, |previous| {
@@ -161,13 +174,18 @@ impl Suspicion {
             .iterate_peers()
             .filter_map(|(replica, peer)| {
                 let penalty = peer.penalty.filter(|penalty| now < penalty.get_end());
+                let is_lagging = peer.lag > self.lag_limit;
+                // A lagging leader is only slow. One that keeps up and still fails orders nothing.
+                let is_failing = penalty.is_some() && peer.timeout_count > 1 && !is_lagging;
                 let reasons = (
                     peer.is_silent,
-                    peer.lag > self.lag_limit,
+                    is_failing,
+                    is_lagging,
                     self.avoided.contains(replica),
                     penalty.map(|penalty| penalty.started_at),
                 );
-                (reasons != (false, false, false, None)).then_some((Reverse(reasons), replica))
+                (reasons != (false, false, false, false, None))
+                    .then_some((Reverse(reasons), replica))
             })
             .collect();
         ranking.sort_unstable();

@@ -6,7 +6,8 @@ use super::application::Behavior;
 use super::cluster::Cluster;
 use super::millis;
 use crate::Timeouts;
-use crate::wire::Message;
+use crate::engine::{Kind, Statement};
+use crate::wire::{Channel, Message};
 
 /// Applies `inject_fault` to the current leader and the next two, which is the worst case.
 async fn check_three_faulty_leaders(
@@ -157,4 +158,35 @@ async fn idle_leaders_that_repeat_the_parent_are_skipped() {
     }
     let expected: ReplicaSet = faulty.into_iter().map(|index| ReplicaId(index as u8)).collect();
     assert_eq!(cluster.get_status((leader + 3) % 10).skipped_leaders, expected);
+}
+
+/// Three leaders in a row never propose or nullify, and three correct replicas have slow logs.
+#[tokio::test(start_paused = true)]
+async fn slow_replicas_do_not_keep_failing_leaders_from_being_skipped() {
+    let mut cluster = Cluster::start(10, 1).await;
+    for index in [4, 6, 8] {
+        cluster.instances[index].disk.0.lock().latency = millis(100);
+    }
+    for index in 0..3 {
+        cluster.set_behavior(index, Behavior::ProposesLate(millis(100_000)));
+        cluster.update_endpoint(index, |endpoint| {
+            endpoint.rewrite = Some(Box::new(|header, messages| {
+                (header.suspects, header.is_abandoning) = (ReplicaSet::EMPTY, false);
+                messages.retain(|message| {
+                    !matches!(message, Message::Engine { channel: Channel::Vote, bytes, .. }
+                        if Statement::decode(bytes).is_some_and(|vote| vote.kind == Kind::Nullify))
+                });
+            }));
+        });
+    }
+    cluster.run_for(millis(15_000)).await;
+    let start = cluster.world.lock().submitted_at.len();
+    cluster.run_for(millis(45_000)).await;
+    let latencies = &cluster.world.lock().latencies[start..];
+    let delayed_count = latencies.iter().filter(|&&latency| latency > millis(1000)).count();
+    let request_count = latencies.len();
+    assert!(
+        request_count > 20_000 && delayed_count < request_count / 10,
+        "{delayed_count} of {request_count} requests waited over 1 s"
+    );
 }

@@ -113,6 +113,8 @@ class Portfolio:
     unreported_amount: int = 0
     # Whether a settlement has paid a pending credit since the latest applied write.
     has_newly_settled_credit: bool = False
+    # The unreported amount after the latest applied write.
+    stored_unreported_amount: int = 0
 
 
 def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:

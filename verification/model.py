@@ -100,7 +100,9 @@ class Model:
             return {"code": "rejected"}
         if body.get("status") == "applied":
             for name in list_portfolio_names(operation):
-                self.portfolios[name].has_newly_settled_credit = False
+                portfolio = self.portfolios[name]
+                portfolio.has_newly_settled_credit = False
+                portfolio.stored_unreported_amount = portfolio.unreported_amount
         versions = {"price_version": self.price_version, "logic_version": self.market.logic_version}
         return versions | body
 
@@ -470,7 +472,9 @@ class Model:
 
     def _report_settlement(self, portfolio: Portfolio, settlement_id: int) -> Json:
         settlement, name = self._get_settlement(settlement_id), portfolio.name
-        has_changes = bool(portfolio.unreported_amount or portfolio.has_newly_settled_credit)
+        has_changes = portfolio.has_newly_settled_credit or bool(
+            portfolio.unreported_amount or portfolio.stored_unreported_amount
+        )
         if is_applied := has_changes and settlement is self.settlements[-1]:
             settlement.reported_amounts[name] = portfolio.unreported_amount
             portfolio.unreported_amount = 0

@@ -114,7 +114,11 @@ impl Execution<'_> {
         let status = if earlier_amount.is_some() {
             Status::Unchanged
         } else {
-            let has_changes = amount != 0 || account.portfolio.has_newly_settled_credit;
+            let portfolio = &account.portfolio;
+            // The settlement's amount may cancel an unreported one, and its prices are discarded later.
+            let has_changes = amount != 0
+                || portfolio.has_newly_settled_credit
+                || (portfolio.has_newly_settled_amount && self.revision >= Revision::R3);
             self.write_settled_balance(account, balance, has_changes)
         };
         let amount = self.market.get_unit().format_amount(amount);

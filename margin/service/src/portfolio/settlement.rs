@@ -68,6 +68,7 @@ impl PortfolioView<'_> {
         {
             self.has_newly_settled_credit = self.summary.funds.pending_credit != 0;
             let amount = self.settle_profit(|index| market.get_settlement_value(index));
+            self.has_newly_settled_amount = amount != 0;
             let record = &mut self.summary.settlement;
             record.settled_id = settlement.id;
             record.unreported_amount += amount;

@@ -19,6 +19,8 @@ pub(crate) struct PortfolioView<'a> {
     pub summary: Summary,
     /// The latest settlement has paid a credit that the object still stores as pending.
     pub has_newly_settled_credit: bool,
+    /// The latest settlement has changed the collateral, and the object does not store that yet.
+    pub has_newly_settled_amount: bool,
     record_count: usize,
 }
 
@@ -28,7 +30,13 @@ impl<'a> PortfolioView<'a> {
     /// The lots of release 0.1 had no profit or loss, so their cost is their value at the marks.
     pub fn open(object: &'a mut ObjectView, market: &MarketView) -> Result<Self, MarginError> {
         let StoredSummary { summary, record_count, has_format_1 } = Summary::read(object)?;
-        let mut portfolio = Self { object, summary, has_newly_settled_credit: false, record_count };
+        let mut portfolio = Self {
+            object,
+            summary,
+            has_newly_settled_credit: false,
+            has_newly_settled_amount: false,
+            record_count,
+        };
         if has_format_1 {
             portfolio.summary.funds.cost_basis =
                 portfolio.sum_values(|index| market.get_mark(index));

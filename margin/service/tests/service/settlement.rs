@@ -208,6 +208,21 @@ fn early_finish_undoes_no_part_of_the_settlement() {
 }
 
 #[test]
+fn settlement_that_cancels_an_unreported_amount_is_stored() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    finish_settlement(&mut fixture, 1);
+    // The deposit stores the unreported amount of 50.
+    fixture.call(HOUSE, "adjust_collateral", json!({"portfolio": 1, "amount": 1}));
+    fixture.set_price(0, 100);
+    start_settlement(&mut fixture);
+    assert_eq!(report_amounts(&mut fixture, 2), [0, 0, 0]);
+    confirm_finish(&mut fixture, 2);
+    assert_eq!(report_amounts(&mut fixture, 2), [0, 0, 0]);
+    assert_fields(&fixture.get_margin(1), json!({"collateral": 1_001, "unrealized_profit": 0}));
+}
+
+#[test]
 fn latest_eight_settlements_can_be_reported() {
     let mut fixture = create_book();
     for id in 1..=9 {

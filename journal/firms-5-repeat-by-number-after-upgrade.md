@@ -10,6 +10,7 @@
 [K14](K14-notation-after-upgrade.md). For the margin service that is an operation with the number of a name, or with several names.
 
 The portfolio has its name, which would give the first reply. But a task beyond the key quota, or with a lost portfolio, has only the tables.
+Its outcome would then differ from that of a restore, which executes it again with the portfolio. **Expected to fail:** `repeat_of_release_0_3_by_number_gets_its_first_reply`.
 
 **Test.** `keyed_repeat_may_name_its_portfolio_by_its_object`.
 

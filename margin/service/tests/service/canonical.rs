@@ -1,8 +1,9 @@
 //! Which payloads count as the same request when an idempotency key is repeated.
 
+use bytes::Bytes;
 use selex_margin::{Name, Operation, get_portfolio_object};
 use selex_service::{Context, Revision, Sequence, Service, add_key_tables, run_request};
-use selex_types::{Failure, IdempotencyKey};
+use selex_types::{Failure, IdempotencyKey, RequestResult};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, HOUSE, parse};
@@ -61,25 +62,43 @@ fn keyed_repeat_may_name_its_portfolio_by_its_object() {
         (Revision::R2, &name, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
         (Revision::CURRENT, &number, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
     ] {
-        let mut fixture = Fixture::with_futures();
-        let (key, client) = (IdempotencyKey::from_text("key"), HOUSE.client);
-        let mut send_deposit = |revision, portfolio, amount| {
-            let payload = Operation::AdjustCollateral { portfolio, amount: parse(amount) }.encode();
-            let mut plan = fixture.service.plan_for_revision(&payload, revision).unwrap();
-            add_key_tables(&mut plan, client, key, revision).unwrap();
-            let inputs = plan.accesses.iter().map(|it| fixture.objects.get(&it.object).cloned());
-            let inputs: Vec<_> = inputs.map(Option::unwrap_or_default).collect();
-            let context = Context::new(Sequence(1), fixture.time, HOUSE);
-            let context = Context { revision, idempotency_key: Some(key.0), ..context };
-            let (outcome, outputs) =
-                run_request(&fixture.service, &context, &payload, &plan, &inputs);
-            fixture.objects.extend(plan.iter_writes().zip(outputs));
-            outcome.result
-        };
-        let reply = send_deposit(first_revision, name.clone(), "5.00").unwrap();
-        let expected = Err(failure.unwrap_or(Failure::Repeated { sequence, reply }));
-        assert_eq!(send_deposit(Revision::CURRENT, repeated_name.clone(), amount), expected);
+        let (reply, result) = repeat_deposit(first_revision, repeated_name, amount);
+        assert_eq!(result, Err(failure.unwrap_or(Failure::Repeated { sequence, reply })));
     }
+}
+
+/// Shows the open part of journal/firms-5-repeat-by-number-after-upgrade.md.
+#[test]
+#[should_panic(expected = "the repeat gets Err(IdempotencyKeyUnresolved")]
+fn repeat_of_release_0_3_by_number_gets_its_first_reply() {
+    let number = Name::from(get_portfolio_object(&parse("GSI-HOUSE-01")).0);
+    let (reply, result) = repeat_deposit(Revision::R2, &number, "5.00");
+    let expected = Err(Failure::Repeated { sequence: Sequence(1), reply });
+    assert!(result == expected, "the repeat gets {result:?}");
+}
+
+/// Returns the reply to a keyed deposit of 5.00 to `GSI-HOUSE-01`, and the result of its repeat.
+fn repeat_deposit(
+    first_revision: Revision,
+    repeated_name: &Name,
+    amount: &str,
+) -> (Bytes, RequestResult) {
+    let mut fixture = Fixture::with_futures();
+    let (key, client) = (IdempotencyKey::from_text("key"), HOUSE.client);
+    let mut send_deposit = |revision, portfolio, amount| {
+        let payload = Operation::AdjustCollateral { portfolio, amount: parse(amount) }.encode();
+        let mut plan = fixture.service.plan_for_revision(&payload, revision).unwrap();
+        add_key_tables(&mut plan, client, key, revision).unwrap();
+        let inputs = plan.accesses.iter().map(|it| fixture.objects.get(&it.object).cloned());
+        let inputs: Vec<_> = inputs.map(Option::unwrap_or_default).collect();
+        let context = Context::new(Sequence(1), fixture.time, HOUSE);
+        let context = Context { revision, idempotency_key: Some(key.0), ..context };
+        let (outcome, outputs) = run_request(&fixture.service, &context, &payload, &plan, &inputs);
+        fixture.objects.extend(plan.iter_writes().zip(outputs));
+        outcome.result
+    };
+    let reply = send_deposit(first_revision, parse("GSI-HOUSE-01"), "5.00").unwrap();
+    (reply, send_deposit(Revision::CURRENT, repeated_name.clone(), amount))
 }
 
 #[test]

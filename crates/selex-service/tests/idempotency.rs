@@ -534,6 +534,30 @@ fn write_in_two_notations_applies_once_across_an_upgrade_without_sessions() {
     check_repeat_after_upgrade_without_sessions(ObjectId(1), b"a");
 }
 
+#[test]
+fn key_index_is_unchanged_by_a_lost_repeat_and_by_the_rebuild_of_a_denied_read() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.service.access.mode = AccessMode::Read;
+    for (payload, is_retained) in [(&b"deny"[..], false), (b"a", true)] {
+        drop(server.call(create_key(1), payload));
+        let Server { service, objects, context, .. } = &server;
+        let (mut plan, key) =
+            (plan_request(service, payload).unwrap(), IdempotencyKey(create_key(1)));
+        add_key_tables(&mut plan, context.caller.client, key, context.revision).unwrap();
+        resolve_tables(&mut plan, |object| objects.contains_key(&object), |_| false);
+        let get_input = |access: &Access| objects.get(&access.object).cloned().unwrap_or_default();
+        let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
+        let (_, node) = if is_retained {
+            insert_unresolved_key(service, context, payload, &plan, &inputs).unwrap()
+        } else {
+            let (outcome, _) = run_request(service, context, payload, &plan, &inputs);
+            rebuild_key_index(service, context, payload, &plan, &inputs, &outcome).unwrap()
+        };
+        assert_eq!(node.digest(), objects[&find_index_table(key.0)].digest());
+        assert_eq!(node.is_empty(), !is_retained);
+    }
+}
+
 /// Shows the open part of journal/K28-keys-in-another-firms-table.md.
 #[test]
 #[should_panic(expected = "expired keys keep their space")]

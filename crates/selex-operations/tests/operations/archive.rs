@@ -6,8 +6,13 @@ use std::sync::Arc;
 use selex_operations::{
     Archive, Archiver, Backup, LostObjectPolicy, OperationError, RecoveredState, ReplayOptions,
 };
-use selex_service::ServiceFactory;
-use selex_types::{Failure, ObjectId, RequestBody, RequestTerms, Sequence};
+use selex_service::{
+    Context, ServiceFactory, add_key_tables, insert_unresolved_key, plan_request, resolve_tables,
+};
+use selex_types::{
+    Command, Digest, Failure, HistoryRecord, IdempotencyKey, Object, ObjectId, RequestBody,
+    RequestOptions, RequestTerms, Revision, Sequence,
+};
 use tempfile::{TempDir, tempdir};
 
 use crate::backup::{restore_genesis, restore_state, run_backup};
@@ -220,6 +225,32 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
 
 #[tokio::test]
 async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
+    check_restore_of_lost_outcome(None).await;
+}
+
+#[tokio::test]
+async fn restore_lists_the_key_of_a_lost_outcome_as_the_cluster_did() {
+    check_restore_of_lost_outcome(Some(IdempotencyKey::from_text("key"))).await;
+}
+
+/// Returns the write digests of `record`, which has lost its outcome and has the first `key`.
+fn compute_lost_write_digests(record: &HistoryRecord, key: IdempotencyKey) -> Vec<Digest> {
+    let Command::Service(payload) = &record.request.body.command else { panic!("{record:?}") };
+    let service = AppendService { divergence: u64::MAX };
+    let mut plan = plan_request(&service, payload).unwrap();
+    add_key_tables(&mut plan, record.caller.client, key, Revision::CURRENT).unwrap();
+    resolve_tables(&mut plan, |_| false, |_| false);
+    let context = Context::new(record.sequence, record.running_time, record.caller);
+    let context = Context { idempotency_key: Some(key.0), ..context };
+    let inputs = vec![Object::default(); plan.accesses.len()];
+    let (index, node) = insert_unresolved_key(&service, &context, payload, &plan, &inputs).unwrap();
+    let mut digests = vec![Digest::LOST; plan.iter_writes().count()];
+    digests[index] = node.digest();
+    digests
+}
+
+/// With a key, the request fails when it is executed again, so that its result would be the key's entry.
+async fn check_restore_of_lost_outcome(idempotency_key: Option<IdempotencyKey>) {
     let cluster = MockCluster::start(Behavior::Correct).await;
     let [archive, backup, scratch] = [(); 3].map(|()| tempdir().unwrap());
     run_backup(&cluster.connect(), backup.path()).await.unwrap();
@@ -228,12 +259,19 @@ async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
         let ledger = &mut cluster.lock_state().ledger;
         ledger.execute_request();
         let record = ledger.history.last_mut().unwrap();
-        if record.outcome.result.is_ok() {
+        if match idempotency_key {
+            Some(_) => matches!(record.outcome.result, Err(Failure::Service(_))),
+            None => record.outcome.result.is_ok(),
+        } {
             record.outcome.result = Err(Failure::OutcomeLost);
-            record.outcome.write_digests.fill(selex_types::Digest::LOST);
+            record.outcome.write_digests.fill(Digest::LOST);
+            if let Some(key) = idempotency_key {
+                record.outcome.write_digests = compute_lost_write_digests(record, key);
+            }
             // Only records of the current revision store size classes, and a lost outcome has none.
             record.outcome.size_classes = Default::default();
-            let terms = Some(RequestTerms::new(record.time, Default::default()));
+            let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+            let terms = Some(RequestTerms::new(record.time, options));
             let body = RequestBody { terms, ..record.request.body.clone() };
             record.request = ledger.administrator.sign(ledger.cluster, body);
             break record.sequence;
@@ -254,7 +292,8 @@ async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
     let backup = Backup::open(backup.path(), None).unwrap();
     let state = RecoveredState::replay_archive(backup, &options, |_, _| ()).unwrap();
     let genesis = restore_genesis(&state, &scratch.path().join("new"), LostObjectPolicy::Refuse);
-    let entry = genesis.iter_objects().find(|entry| entry.version == sequence).unwrap();
+    let mut entries = genesis.iter_objects().filter(|entry| entry.object.is_ordinary());
+    let entry = entries.find(|entry| entry.version == sequence).unwrap();
     assert_eq!(entry.digest, cluster.lock_state().ledger.versions[&entry.key()].digest());
 }
 

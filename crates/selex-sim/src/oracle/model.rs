@@ -113,7 +113,12 @@ impl Model {
             && let Some((index, node)) =
                 insert_unresolved_key(&DigestService, &context, &task.payload, &plan, &inputs)
         {
-            outputs[index] = node;
+            // A lost node gets no entry, and so keeps its size.
+            let mut writes =
+                plan.accesses.iter().zip(&inputs).filter(|(access, _)| access.is_write());
+            let (access, input) = writes.nth(index).expect("the plan writes the node");
+            let is_lost = self.lost_objects.contains(&access.object);
+            outputs[index] = if is_lost { input.clone() } else { node };
         }
         for ((object, output), digest) in
             plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)

@@ -25,12 +25,15 @@ pub enum TaskMode {
     /// Of the outputs of this trusted outcome, produce only the key index node, without a call of the
     /// service. It needs no other input than that node's previous version.
     RebuildKeyIndex(Box<Outcome>),
+    /// Of the outputs of this trusted outcome, whose failure [`Failure::is_imposed`], produce those
+    /// whose previous versions exist. Inputs that were lost after the outcome do not change it.
+    RebuildFailure(Box<Outcome>),
 }
 
 impl TaskMode {
     /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
     pub fn is_imposed(&self) -> bool {
-        matches!(self, Self::Fail(_) | Self::FailOrLose(_) | Self::RebuildKeyIndex(_))
+        !matches!(self, Self::Execute | Self::Repeat | Self::Retry)
     }
 }
 
@@ -131,7 +134,10 @@ impl AttemptHistory {
         match mode {
             TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
-            TaskMode::Fail(_) | TaskMode::FailOrLose(_) | TaskMode::RebuildKeyIndex(_) => false,
+            TaskMode::Fail(_)
+            | TaskMode::FailOrLose(_)
+            | TaskMode::RebuildKeyIndex(_)
+            | TaskMode::RebuildFailure(_) => false,
         }
     }
 
@@ -142,7 +148,10 @@ impl AttemptHistory {
         let is_exclusive = match mode {
             TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
-            TaskMode::Fail(_) | TaskMode::FailOrLose(_) | TaskMode::RebuildKeyIndex(_) => false,
+            TaskMode::Fail(_)
+            | TaskMode::FailOrLose(_)
+            | TaskMode::RebuildKeyIndex(_)
+            | TaskMode::RebuildFailure(_) => false,
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),

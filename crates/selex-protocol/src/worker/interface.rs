@@ -204,6 +204,9 @@ impl Execution {
             TaskMode::RebuildKeyIndex(outcome) => {
                 return self.rebuild_key_index(service, &context, Outcome::clone(outcome));
             }
+            TaskMode::RebuildFailure(outcome) => {
+                return self.rebuild_failure(service, &context, Outcome::clone(outcome));
+            }
             _ => self.task.rejection.as_deref().cloned(),
         };
         let (outcome, outputs) = match failure {
@@ -253,6 +256,38 @@ impl Execution {
         {
             outcome.write_digests[index] = node.digest();
             versions.push((ObjectVersion { object, version: sequence }, node));
+        }
+        self.create_imposed_output(outcome, versions)
+    }
+
+    /// An output with another digest contradicts `outcome`, as a wrong execution would.
+    fn rebuild_failure(
+        &self,
+        service: &dyn Service,
+        context: &Context,
+        mut outcome: Outcome,
+    ) -> ExecutionOutput {
+        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let failure = outcome.result.clone().expect_err("RebuildFailure has a failure");
+        let (_, mut outputs) =
+            abort_request(service, context, payload, plan, &self.inputs, failure);
+        if let Some((index, node)) =
+            rebuild_key_index(service, context, payload, plan, &self.inputs, &outcome)
+        {
+            outputs[index] = node;
+        }
+        let writes = plan.accesses.iter().zip(&self.inputs).filter(|(access, _)| access.is_write());
+        let mut versions = Vec::new();
+        for (((access, input), output), digest) in
+            writes.zip(outputs).zip(&mut outcome.write_digests)
+        {
+            let object = access.object;
+            if *digest != Digest::LOST && self.lost_inputs.iter().all(|&(lost, _)| lost != object) {
+                // A table that is lost by now may have had the key, so that nothing was inserted.
+                let output = if input.digest() == *digest { input.clone() } else { output };
+                *digest = output.digest();
+                versions.push((ObjectVersion { object, version: sequence }, output));
+            }
         }
         self.create_imposed_output(outcome, versions)
     }

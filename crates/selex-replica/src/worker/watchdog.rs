@@ -51,7 +51,10 @@ impl ExecutionGuard {
     /// Calls `run`, and records `task` if the service ends the process.
     pub fn run_task<T>(&self, task: &Task, attempt: Attempt, run: impl FnOnce() -> T) -> T {
         let is_first = match task.mode {
-            TaskMode::Fail(_) | TaskMode::FailOrLose(_) | TaskMode::RebuildKeyIndex(_) => {
+            TaskMode::Fail(_)
+            | TaskMode::FailOrLose(_)
+            | TaskMode::RebuildKeyIndex(_)
+            | TaskMode::RebuildFailure(_) => {
                 return run();
             }
             TaskMode::Execute => true,

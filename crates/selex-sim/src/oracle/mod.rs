@@ -110,6 +110,12 @@ impl Oracle {
     }
 
     pub fn record_lost_object(&mut self, object: ObjectId) {
+        // A failure for an earlier loss is checked against the losses of its own time.
+        let is_loss_failure =
+            |record: &Record| matches!(record.result, Some(Err(Failure::ObjectLost(_))));
+        while self.records.get(&self.modeled_sequence.next()).is_some_and(is_loss_failure) {
+            self.advance_model();
+        }
         self.model.lost_objects.insert(object);
     }
 

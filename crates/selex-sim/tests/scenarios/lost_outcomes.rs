@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use selex_service::add_key_tables;
 use selex_sim::Operation;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
 use selex_types::{
-    AccessMode, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, RequestOptions,
+    AccessMode, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, Plan, RequestOptions,
+    Revision,
 };
 
 use crate::*;
@@ -303,6 +305,61 @@ fn key_index_survives_the_loss_of_objects_under_keyed_load() {
             let lost_objects = cluster.get_status(replica).lost_objects;
             assert!(!lost_objects.iter().any(|object| object.is_key_index_node()), "seed {seed}");
         }
+    }
+}
+
+/// Every replica restarts, and learns the certified outcomes from the others.
+fn restart_in_two_halves(cluster: &mut Cluster) {
+    for ranks in [0..2, 2..4] {
+        let replicas = get_ranked(cluster, ranks);
+        restart_replicas(cluster, replicas, DataLoss::None);
+        cluster.run_for(SECOND);
+    }
+}
+
+/// Also returns the node of the key index for the new `key`. It has other keys in the stable checkpoint.
+fn start_cluster_with_key_index(key: &str) -> (Cluster, ObjectId) {
+    let mut cluster = Cluster::start(Options { checkpoint_interval_ms: 20_000, ..Options::new(1) });
+    for index in 0..1000 {
+        cluster.submit_with_key(CLIENT, Operation::write(ObjectId(3)), &format!("earlier {index}"));
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
+    add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT).unwrap();
+    let index_node = plan.iter_writes().next().unwrap().get_root_node();
+    assert!(cluster.get_stable_snapshot().find_object(index_node).is_some());
+    (cluster, index_node)
+}
+
+#[test]
+fn lost_outcome_does_not_replace_a_lost_node_of_the_key_index_by_an_empty_one() {
+    let (mut cluster, index_node) = start_cluster_with_key_index("key");
+    let handle = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "key");
+    assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    cluster.run_for(SECOND);
+    cluster.lose_object(index_node);
+    cut_power(&mut cluster);
+    cluster.wait_for_checkpoint();
+    assert_eq!(cluster.get_stable_snapshot().find_object(index_node).unwrap().digest, Digest::LOST);
+}
+
+#[test]
+fn certified_failure_is_unchanged_after_the_loss_of_another_input() {
+    for (is_keyed, is_index_lost) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+        cluster.lose_object(OBJECT);
+        let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT, DEPENDENT_OBJECT]);
+        let handle = match is_keyed {
+            true => cluster.submit_with_key(CLIENT, transfer, "key"),
+            false => cluster.submit_operation(CLIENT, transfer),
+        };
+        assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(Failure::ObjectLost(OBJECT)));
+        cluster.run_for(SECOND);
+        cluster.lose_object(if is_index_lost { index_node } else { OTHER_OBJECT });
+        restart_in_two_halves(&mut cluster);
+        cluster.call_operation(CLIENT, Operation::write(DEPENDENT_OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
     }
 }
 

@@ -133,11 +133,14 @@ impl RequestTracker {
     ) -> Option<TaskMode> {
         let stored = &self.log[sequence];
         let trusted = stored.tally.get_trusted();
-        let fail = |failure| Some(TaskMode::Fail(Box::new(failure)));
         let imposed_mode = match trusted.map(|outcome| &outcome.result) {
-            Some(Err(failure)) if failure.is_imposed() => fail(failure.clone()),
+            Some(Err(failure)) if failure.is_imposed() => {
+                trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
+            }
             // Under an idempotency key, an abort yields to the key's earlier outcome.
-            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => fail(Failure::Aborted),
+            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => {
+                Some(TaskMode::Fail(Box::new(Failure::Aborted)))
+            }
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.

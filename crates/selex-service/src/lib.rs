@@ -8,6 +8,7 @@ mod inputs;
 mod key_slots;
 mod retention_table;
 mod run;
+mod sweep;
 mod table_loss;
 mod view;
 
@@ -27,6 +28,7 @@ pub use selex_types::{
     Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Revision,
     Sequence, Timestamp,
 };
+pub use sweep::add_swept_node;
 pub use table_loss::TableLoss;
 pub use view::ObjectView;
 

@@ -8,7 +8,6 @@ mod inputs;
 mod key_slots;
 mod retention_table;
 mod run;
-mod sweep;
 mod table_loss;
 mod view;
 
@@ -28,7 +27,6 @@ pub use selex_types::{
     Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Revision,
     Sequence, Timestamp,
 };
-pub use sweep::add_swept_node;
 pub use table_loss::TableLoss;
 pub use view::ObjectView;
 

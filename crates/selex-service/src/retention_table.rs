@@ -184,21 +184,6 @@ pub fn copy_new_entries(
     Ok(node.into_object())
 }
 
-/// Drops the expired entries and the empty pages of `node`, unless it has no expired entry.
-pub(crate) fn compact_node(node: &mut ObjectView, now: Timestamp) {
-    let mut entries: Vec<_> = iter_leaves(node, now).collect();
-    if entries.len() == iter_leaves(node, Timestamp(0)).count() {
-        return;
-    }
-    // Insertions in the order of the keys would leave every page half empty.
-    entries.sort_by_key(|entry| [entry[6], entry[7]]);
-    let access = Access { object: node.id(), mode: AccessMode::Write };
-    let mut compacted = ObjectView::new(access, Object::default());
-    if entries.into_iter().all(|entry| insert_entry(&mut compacted, entry.to_vec(), now).is_ok()) {
-        *node = compacted;
-    }
-}
-
 /// Another key's entry would be missed once the table has grown.
 fn assert_planned_key(object: &ObjectView, key: Digest) {
     let table = object.id();

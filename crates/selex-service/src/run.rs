@@ -96,13 +96,7 @@ pub fn run_request(
     let execute = || {
         execute().unwrap_or_else(|cause| (Err(Failure::Service(cause)), inputs.create_outputs()))
     };
-    let (result, mut outputs) =
-        execute_once(service, context, payload, &service_plan, inputs, execute);
-    if crate::sweep::is_sweep(context.sequence, context.revision)
-        && let Some(node) = outputs.last_mut().filter(|node| node.id().is_table_node())
-    {
-        crate::retention_table::compact_node(node, context.running_time);
-    }
+    let (result, outputs) = execute_once(service, context, payload, &service_plan, inputs, execute);
     create_outcome(context, result, inputs, outputs)
 }
 

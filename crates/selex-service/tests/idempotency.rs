@@ -87,9 +87,6 @@ impl Server {
                 && self.objects.get(&id).is_some_and(|node| node.len() >= id.get_full_node_bytes())
         };
         resolve_tables(&mut plan, |object| self.objects.contains_key(&object), is_full);
-        add_swept_node(&mut plan, caller.client, self.context.sequence, revision, |object| {
-            std::env::var("NO_SWEEP").is_err() && self.objects.contains_key(&object)
-        });
         let get_input =
             |access: &Access| self.objects.get(&access.object).cloned().unwrap_or_default();
         let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
@@ -594,53 +591,4 @@ fn key_that_release_0_3_stored_with_padding_is_found_without_it() {
     server.context.revision = Revision::CURRENT;
     drop(server.call(IdempotencyKey::from_text("a").0, b"a"));
     assert_eq!(server.count_appended_bytes(), 1, "the write applied twice");
-}
-
-/// Prints the state after days on which a client has used 4,000 keys with replies of 500 bytes.
-#[test]
-fn measure_growth_with_sweeps() {
-    let compute_slot = |key| {
-        let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
-        add_key_tables(&mut plan, ClientId(5), IdempotencyKey(key), Revision::CURRENT).unwrap();
-        plan.accesses[0].object
-    };
-    for pattern in ["uniform", "index table", "index subtree", "object"] {
-        let mut server = Server::new(ObjectId(1), 500);
-        let mut keys = (0..).map(create_key);
-        for day in 0..64u64 {
-            let is_selected = |key: &Digest| {
-                let path = || compute_slot(*key).iter_table_path();
-                let get_root =
-                    |shard| ObjectId::key_index(ClientId(5), Digest([shard; 32])).get_root_node();
-                match pattern {
-                    "index table" => path().next() == Some(get_root(day as u8)),
-                    "index subtree" => {
-                        path().next() == Some(get_root(day as u8 / 16))
-                            && path().nth(1).unwrap().0 % 16 == day % 16
-                    }
-                    _ => true,
-                }
-            };
-            let (object, mode) = match pattern {
-                "object" => (ObjectId(day), AccessMode::Write),
-                _ => (ObjectId(1), AccessMode::Read),
-            };
-            server.service.access = Access { object, mode };
-            let key_count = if pattern == "index subtree" { 400 } else { 4000 };
-            for key in keys.by_ref().filter(is_selected).take(key_count) {
-                server.call(key, b"").unwrap();
-            }
-            server.context.running_time =
-                server.context.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(2);
-            if [0, 15, 63].contains(&day) {
-                let byte_count: usize = server.objects.values().map(Object::len).sum();
-                println!(
-                    "{pattern}, day {}: {} KB, {} objects",
-                    day + 1,
-                    byte_count / 1000,
-                    server.objects.len()
-                );
-            }
-        }
-    }
 }

@@ -62,13 +62,6 @@ impl Model {
                 && latest.is_some_and(|(_, object)| object.len() >= node.get_full_node_bytes() / 2)
         };
         resolve_tables(&mut plan, exists, is_full);
-        selex_service::add_swept_node(
-            &mut plan,
-            context.caller.client,
-            sequence,
-            context.revision,
-            exists,
-        );
         assert_eq!(task.plan, plan, "plan of task {sequence}");
         let mut inputs = Vec::new();
         for (access, input) in plan.accesses.iter().zip(&task.inputs) {

@@ -428,25 +428,3 @@ fn repeat_has_an_unknown_outcome_after_the_loss_of_all_receipts() {
 fn accepted_write_of_an_intact_object_is_not_rejected_if_an_executor_denies_its_result() {
     assert_ne!(repeat_after_loss_of_receipts(true, true), Err(Failure::ObjectLost(OBJECT)));
 }
-
-/// Prints how many objects are lost after keyed writes whose keys are not in the lost node.
-#[test]
-fn measure_spread_of_a_lost_index_node() {
-    let (mut cluster, index_node) = start_cluster_with_key_index("key");
-    let find_node = |key: &String| {
-        let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
-        add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT)
-            .unwrap();
-        plan.accesses[0].object.get_root_node()
-    };
-    let keys = (0..).map(|index: u64| index.to_string()).filter(|key| find_node(key) != index_node);
-    cluster.lose_object(index_node);
-    cut_power(&mut cluster);
-    cluster.wait_for_checkpoint();
-    let mut failure_count = 0;
-    for (index, key) in (0..12_000).zip(keys) {
-        let handle = cluster.submit_with_key(CLIENT, Operation::write(ObjectId(index % 40)), &key);
-        failure_count += u64::from(cluster.wait_for_answer(handle).get_result().is_err());
-    }
-    println!("{failure_count} of 12000 writes failed");
-}

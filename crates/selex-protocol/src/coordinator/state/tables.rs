@@ -16,7 +16,6 @@ use crate::coordinator::PlannedRequest;
 /// Returns `request` with the table nodes that it accesses, or `None` if it has no tables.
 pub(super) fn resolve_request(
     request: &PlannedRequest,
-    sequence: selex_types::Sequence,
     rules: &Rules,
     full_nodes: &[ObjectId],
     exists: impl Fn(ObjectId) -> bool,
@@ -28,14 +27,6 @@ pub(super) fn resolve_request(
         &mut request.plan,
         |table| (has_legacy_keys || !table.is_legacy_key_table()) && exists(table),
         |node| full_nodes.binary_search(&node).is_ok(),
-    );
-    let body = &request.request.body;
-    selex_service::add_swept_node(
-        &mut request.plan,
-        body.id.client,
-        sequence,
-        body.get_revision(),
-        exists,
     );
     Some(Arc::new(request))
 }
@@ -107,9 +98,7 @@ impl ReplicatedState {
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
-        let resolved = resolve_request(request, self.position.sequence, rules, full_nodes, |id| {
-            self.contains_object(id)
-        });
+        let resolved = resolve_request(request, rules, full_nodes, |id| self.contains_object(id));
         let assignment =
             self.assign_request(service, caller, resolved.as_ref().unwrap_or(request))?;
         if let Some(resolved) = resolved {
@@ -144,11 +133,7 @@ mod tests {
             let rules = &mut state.control.rules;
             rules.running_time =
                 upgrade_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_secs(seconds);
-            let resolved =
-                resolve_request(&request, selex_types::Sequence(1), rules, &[], |object| {
-                    object == table
-                })
-                .unwrap();
+            let resolved = resolve_request(&request, rules, &[], |object| object == table).unwrap();
             assert_eq!(resolved.plan.accesses.iter().any(|access| access.object == table), is_read);
         }
     }

@@ -53,22 +53,11 @@ pub(crate) struct KeySlots {
     fallback: Option<Slot>,
     /// The `primary` and the `fallback` of [`IdempotencyKey::get_scoped_alias`].
     alias_slots: [Option<Slot>; 2],
-    /// Where earlier releases stored the key's text with trailing spaces.
-    padded_slots: Vec<Slot>,
 }
 
 impl KeySlots {
     /// Key tables in `plan` make no difference.
     pub fn new(plan: &Plan, client: ClientId, key: IdempotencyKey, revision: Revision) -> Self {
-        if let Some(text) = key.find_text().filter(|_| revision >= Revision::R3) {
-            let mut slots = Self::new(plan, client, IdempotencyKey::from_text(text), revision);
-            for padded in IdempotencyKey::iter_padded_keys(text) {
-                slots
-                    .padded_slots
-                    .extend(Self::new(plan, client, padded, Revision::R2).iter_slots());
-            }
-            return slots;
-        }
         let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
         let identity = &key.0.0[..IdempotencyKey::IDENTITY_BYTES];
         let index = (revision >= Revision::R3).then(|| {
@@ -85,7 +74,6 @@ impl KeySlots {
                 primary,
                 fallback: None,
                 alias_slots: [None; 2],
-                padded_slots: Vec::new(),
             };
         }
         let scope = find_scope(plan);
@@ -99,16 +87,7 @@ impl KeySlots {
         let alias = key.get_scoped_alias().filter(|_| revision >= Revision::R3);
         let alias = alias.map(|alias| Self::new(plan, client, alias, Revision::R2));
         let alias_slots = alias.map_or([None; 2], |slots| [Some(slots.primary), slots.fallback]);
-        Self {
-            client,
-            key,
-            revision,
-            index,
-            primary,
-            fallback,
-            alias_slots,
-            padded_slots: Vec::new(),
-        }
+        Self { client, key, revision, index, primary, fallback, alias_slots }
     }
 
     /// Iterates over the slots in which an earlier use may be, in the order of their precedence.
@@ -124,7 +103,6 @@ impl KeySlots {
             .chain(iter_sharded_slots(self.key.get_alias()))
             .chain(self.iter_writable_slots())
             .chain(iter_sharded_slots(Some(self.key)))
-            .chain(self.padded_slots.iter().copied())
             .chain(self.index)
     }
 

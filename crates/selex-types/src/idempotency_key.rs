@@ -58,26 +58,6 @@ impl IdempotencyKey {
         }
     }
 
-    /// Returns a key that carries the normalized `text` itself, if that has at most 25 bytes.
-    pub fn embed_text(text: &str) -> Option<Self> {
-        let mut bytes = [0xFE; 32];
-        bytes.get_mut(7..7 + text.len())?.copy_from_slice(text.as_bytes());
-        bytes[6] = text.len() as u8;
-        Some(Self(Digest(bytes)))
-    }
-
-    /// Returns the argument of [`Self::embed_text`], if that has made the key.
-    pub fn find_text(&self) -> Option<&str> {
-        let (&length, text) = self.0.0.strip_prefix(&[0xFE; 6])?.split_first()?;
-        str::from_utf8(text.get(..usize::from(length))?).ok()
-    }
-
-    /// Iterates over the digests that earlier releases computed from `text` with trailing spaces.
-    pub fn iter_padded_keys(text: &str) -> impl Iterator<Item = Self> {
-        let padded = (text.chars().count() + 1..=255).map(move |width| format!("{text:width$}"));
-        padded.map(|text| Self(Digest::of_value("selex idempotency key", &text)))
-    }
-
     /// Returns the number that selects the key's table.
     pub fn get_shard(self) -> u8 {
         self.0.0[SHARD_INDEX]

@@ -32,4 +32,25 @@ A request cannot reclaim that space, since it writes only the nodes on its key's
 | A salt in the choice of the node | Every replica needs it to plan a request, so a client can learn it |
 | The order empties a node that no request has written for its longest retention | It would work. But checkpoints, stores and the replay of the history would need versions that no request has written |
 
+**A failed attempt: sweeps by other requests.** The commit "Try sweeps of table nodes by other requests" has it, and the next one reverts it. One request in 16 also writes
+a node of a table that it writes, and drops that node's expired entries and empty pages. A pseudorandom walk from the sequence number selects the node. A client's 256
+index tables count as one. That passes the test below. `measure_growth_with_sweeps` then used 4,000 keys a day with replies of 500 bytes:
+
+| Each day's keys | Day 1 | Day 64 without sweeps | Day 64 with sweeps | Objects on day 64, either way |
+|---|---|---|---|---|
+| Uniform | 4.6 MB | 6.0 MB | 6.0 MB | 256 |
+| In another table of the index | 3.4 MB | 218 MB | 117 MB | 17,472 |
+| 400 in another subtree of the index | 0.4 MB | 30 MB | 13 MB | 1,092 |
+| Writes of another object | 3.7 MB | 221 MB | 221 MB | 1,408 |
+
+It was not kept:
+
+- The growth stays linear. A client makes a node of a few entries with each few keys, faster than sweeps visit nodes, and an emptied node keeps its row in every
+  coordinator's digest table. A higher rate or a cursor would reclaim more bytes, but no row.
+- No request sweeps the table of a portfolio that gets no more writes.
+- The swept node is an input and an output of an unrelated request. Three tests of [ledger-2](ledger-2-loss-through-the-key-index.md) failed: in two a lost outcome also lost the swept
+  node, and in one checkpoints stopped after a loss. An optional input would have to be built into loss detection, the rebuild, fingerprints and the restore.
+
+A fix needs an operation of its own in the order, which sweeps any table and removes empty nodes.
+
 **Expected to fail:** `space_of_expired_keys_is_reused_by_keys_of_other_nodes`.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
-use crate::identity::Attempt;
+use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::tracker::{FlowId, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
@@ -60,6 +60,15 @@ pub(crate) struct Pending<S> {
     pub retried_at: Option<Instant>,
     /// This request's key in the tracker's timers.
     pub timer: Option<Instant>,
+}
+
+/// Lengthens an attempt's usual `lifetime` if the link or the cluster's ordering needs a longer
+/// `delay`. The result stays below the call's `age`, so that a caller can bound it.
+pub(crate) fn scale_lifetime(lifetime: Duration, delay: Duration, age: Duration) -> Duration {
+    match delay > lifetime {
+        true => (2 * delay).min(age).min(MAX_LIFETIME).max(lifetime),
+        false => lifetime,
+    }
 }
 
 impl<S: ResultSender> Pending<S> {
@@ -133,24 +142,33 @@ impl<S: ResultSender> Pending<S> {
         self.link_probe.extend_lifetime(self.request.get_max_lifetime())
     }
 
-    /// Returns the lifetime of an attempt that is signed at `now`. If the cluster's `ordering_delay`
-    /// exceeds the usual one, leaders propose seldom and may date their blocks ahead, so it grows. It
-    /// stays below the request's age, so that a caller can bound it.
-    pub fn compute_lifetime(&self, ordering_delay: Duration, now: Instant) -> Duration {
-        let lifetime = self.get_max_lifetime();
-        match ordering_delay > lifetime {
-            true => {
-                (2 * ordering_delay).min(now - self.submitted_at).min(MAX_LIFETIME).max(lifetime)
-            }
-            false => lifetime,
-        }
+    /// Returns the lifetime of an attempt that is signed at `now`. See [`scale_lifetime`].
+    pub fn compute_lifetime(&self, delay: Duration, now: Instant) -> Duration {
+        scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at)
     }
 
-    /// On such a cluster, the proof of an attempt's expiry takes longer than the attempt lasted. So the
-    /// next attempt does not wait for it.
-    pub fn schedule_renewal(&mut self, ordering_delay: Duration, now: Instant) {
-        let is_due = now < self.expires_at && ordering_delay > self.get_max_lifetime();
+    /// If `delay` exceeds an attempt's lifetime, the proof of its expiry comes late. So the next attempt
+    /// does not wait for it.
+    pub fn schedule_renewal(&mut self, delay: Duration, now: Instant) {
+        let is_due = now < self.expires_at && delay > self.get_max_lifetime();
         self.renewal_due_at = is_due.then_some(self.expires_at);
+    }
+
+    /// Returns whether a response at `now` is in the second half of the attempt's lifetime, or later.
+    pub fn is_response_late(&self, now: Instant) -> bool {
+        let half_lifetime = self.get_max_lifetime() / 2;
+        now + half_lifetime > self.expires_at && now > self.submitted_at + half_lifetime
+    }
+
+    /// Returns whether the attempt that a replica refuses at `now` had lost over half its lifetime when
+    /// it was read, and a later one is possible. If `round_trip` alone takes that long, the refusal
+    /// may be for an earlier attempt, until the request is old enough for attempts of two round trips.
+    pub fn has_aged_on_link(&self, round_trip: Duration, quorums: Quorums, now: Instant) -> bool {
+        let is_too_short = 2 * round_trip > self.request.get_max_lifetime()
+            && now < self.submitted_at + 4 * round_trip;
+        let next_expiry = self.expires_at.max(now) + MIN_DEADLINE_EXTENSION;
+        (is_too_short || self.is_response_late(now))
+            && self.get_order_by(quorums) > Some(next_expiry)
     }
 
     /// Returns when to ask whether the last attempt has expired.

@@ -82,13 +82,19 @@ impl<S: ResultSender> Tracker<S> {
         waiter.sender.send_result(Err(CallError::Expired { timeout: waiter.timeout, cause }));
     }
 
+    /// Returns the least lifetime with which an attempt is likely to be ordered. The client's time lags
+    /// by one way, so an attempt has aged by a round trip when it arrives.
+    pub(super) fn get_attempt_delay(&self) -> Duration {
+        self.clock.get_ordering_delay().max(2 * self.outbox.round_trip.get_estimate())
+    }
+
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
     pub(super) fn renew_attempt(&self, pending: &mut Pending<S>, now: Instant) -> bool {
         let time = self.get_cluster_time(now);
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
-                let lifetime = pending.compute_lifetime(self.clock.get_ordering_delay(), now);
+                let lifetime = pending.compute_lifetime(self.get_attempt_delay(), now);
                 pending.request.extend_attempt(time, lifetime.min(order_by - now));
             }
             if !pending.over_quota.is_empty() {
@@ -98,7 +104,7 @@ impl<S: ResultSender> Tracker<S> {
         let attempt = pending.request.get_encoded_attempt().expect("a sent request is signed");
         let expires_at = get_expiry_time(&attempt, time, now);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
-        pending.schedule_renewal(self.clock.get_ordering_delay(), now);
+        pending.schedule_renewal(self.get_attempt_delay(), now);
         is_extended
     }
 

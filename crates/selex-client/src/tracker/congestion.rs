@@ -64,11 +64,14 @@ impl<S: ResultSender> Tracker<S> {
         self.congestion.windows.entry(flow).or_default().open_count += 1;
     }
 
-    /// An answer within an eighth of the request's time widens the window, which thus doubles with
-    /// each round trip once the overload has ended. Replicas start to refuse at a quarter.
+    /// An answer within the link's round trip and an eighth of the request's time widens the window,
+    /// which thus doubles with each round trip once the overload has ended.
+    /// Replicas start to refuse at a quarter.
     pub(super) fn record_acceptance(&mut self, pending: &Pending<S>, now: Instant) {
         let lifetime = (pending.expires_at - pending.submitted_at).min(MAX_OVERLOAD_BACKOFF);
-        let is_early = now - pending.submitted_at < lifetime / 8;
+        let round_trip =
+            self.outbox.round_trip.get_estimate().min(self.outbox.get_base_round_trip());
+        let is_early = now - pending.submitted_at < round_trip + lifetime / 8;
         self.remove_from_window(pending.flow, now, |window| window.limit += usize::from(is_early));
     }
 

@@ -19,12 +19,14 @@
 //! and for the link's window.
 
 mod attempts;
+mod bandwidth;
 mod budget;
 mod congestion;
 mod link_probe;
 mod link_queue;
 mod outbox;
 mod quota;
+mod round_trip;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -42,7 +44,7 @@ pub(crate) use self::congestion::FlowId;
 pub(crate) use self::link_probe::{LinkProbe, MAX_LIFETIME};
 use self::outbox::{Outbox, parse_marker};
 use crate::clock::{ClusterClock, TimeSample};
-use crate::pending::Pending;
+use crate::pending::{Pending, scale_lifetime};
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
 /// The least time until a submission, or a poll for an expiry, is repeated.
@@ -178,8 +180,11 @@ impl<S: ResultSender> Tracker<S> {
         }
         waiter.check_caller();
         let time = self.get_cluster_time(now);
-        if let Some((time, lifetime)) = time.zip(waiter.get_lifetime(now)) {
-            request.sign_attempt(time, lifetime);
+        let delay = self.get_attempt_delay();
+        if let Some((time, remaining)) = time.zip(waiter.get_lifetime(now)) {
+            let age = now.saturating_duration_since(waiter.get_start_time());
+            let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
+            request.extend_attempt(time, lifetime.min(remaining));
         }
         let Some(attempt) = request.get_encoded_attempt() else {
             return self.defer_request(request, waiter, now);
@@ -204,7 +209,7 @@ impl<S: ResultSender> Tracker<S> {
         if pending.adopt_attempt(attempt, expires_at) {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
-        pending.schedule_renewal(self.clock.get_ordering_delay(), now);
+        pending.schedule_renewal(delay, now);
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
         if let Some(flow) = added_flow {
@@ -305,6 +310,7 @@ impl<S: ResultSender> Tracker<S> {
             self.retry_budget.record_success(now);
         }
         self.outbox.acknowledge_bytes(pending.outbox_offset);
+        self.outbox.round_trip.record_upper_bound(now - pending.submitted_at);
         self.retry_budget.record_answer();
         self.expiry_poll_budget.record_answer();
         self.record_acceptance(&pending, now);
@@ -324,11 +330,13 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
-        if now + pending.get_max_lifetime() / 2 > pending.expires_at
-            && now > pending.submitted_at + pending.get_max_lifetime() / 2
-        {
+        if pending.is_response_late(now) {
             pending.link_probe.record_late_response();
         }
+        // An almost idle replica refuses such an attempt too. The next one shows whether it is overloaded.
+        let is_stale = reason == Refusal::Overloaded
+            && pending.has_aged_on_link(self.outbox.get_base_round_trip(), self.quorums, now);
+        let reason = if is_stale { Refusal::NotReady } else { reason };
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
             self.outbox.push_frame(recipient, pending.encode_submission(now), now);

@@ -15,10 +15,15 @@ use selex_types::{
     SessionId, Timestamp, encode,
 };
 
+use super::bandwidth::{Baseline, Burst};
+use super::round_trip::RoundTripFilter;
+
 /// The initial and the least window. It takes a quarter of a second at 1 Mbit/s.
 const MIN_WINDOW_BYTES: u64 = 32 << 10;
 /// The window is what the link delivers in its round trip and this time, or in 1.5 round trips.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// The window grows by at most this factor per round trip.
+const MAX_GROWTH_FACTOR: u64 = 16;
 /// A full window sends another marker after this time, in case that the earlier ones were lost.
 const MARKER_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Beyond this many unanswered markers, the newest is repeated.
@@ -36,6 +41,10 @@ pub(super) struct Outbox {
     window_bytes: u64,
     /// The round trip without this client's queue.
     base_round_trip: Duration,
+    /// `base_round_trip` can include the transfer of a whole window, so it cannot serve as this.
+    baseline: Baseline,
+    burst: Burst,
+    pub round_trip: RoundTripFilter,
     /// The unanswered markers, oldest first.
     markers: VecDeque<Marker>,
     marker_sent_at: Instant,
@@ -46,6 +55,7 @@ struct Marker {
     offset: u64,
     /// Those of them that were unacknowledged.
     queued_bytes: u64,
+    burst: Burst,
     sent_at: Instant,
     responders: ReplicaSet,
 }
@@ -59,6 +69,9 @@ impl Outbox {
             acknowledged_bytes: 0,
             window_bytes: MIN_WINDOW_BYTES,
             base_round_trip: Duration::MAX,
+            baseline: Baseline { round_trip: Duration::MAX, byte_count: u64::MAX },
+            burst: Burst::new(now),
+            round_trip: RoundTripFilter::default(),
             markers: VecDeque::new(),
             marker_sent_at: now,
         }
@@ -66,6 +79,11 @@ impl Outbox {
 
     pub fn is_full(&self) -> bool {
         self.sent_bytes - self.acknowledged_bytes >= self.window_bytes
+    }
+
+    /// Returns the round trip without this client's queue, or zero. A pause can raise it briefly.
+    pub fn get_base_round_trip(&self) -> Duration {
+        if self.base_round_trip == Duration::MAX { Duration::ZERO } else { self.base_round_trip }
     }
 
     /// Returns the bytes that were sent before the next frame.
@@ -80,6 +98,7 @@ impl Outbox {
 
     /// Adds a frame even if the window is full, and a marker after each quarter of the window.
     pub fn push_frame(&mut self, recipients: ReplicaSet, frame: Bytes, now: Instant) {
+        self.burst.add_bytes((frame.len() * recipients.len()) as u64, now);
         self.push_without_marker(recipients, frame);
         let marked =
             self.markers.back().map_or(0, |marker| marker.offset).max(self.acknowledged_bytes);
@@ -112,6 +131,7 @@ impl Outbox {
             self.markers.push_back(Marker {
                 offset: self.sent_bytes,
                 queued_bytes: self.sent_bytes - self.acknowledged_bytes,
+                burst: self.burst,
                 sent_at: now,
                 responders: ReplicaSet::EMPTY,
             });
@@ -137,6 +157,8 @@ impl Outbox {
             return;
         }
         let (queued_bytes, round_trip) = (marker.queued_bytes, now - marker.sent_at);
+        let bandwidth = self.baseline.estimate_bandwidth(marker.burst, now);
+        self.round_trip.record_sample(marker.sent_at, now);
         self.markers.drain(..=index);
         self.acknowledge_bytes(offset);
         // A delay that persists at the least window is not this client's queue.
@@ -150,6 +172,19 @@ impl Outbox {
             true => self.window_bytes.max(delivered_bytes.min(4 * queued_bytes)),
             false => self.window_bytes.min(delivered_bytes).max(MIN_WINDOW_BYTES),
         };
+        // A marker behind few bytes also shows that the link has become longer.
+        if round_trip < self.baseline.round_trip || queued_bytes <= MIN_WINDOW_BYTES / 2 {
+            let is_shorter = round_trip < self.baseline.round_trip;
+            let byte_count =
+                if is_shorter { queued_bytes.min(self.baseline.byte_count) } else { queued_bytes };
+            self.baseline = Baseline { round_trip, byte_count };
+        }
+        if ratio >= 1.0 {
+            let duration = self.baseline.round_trip + TARGET_QUEUE_DELAY;
+            let capacity_bytes = (bandwidth * duration.as_secs_f64()) as u64;
+            let grown_bytes = capacity_bytes.min(MAX_GROWTH_FACTOR * queued_bytes);
+            self.window_bytes = self.window_bytes.max(grown_bytes);
+        }
     }
 }
 

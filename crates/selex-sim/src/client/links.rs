@@ -45,6 +45,7 @@ pub(super) struct Links {
     signed: BTreeSet<Digest>,
     outbound: WorkQueue,
     outbound_bytes_per_second: u64,
+    outbound_delay: Duration,
 }
 
 impl Links {
@@ -56,6 +57,7 @@ impl Links {
             signed: BTreeSet::new(),
             outbound: WorkQueue::default(),
             outbound_bytes_per_second: u64::MAX,
+            outbound_delay: Duration::ZERO,
         }
     }
 }
@@ -110,6 +112,11 @@ impl Cluster {
     /// Limits what the clients send to all replicas together.
     pub fn set_client_link_speed(&mut self, bytes_per_second: u64) {
         self.clients.links.outbound_bytes_per_second = bytes_per_second;
+    }
+
+    /// Adds `delay` to what the clients send, and so to their round trip.
+    pub fn set_client_link_delay(&mut self, delay: Duration) {
+        self.clients.links.outbound_delay = delay;
     }
 
     pub(crate) fn check_client_time(&self) -> Result<(), String> {
@@ -198,7 +205,8 @@ impl Cluster {
             let (now, links) = (self.now(), &mut self.clients.links);
             let duration =
                 compute_transfer_time(frame.len() as u64, links.outbound_bytes_per_second);
-            let queue_delay = links.outbound.enqueue_work(now, duration).duration_since(now);
+            let link_delay = links.outbound.enqueue_work(now, duration).duration_since(now)
+                + links.outbound_delay;
             for delay in self.draw_arrivals() {
                 let event = match (&message, submitted.clone()) {
                     (_, Some(Ok(submitted))) => NodeEvent::Submitted(submitted),
@@ -218,7 +226,7 @@ impl Cluster {
                     }
                     _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
                 };
-                self.schedule_on_node(node, queue_delay + delay, event);
+                self.schedule_on_node(node, link_delay + delay, event);
             }
         }
     }

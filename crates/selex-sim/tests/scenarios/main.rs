@@ -8,6 +8,7 @@ mod catch_up;
 mod checkpoints;
 mod deadlines;
 mod demotion;
+mod distant_clients;
 mod escalation;
 mod execution;
 mod health;

@@ -1,0 +1,76 @@
+//! Clients whose link has a long round trip, and whose attempts last 1 s.
+
+use selex_sim::{Operation, RequestHandle};
+
+use crate::*;
+
+fn start_distant_cluster(max_faults: usize, round_trip_ms: u32) -> Cluster {
+    let mut cluster = start_cluster(max_faults);
+    cluster.shorten_attempts(CLIENT);
+    cluster.set_client_link_delay(round_trip_ms * MILLISECOND);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster
+}
+
+fn send_reads(
+    cluster: &mut Cluster,
+    call_count: usize,
+    interval: Duration,
+    timeout: Duration,
+) -> Vec<RequestHandle> {
+    let send_read = |object| {
+        let operation = Operation { cost_us: 100, ..Operation::read(object) };
+        let request = cluster.prepare_operation(CLIENT, operation, Default::default());
+        let handle = cluster.send_request(&request, timeout);
+        cluster.run_for(interval);
+        handle
+    };
+    (0..40).map(ObjectId).cycle().take(call_count).map(send_read).collect()
+}
+
+fn count_failures(cluster: &mut Cluster, handles: &[RequestHandle]) -> usize {
+    handles.iter().filter(|&&handle| cluster.wait_for_answer(handle).get_error().is_some()).count()
+}
+
+#[test]
+fn burst_succeeds_on_a_fast_distant_link() {
+    for (round_trip_ms, timeout) in [(250, 2 * SECOND), (600, 5 * SECOND)] {
+        let mut cluster = start_distant_cluster(3, round_trip_ms);
+        let handles = send_reads(&mut cluster, 2000, Duration::ZERO, timeout);
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn burst_succeeds_on_a_slow_distant_link() {
+    for round_trip_ms in [0, 250, 600, 1000] {
+        let mut cluster = start_distant_cluster(1, round_trip_ms);
+        cluster.set_client_link_speed(125_000);
+        let handles = send_reads(&mut cluster, 1000, Duration::ZERO, 50 * SECOND);
+        let started_at = cluster.now();
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "{round_trip_ms} ms");
+        // The transfer takes 6 s. A window beyond the link's capacity lets attempts expire on it.
+        let duration = cluster.now().duration_since(started_at);
+        assert!(duration < 12 * SECOND, "{duration:?} with {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn steady_calls_on_a_distant_link_outlast_a_pause_of_all_replicas() {
+    let mut cluster = start_distant_cluster(3, 150);
+    let mut handles = send_reads(&mut cluster, 1000, 2 * MILLISECOND, 5 * SECOND);
+    cluster.get_replicas().iter().for_each(|replica| cluster.pause_replica(replica));
+    handles.extend(send_reads(&mut cluster, 1500, 2 * MILLISECOND, 5 * SECOND));
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
+    handles.extend(send_reads(&mut cluster, 1500, 2 * MILLISECOND, 5 * SECOND));
+    assert_eq!(count_failures(&mut cluster, &handles), 0);
+}
+
+#[test]
+fn steady_calls_succeed_if_the_round_trip_is_near_the_lifetime_of_an_attempt() {
+    for round_trip_ms in [900, 995, 1000, 1060, 1500] {
+        let mut cluster = start_distant_cluster(1, round_trip_ms);
+        let handles = send_reads(&mut cluster, 250, 100 * MILLISECOND, 10 * SECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "{round_trip_ms} ms");
+    }
+}

@@ -30,4 +30,7 @@ became final during the gaps. The gap of 16 s had no samples, and did not recur 
 
 **Fix.** None. Halving the window did not help, and calls for one blocked object would then limit all calls of their identity. It was not kept.
 
-**Test.** None: the simulator charges no CPU time for coordinators.
+The next thing to try is to let a gateway wait for its unresolved request with the same key, instead of sending a new one.
+
+**Test.** `repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered` in crates/selex-sim/tests/scenarios/overload.rs, expected to fail. It shows the cause for one call, but not the share of repeats:
+the simulator charges no CPU time for coordinators. Pausing all replicas for 0.9 s of each second gave only 0 to 8 repeats for 400 keys, with six seeds.

@@ -1,4 +1,4 @@
-# client-3: a call with a timeout under 0.4 s can be ordered after it
+# client-3: a call with a timeout under 0.4 s could be ordered after it
 
 **Found by** a model review of the client, in [callers-lead-1](callers-lead-1-time-report-dated-early.md).
 
@@ -7,7 +7,12 @@
 **Cause.** The client advances a report of the time with its monotonic clock for up to 5 s, so it can be 100 ms ahead. A last attempt expires only a quarter of the timeout early.
 By reading, a leader that dates its block 100 ms ahead has the same effect, since replicas report the later of that time and their clocks.
 
-**Fix.** None was tried. A least margin of 100 ms would leave shorter calls no time at all. The next thing to try is to hold such a call until 2f + 1 reports are younger than 12.5 times its
-timeout, and to have replicas report their block clocks alone.
+**Fix.** Replicas also report their block clocks alone. The client keeps the median of the earliest times that those can have, and the deadlines of a call with a timeout under 0.8 s
+respect it. From that timeout on, the margin covers both errors together. So that old reports do not use up such a call's time, it waits until 2f + 1 reports are younger than 12.5 times its timeout.
+Calls ask for new reports from half that age on.
 
-**Test.** `call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew` in crates/selex-sim/tests/scenarios/deadlines.rs, expected to fail.
+A least margin of 100 ms was rejected, since it would leave shorter calls no time at all. Longer calls keep the ordinary time, because in an overload late reports would make all their attempts expire.
+
+**Tests.** `call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew` (sim), and `short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_block_clock` in selex-client.
+
+**Cost.** A short call after an idle period takes one more round trip. A client with short calls asks for the time up to ten times a second. A report has one more field.

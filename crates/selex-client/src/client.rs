@@ -172,8 +172,10 @@ impl Client {
             let mut waiter = Waiter::from_context(sender, context.clone());
             let _guard = request.start_call();
             waiter.check_caller();
-            if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now)) {
-                request.sign_attempt(sample.get_time(now), lifetime);
+            if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now))
+                && !sample.is_too_old(waiter.timeout, now)
+            {
+                request.sign_attempt(sample.get_signing_time(waiter.timeout, now), lifetime);
             }
             match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
                 Err(_) if request.get_successor().is_some() => {}
@@ -220,8 +222,10 @@ impl Client {
     /// Signs `request` on the calling thread for a call with `timeout` that starts now or soon, if
     /// the cluster's time is known. [`Self::send_request`] otherwise does that itself.
     pub fn sign_request(&self, request: &PreparedRequest, timeout: Duration) {
-        if let Some(time) = self.get_cluster_time() {
-            request.sign_attempt(time, get_ordering_timeout(timeout));
+        let (sample, now) = (*self.shared.time_sample.lock(), Instant::now());
+        if let Some(sample) = sample.filter(|sample| !sample.is_too_old(timeout, now)) {
+            request
+                .sign_attempt(sample.get_signing_time(timeout, now), get_ordering_timeout(timeout));
         }
     }
 

@@ -6,10 +6,17 @@
 //!
 //! Under overload, a report may wait in queues for longer than a call's timeout, and every attempt
 //! would then expire. So a replica's previous report stays in use as far as that delay explains the difference.
+//!
+//! That time can be ahead of the block clocks, which slew back and which a block may precede. The margin
+//! between a call's last deadline and its timeout covers this. For a short call it does not, so its
+//! deadlines also respect the earliest time that the block clocks can have.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use selex_types::{Quorums, ReplicaId, Timestamp};
+use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
+
+use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time, and its membership.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -17,17 +24,50 @@ pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// The monotonic clock is assumed to gain at most one part in this many.
 const DRIFT_DIVISOR: u32 = 1000;
+/// How far the cluster's time can be ahead of the block clocks. They slew back by up to 100 ms between
+/// two refreshes, and a leader may date its block 100 ms ahead.
+const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
+
+/// Returns whether the margin of `timeout` does not cover [`MAX_TIME_LEAD`].
+pub(crate) fn is_short_timeout(timeout: Duration) -> bool {
+    get_answer_margin(timeout) < MAX_TIME_LEAD
+}
 
 /// The cluster's time at one instant of the monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimeSample {
     time: Timestamp,
+    /// The block clock was not earlier than this.
+    block_clock: Timestamp,
     received_at: Instant,
+    /// For a median, when the oldest of the 2f + 1 newest reports arrived.
+    refreshed_at: Instant,
 }
 
 impl TimeSample {
     pub fn get_time(self, now: Instant) -> Timestamp {
         self.time + now.saturating_duration_since(self.received_at)
+    }
+
+    fn get_earliest_block_clock(self, now: Instant) -> Timestamp {
+        let age = now.saturating_duration_since(self.received_at);
+        self.block_clock + (age - age / BLOCK_CLOCK_SLEW_DIVISOR)
+    }
+
+    /// Returns the time from which the attempts of a call with `timeout` count their lifetime.
+    pub fn get_signing_time(self, timeout: Duration, now: Instant) -> Timestamp {
+        if !is_short_timeout(timeout) {
+            return self.get_time(now);
+        }
+        let allowed_lead = get_answer_margin(timeout) - timeout / BLOCK_CLOCK_SLEW_DIVISOR;
+        self.get_time(now).min(self.get_earliest_block_clock(now) + allowed_lead)
+    }
+
+    /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
+    pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
+        let max_age = get_answer_margin(timeout) * BLOCK_CLOCK_SLEW_DIVISOR;
+        is_short_timeout(timeout)
+            && now.saturating_duration_since(self.refreshed_at) > max_age.max(MIN_REFRESH_INTERVAL)
     }
 }
 
@@ -66,14 +106,23 @@ impl ClusterClock {
         self.median
     }
 
-    pub fn record_time(&mut self, replica: ReplicaId, mut time: Timestamp, now: Instant) {
+    pub fn record_time(
+        &mut self,
+        replica: ReplicaId,
+        mut time: Timestamp,
+        mut block_clock: Timestamp,
+        now: Instant,
+    ) {
         let requested_at = self.unanswered_since[replica.index()].take();
         if let Some((previous, requested_at)) = self.samples[replica.index()].zip(requested_at) {
             let age = now - previous.received_at;
             time = (previous.time + (age - age / DRIFT_DIVISOR))
                 .clamp(time, time + (now - requested_at));
+            block_clock = (previous.get_earliest_block_clock(now))
+                .clamp(block_clock, block_clock + (now - requested_at));
         }
-        self.samples[replica.index()] = Some(TimeSample { time, received_at: now });
+        self.samples[replica.index()] =
+            Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now });
         self.update_median();
     }
 
@@ -118,11 +167,21 @@ impl ClusterClock {
 
     fn update_median(&mut self) {
         let mut samples: Vec<TimeSample> = self.samples.iter().flatten().copied().collect();
-        if let Some(latest) = samples.iter().map(|sample| sample.received_at).max() {
-            samples.sort_by_key(|sample| sample.get_time(latest));
-        }
-        let has_quorum = samples.len() >= self.quorums.strong();
-        self.median = has_quorum.then(|| samples[(samples.len() - 1) / 2]);
+        samples.sort_by_key(|sample| Reverse(sample.received_at));
+        self.median = samples.get(self.quorums.strong() - 1).map(|oldest| {
+            let latest = samples[0].received_at;
+            let compute_median = |get_value: fn(TimeSample, Instant) -> Timestamp| {
+                let mut times =
+                    Vec::from_iter(samples.iter().map(|&sample| get_value(sample, latest)));
+                *times.select_nth_unstable((samples.len() - 1) / 2).1
+            };
+            TimeSample {
+                time: compute_median(TimeSample::get_time),
+                block_clock: compute_median(TimeSample::get_earliest_block_clock),
+                received_at: latest,
+                refreshed_at: oldest.received_at,
+            }
+        });
     }
 }
 
@@ -136,10 +195,11 @@ mod tests {
         for (delay, expected_ms) in [(2 * SECOND, 6993), (Duration::ZERO, 3000)] {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
-            clock.record_time(ReplicaId(0), Timestamp(0), start);
+            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), start);
             assert!(clock.start_refresh(start + REFRESH_INTERVAL));
             let now = start + REFRESH_INTERVAL + delay;
-            clock.record_time(ReplicaId(0), Timestamp(0) + 3 * SECOND + delay, now);
+            let time = Timestamp(0) + 3 * SECOND + delay;
+            clock.record_time(ReplicaId(0), time, time, now);
             assert_eq!(clock.get_median().unwrap().get_time(now), Timestamp(expected_ms * 1000));
         }
     }
@@ -151,7 +211,7 @@ mod tests {
             let mut clock = ClusterClock::new(Quorums { replica_count: 4 }, now);
             for (replica, time) in [faulty_time, 1000, 1010].into_iter().enumerate() {
                 assert!(clock.get_median().is_none());
-                clock.record_time(ReplicaId(replica as u8), Timestamp(time), now);
+                clock.record_time(ReplicaId(replica as u8), Timestamp(time), Timestamp(time), now);
             }
             let time = clock.get_median().unwrap().get_time(now + Duration::from_micros(500));
             assert!((1500..=1510).contains(&time.0), "the time is {time}");

@@ -236,10 +236,8 @@ mod tests {
         let report = async move {
             // The driver's thread is descheduled before it receives the report.
             std::thread::sleep(Duration::from_millis(50));
-            let message = ServerMessage::Time {
-                time: Timestamp(0) + started_at.elapsed(),
-                ordering_delay_ms: 0,
-            };
+            let time = Timestamp(0) + started_at.elapsed();
+            let message = ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 };
             (ReplicaId(0), LinkEvent::Frame(encode(&message)))
         };
         driver.events = SelectAll::from_iter([futures::stream::once(report).boxed()]);

@@ -114,5 +114,10 @@ impl<S> Waiter<S> {
 
 /// Returns the part of `timeout` in which the request may be ordered.
 pub(crate) fn get_ordering_timeout(timeout: Duration) -> Duration {
-    timeout.min(MAX_TIMEOUT) - ANSWER_MARGIN.min(timeout / 4)
+    timeout.min(MAX_TIMEOUT) - get_answer_margin(timeout)
+}
+
+/// Returns how long before `timeout` the last attempt expires.
+pub(crate) fn get_answer_margin(timeout: Duration) -> Duration {
+    ANSWER_MARGIN.min(timeout / 4)
 }

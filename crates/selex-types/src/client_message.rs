@@ -55,6 +55,8 @@ pub enum ServerMessage {
     Time {
         /// The replica's estimate of the time that a block proposed now would have.
         time: Timestamp,
+        /// Its block clock, which is earlier while the last block is dated ahead.
+        block_clock: Timestamp,
         /// Its estimate of how long that block would take to become final.
         ordering_delay_ms: u32,
     },

@@ -10,6 +10,7 @@ use selex_types::{Digest, ReplicaId, Timestamp};
 
 use super::congestion::refuse_call;
 use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
+use crate::clock::is_short_timeout;
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
@@ -45,12 +46,38 @@ impl<S: ResultSender> Tracker<S> {
         {
             return self.fail_unsent_call(waiter);
         }
+        self.hold_call(request, waiter);
+    }
+
+    /// Submits a call again at the next report of the time, or at its end.
+    pub(super) fn hold_call(&mut self, request: PreparedRequest, waiter: Waiter<S>) {
         self.arrival_count += 1;
         self.unsigned.insert((waiter.ends_at, self.arrival_count), (request, waiter));
     }
 
-    pub(super) fn handle_time(&mut self, replica: ReplicaId, time: Timestamp, now: Instant) {
-        self.clock.record_time(replica, time, now);
+    /// Returns whether the reports of the time are too old for a new call. It asks for new ones at half
+    /// that age, so that steady calls never wait.
+    pub(super) fn needs_time_report(
+        &mut self,
+        request: &PreparedRequest,
+        waiter: &Waiter<S>,
+        now: Instant,
+    ) -> bool {
+        let Some(sample) = self.clock.get_median() else { return false };
+        if sample.is_too_old(waiter.timeout / 2, now) && is_short_timeout(waiter.timeout) {
+            self.clock.mark_doubtful();
+        }
+        sample.is_too_old(waiter.timeout, now) && waiter.order_by > Some(now) && !request.was_sent()
+    }
+
+    pub(super) fn handle_time(
+        &mut self,
+        replica: ReplicaId,
+        time: Timestamp,
+        block_clock: Timestamp,
+        now: Instant,
+    ) {
+        self.clock.record_time(replica, time, block_clock, now);
         if self.clock.get_median().is_some() {
             for (request, waiter) in std::mem::take(&mut self.unsigned).into_values() {
                 if !waiter.sender.is_closed() {
@@ -90,8 +117,10 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
     pub(super) fn renew_attempt(&self, pending: &mut Pending<S>, now: Instant) -> bool {
-        let time = self.get_cluster_time(now);
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
+        let last_waiter = pending.waiters.iter().max_by_key(|waiter| waiter.order_by);
+        let time =
+            self.get_signing_time(last_waiter.map_or(Duration::MAX, |last| last.timeout), now);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
                 let lifetime = pending.compute_lifetime(self.get_attempt_delay(), now);

@@ -146,6 +146,11 @@ impl<S: ResultSender> Tracker<S> {
         Some(self.get_time_sample()?.get_time(now))
     }
 
+    /// Returns the time from which the attempts of a call with `timeout` count their lifetime.
+    pub fn get_signing_time(&self, timeout: Duration, now: Instant) -> Option<Timestamp> {
+        Some(self.get_time_sample()?.get_signing_time(timeout, now))
+    }
+
     pub(crate) fn get_time_sample(&self) -> Option<TimeSample> {
         self.clock.get_median()
     }
@@ -179,7 +184,10 @@ impl<S: ResultSender> Tracker<S> {
             return;
         }
         waiter.check_caller();
-        let time = self.get_cluster_time(now);
+        if self.needs_time_report(&request, &waiter, now) {
+            return self.hold_call(request, waiter);
+        }
+        let time = self.get_signing_time(waiter.timeout, now);
         let delay = self.get_attempt_delay();
         if let Some((time, remaining)) = time.zip(waiter.get_lifetime(now)) {
             let age = now.saturating_duration_since(waiter.get_start_time());
@@ -263,10 +271,10 @@ impl<S: ResultSender> Tracker<S> {
             ServerMessage::Refusal { request_digest, reason } => {
                 self.handle_refusal(replica, request_digest, reason, now);
             }
-            ServerMessage::Time { time, ordering_delay_ms } => {
+            ServerMessage::Time { time, block_clock, ordering_delay_ms } => {
                 let delay = Duration::from_millis(ordering_delay_ms.into());
                 self.clock.record_ordering_delay(replica, delay);
-                self.handle_time(replica, time, now)
+                self.handle_time(replica, time, block_clock, now)
             }
             ServerMessage::QueryResponse { .. } => {}
         }

@@ -22,7 +22,7 @@ impl Fixture {
         let mut tracker = Tracker::new(Quorums { replica_count: 4 }, now);
         for replica in ReplicaSet::all(4).iter() {
             tracker.handle_connected(replica);
-            tracker.handle_time(replica, Timestamp(0), now);
+            tracker.handle_time(replica, Timestamp(0), Timestamp(0), now);
         }
         identity.prepare_request(Bytes::new()).set_key_accepted(true);
         Self { tracker, identity, now, receivers: Vec::new() }
@@ -503,7 +503,8 @@ fn only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts() {
     let measure_lifetime = |(reporter_count, ordering_delay_ms)| {
         let mut fixture = Fixture::new();
         for replica in (0..reporter_count).map(ReplicaId) {
-            let message = ServerMessage::Time { time: Timestamp(0), ordering_delay_ms };
+            let time = Timestamp(0);
+            let message = ServerMessage::Time { time, block_clock: time, ordering_delay_ms };
             fixture.tracker.handle_message(replica, message, fixture.now);
         }
         measure_attempt_lifetime_with(fixture, SECOND / 100)
@@ -513,4 +514,28 @@ fn only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts() {
     assert_eq!(cases.map(measure_lifetime), [SECOND, SECOND, 4 * SECOND]);
     // No attempt lasts longer than its call has, which is at most 20 s.
     assert!(measure_lifetime((weak_quorum, u32::MAX)) <= 20 * SECOND);
+}
+
+#[test]
+fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_block_clock() {
+    const TIMEOUT: Duration = Duration::from_millis(100);
+    let mut fixture = Fixture::new();
+    fixture.advance_clock(4000);
+    let (request, (sender, _receiver)) =
+        (fixture.identity.prepare_request(Bytes::new()), oneshot::channel());
+    let waiter = Waiter::for_sending(sender, TIMEOUT, fixture.now);
+    fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
+    fixture.handle_timeouts();
+    let frames = Vec::from_iter(fixture.tracker.drain_frames().map(|(_, frame)| frame));
+    assert_eq!(frames, [encode(&ClientMessage::GetTime)]);
+    // The block clocks have slewed back, and the last block is dated 40 ms ahead of them.
+    let block_clock = Timestamp(3_920_000);
+    for replica in (0..3).map(ReplicaId) {
+        assert!(!request.was_sent());
+        let time = block_clock + Duration::from_millis(40);
+        fixture.tracker.handle_time(replica, time, block_clock, fixture.now);
+    }
+    assert!(request.was_sent());
+    let lifetime = request.get_encoded_attempt().unwrap().deadline.duration_since(block_clock);
+    assert!((TIMEOUT * 3 / 4..=TIMEOUT * 49 / 50).contains(&lifetime), "{lifetime:?}");
 }

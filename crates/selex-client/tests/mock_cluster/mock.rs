@@ -114,7 +114,8 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
             ClientMessage::Poll { request_digest, .. } => (*request_digest, 0),
             ClientMessage::Query { query_id, .. } => (Digest::ZERO, *query_id),
             ClientMessage::GetTime => {
-                send(ServerMessage::Time { time: get_cluster_time(), ordering_delay_ms: 0 });
+                let time = get_cluster_time();
+                send(ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 });
                 continue;
             }
         };

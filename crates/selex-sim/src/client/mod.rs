@@ -275,7 +275,7 @@ impl Cluster {
     /// first attempt is signed with the simulation's.
     fn sign_request(&mut self, prepared: &PreparedRequest, timeout: Duration) -> Request {
         let now = self.get_instant();
-        let time = self.clients.tracker.get_cluster_time(now).unwrap_or(self.now());
+        let time = self.clients.tracker.get_signing_time(timeout, now).unwrap_or(self.now());
         let lifetime = Waiter::for_sending((), timeout, now).get_lifetime(now);
         prepared.sign_attempt(time, lifetime.expect("a sending waiter signs attempts"));
         prepared.get_attempt().expect("the request is signed")

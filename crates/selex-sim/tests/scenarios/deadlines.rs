@@ -151,9 +151,7 @@ fn call_is_not_ordered_after_its_timeout_while_clocks_slew() {
     delay_calls_while_clocks_slew(500 * MILLISECOND);
 }
 
-/// See journal/client-3-short-timeout-while-clocks-slew.md.
 #[test]
-#[should_panic(expected = "is out of order, late, or contradicts its rejection")]
 fn call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew() {
     delay_calls_while_clocks_slew(100 * MILLISECOND);
 }

@@ -82,9 +82,11 @@ impl OrderingHalf {
                 admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
             }
             OrderingInput::GetTime(connection) if context.is_voting => {
-                let time = context.block_clock.max(context.state.position.time);
+                let block_clock = context.block_clock;
+                let time = block_clock.max(context.state.position.time);
                 let ordering_delay_ms = context.ordering_delay.as_millis() as u32;
-                outbox.send_to_client(connection, ServerMessage::Time { time, ordering_delay_ms });
+                let message = ServerMessage::Time { time, block_clock, ordering_delay_ms };
+                outbox.send_to_client(connection, message);
             }
             OrderingInput::GetTime(_) => {}
             OrderingInput::Query(requester, query) => self.authorize_query(requester, query),

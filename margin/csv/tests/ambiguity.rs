@@ -164,6 +164,17 @@ fn title_with_a_scale_or_another_currency_is_refused() {
     for title in titles.split('|') {
         assert_error(import_title(title, " (USD)"), "may state the");
     }
+    let titles = "USD 10^6|Amounts in USD 10³|USD ×10⁶|Collateral (×10³)|Collateral (1e6)|x10 ** 3|\
+                  1.0E+06|Collateral (MMs)|単位:百万|金額 百万|단위: 백만|MARGIN MN|Exposure tn|\
+                  Myriads of USD|USD report in tis.|USD report (tis.)|USD report, k|T-USD|m/USD";
+    for title in titles.split('|') {
+        let expected = format!("the title {title:?} may state the unit");
+        assert_error(import_title(title, " (USD)"), &expected);
+    }
+    for title in ["Romanian Lei", "Prepared by Mark in Lei", "Sorted by amount Lei"] {
+        let expected = format!("the title {title:?} may state the currency");
+        assert_error(import_title(title, " (USD)"), &expected);
+    }
     for title in ["Amounts in CZK m", "Balances, k CZK", "CZKm", "Collateral MCZK", "CZK tis."] {
         assert_error(import_in_koruna(title), "may state the unit");
     }
@@ -184,6 +195,18 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "Currency futures, page 1 of 10",
         "J. K. Smith, 4:00 p.m.",
         "16:00:00.000, 25,000 rows",
+        "Carrowmere Clearing - Collateral balances (USD)",
+        "Base currency: USD",
+        "Cash collateral in USD",
+        "Business unit: Futures",
+        "Collateral report as of Friday 8 January 2027 (USD)",
+        "Collateral balances (USD) as of 2027-01-08T16:00:00Z",
+        "Collateral in USD as of 8th Jan 2027, 4:00 p.m.",
+        "Prices T-1 close",
+        "Balances b/f",
+        "Prepared by Mark Lei",
+        "Minneapolis MN",
+        "Run a41e6, 10 Exchange Square",
     ] {
         assert_eq!(import_title(title, " (USD)"), import_title("", " (USD)"), "{title}");
     }

@@ -4,6 +4,8 @@
 //! Columns may be in any order. Their names ignore case, punctuation and an `id` suffix, and may end
 //! with a unit.
 
+use std::sync::Arc;
+
 use csv::ByteRecord;
 
 use super::chunk::{create_reader, read_record};
@@ -61,10 +63,10 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     /// The indexes of the columns that must be empty, since they may change a row's meaning.
     pub unknown_indexes: Vec<usize>,
     pub book_date_indexes: Vec<usize>,
-    /// The codes and symbols that the titles name, each of which must be the book's.
-    pub title_currencies: Vec<String>,
-    /// The first word of a title that may change the unit which that title names.
-    pub unknown_title_word: Option<String>,
+    /// The codes and symbols that the titles name, each with its title. Each must be the book's.
+    pub title_currencies: Vec<(String, Arc<str>)>,
+    /// The first word of a title that may change the unit which that title names, with the title.
+    pub unknown_title_word: Option<(String, Arc<str>)>,
     /// The offset of the first byte after the header.
     pub end: usize,
 }
@@ -178,8 +180,11 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 "a row above the header exceeds {MAX_TITLE_BYTES} bytes; remove it"
             ));
         }
-        self.title_currencies.extend(list_currencies(&words));
-        self.unknown_title_word = self.unknown_title_word.take().or(find_unknown_word(&words));
+        let text = Arc::<str>::from(text);
+        let add_title = |word| (word, text.clone());
+        self.title_currencies.extend(list_currencies(&words).into_iter().map(add_title));
+        self.unknown_title_word =
+            self.unknown_title_word.take().or(find_unknown_word(&words).map(add_title));
         match find_scale_word(&words) {
             Some(word) => Err(format!(
                 "the title {text:?} may state the unit {word}; write the numbers in full, and \

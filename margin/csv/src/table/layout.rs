@@ -262,18 +262,19 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     /// data rows.
     pub fn finish_file(&self, mut summary: TableSummary, errors: &mut ErrorReport) -> u64 {
         self.check_total(&mut summary);
-        if let Some(name) =
-            self.header.title_currencies.iter().find(|name| !self.currency.has_name(name))
+        if let Some((name, title)) =
+            self.header.title_currencies.iter().find(|(name, _)| !self.currency.has_name(name))
         {
             let message = format_args!(
-                "a title may state the currency {name}, but the columns and cells state {}; state the \
-                 currency in a column, or remove the title",
+                "the title {title:?} may state the currency {name}, but the columns and cells state {}; \
+                 state the currency in a column, or remove the title",
                 self.currency.get_code().unwrap_or("none")
             );
             errors.add_file_error(&self.path, "title", message);
-        } else if let Some(word) = &self.header.unknown_title_word {
+        } else if let Some((word, title)) = &self.header.unknown_title_word {
             let message = format_args!(
-                "a title may state the unit {word}; write the numbers in full, and remove the title"
+                "the title {title:?} may state the unit {word}; write the numbers in full, and \
+                 remove the title"
             );
             errors.add_file_error(&self.path, "title", message);
         }

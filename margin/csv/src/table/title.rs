@@ -11,14 +11,21 @@ const SCALE_WORDS: [&str; 31] = [
     "percent", "gbx", "mill", "milliard", "bil", "lac", "mn", "bn", "tn",
     "scale", "scaled",
 ];
-/// These are also initials, so they count only in parentheses, after `in`, or beside a currency.
-const SCALE_ABBREVIATIONS: [&str; 8] = ["k", "t", "m", "b", "c", "mm", "mn", "bn"];
-/// A title that names a currency or a unit may have only these words besides, each also with an `s`.
+/// These are also initials, so they count only where a unit is expected. Each may also end with `s`.
+const SCALE_ABBREVIATIONS: [&str; 10] = ["k", "t", "m", "b", "c", "mm", "mn", "bn", "tn", "cr"];
+/// In upper case these are also US states, and count only as abbreviations.
+const STATE_CODES: [&str; 2] = ["MN", "TN"];
+/// The Chinese and Japanese numerals from 100 on.
+const SCALE_NUMERALS: [char; 7] = ['百', '千', '万', '萬', '億', '亿', '兆'];
+const UNIT_WORDS: [&str; 5] = ["unit", "単位", "单位", "單位", "단위"];
+/// Only these words may stand where a scale could, each also with an `s`.
 const PLAIN_WORDS: &str = "\
-    a account all and are as at book by ccy clearing close currency daily data date day end eod file \
-    firm for from in is margin member of on page portfolio position report reporting settlement shown \
-    statement summary the time to unit utc gmt jan january feb february mar march apr april may jun \
-    june jul july aug august sep september oct october nov november dec december";
+    a account all and are as at base book by cash ccy clearing close currency daily data date day \
+    deposit end eod equity exposure file firm for from in is limit margin member of on page portfolio \
+    position report reporting requirement settlement shown statement summary the time to total trade \
+    unit valuation utc gmt monday tuesday wednesday thursday friday saturday sunday jan january feb \
+    february mar march apr april may jun june jul july aug august sep september oct october nov \
+    november dec december";
 /// What follows one of these and `in` is a unit.
 #[rustfmt::skip]
 const AMOUNT_WORDS: [&str; 11] = [
@@ -62,40 +69,75 @@ const CURRENCY_WORDS: [(&str, &str); 6] = [
 pub(super) fn find_scale_word(title: &str) -> Option<String> {
     let title = &normalize_dollars(title);
     let tokens = split_tokens(title);
+    let has_unit = (0..tokens.len()).any(|index| is_unit(&tokens, index));
     let is_scale = |&index: &usize| {
         let token = tokens[index];
         let previous = index.checked_sub(1).map_or("", |previous| tokens[previous]);
         let next = tokens.get(index + 1).copied().unwrap_or_default();
+        let (before, after) = split_around(title, token);
         let has_context = previous.eq_ignore_ascii_case("in")
             || [previous, next].into_iter().any(is_currency)
             || AMOUNT_WORDS.iter().any(|word| is_form_of(previous, word))
-            || title.contains(&format!("({token})"));
-        SCALE_WORDS.iter().any(|word| is_form_of(token, word))
-            || is_abbreviation(token) && has_context
+            || before.ends_with(['(', '[']) && after.starts_with([')', ']'])
+            || next.is_empty() && has_unit
+            || STATE_CODES.contains(&token) && (previous.is_empty() || is_plain(previous));
+        SCALE_WORDS.iter().any(|word| is_form_of(token, word)) && !STATE_CODES.contains(&token)
+            || SCALE_ABBREVIATIONS.iter().any(|word| is_form_of(token, word)) && has_context
+            || token.ends_with(SCALE_NUMERALS)
             || is_scaled_currency(token)
     };
     let word = (0..tokens.len()).find(is_scale).map(|index| tokens[index]);
-    word.or_else(|| find_factor(title)).map(str::to_owned)
+    word.or_else(|| find_factor(title)).or_else(|| find_power(title)).map(str::to_owned)
 }
 
-/// Returns a word that is not known to leave the unit unchanged, if `title` speaks of a unit. No list
-/// has every way to write a scale.
+/// Returns an unknown word that stands where a scale could, if `title` names a unit: beside that unit,
+/// after `in`, or first in brackets. No list has every way to write a scale.
 pub(super) fn find_unknown_word(title: &str) -> Option<String> {
     let title = normalize_dollars(title);
     let tokens = split_tokens(&title);
-    let is_plain = |token: &str| {
-        PLAIN_WORDS
-            .split(' ')
-            .chain(AMOUNT_WORDS)
-            .any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
-            || is_currency(token)
+    (0..tokens.len()).find(|&index| is_unit(&tokens, index))?;
+    let is_word =
+        |index: usize, word| tokens.get(index).is_some_and(|token| is_form_of(token, word));
+    let may_be_scale = |&index: &usize| {
+        is_unit(&tokens, index + 1)
+            || is_word(index + 1, "of") && is_unit(&tokens, index + 2)
+            || index > 0 && (is_unit(&tokens, index - 1) || is_word(index - 1, "in"))
+            || split_around(&title, tokens[index]).0.ends_with(['(', '['])
     };
+    let mut words = (0..tokens.len()).filter(may_be_scale).map(|index| tokens[index]);
     let mut numbers = title.split(|character: char| !character.is_ascii_digit());
-    let unknown = tokens.iter().copied().find(|token| !is_plain(token));
-    let unknown = unknown
-        .or_else(|| numbers.find(|number| number.len() > 2 && number.trim_end_matches('0') == "1"));
-    let has_unit = tokens.iter().any(|token| is_currency(token) || is_form_of(token, "unit"));
-    unknown.filter(|_| has_unit).map(str::to_owned)
+    (words.find(|word| !is_plain(word)))
+        .or_else(|| numbers.find(|number| number.len() > 2 && number.trim_end_matches('0') == "1"))
+        .map(str::to_owned)
+}
+
+/// Returns whether the token at `index` is a currency, or announces a unit of measure.
+fn is_unit(tokens: &[&str], index: usize) -> bool {
+    let Some(token) = tokens.get(index) else { return false };
+    let is_department = index > 0 && is_listed("business trading", tokens[index - 1]);
+    is_currency(token) || UNIT_WORDS.iter().any(|word| is_form_of(token, word)) && !is_department
+}
+
+fn is_plain(token: &str) -> bool {
+    let mut words = PLAIN_WORDS.split(' ').chain(AMOUNT_WORDS).chain(UNIT_WORDS);
+    words.any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
+        || is_currency(token)
+}
+
+/// Finds `10^6`, `10**6`, `10⁶` and `1e6`, unless a digit precedes it.
+fn find_power(title: &str) -> Option<&str> {
+    title.split_whitespace().find(|word| {
+        word.match_indices('1').any(|(index, _)| {
+            let rest = split_around(title, &word[index..=index]).1;
+            let operator = rest.strip_prefix('0').unwrap_or_default().trim_start();
+            let exponent = rest.trim_start_matches(['0', '.']).strip_prefix(['e', 'E']);
+            let digits = exponent.unwrap_or_default().trim_start_matches(['+', '-']);
+            !word[..index].ends_with(|character: char| character.is_ascii_digit())
+                && (operator.starts_with(|character| "^⁻⁰¹²³⁴⁵⁶⁷⁸⁹".contains(character))
+                    || operator.starts_with("**")
+                    || digits.starts_with(|character: char| character.is_ascii_digit()))
+        })
+    })
 }
 
 /// Finds `000` or `1,000` anywhere, and any power of ten after `in` or `x`.
@@ -186,7 +228,36 @@ fn split_tokens(title: &str) -> Vec<&str> {
         }
         [word, if is_currency(sign) { sign } else { "" }]
     });
-    tokens.filter(|token| !token.is_empty()).collect()
+    tokens.filter(|token| !token.is_empty() && !is_other_notation(title, token)).collect()
+}
+
+/// Returns whether the characters around `token` show that it is no unit: `T-1`, `08T16:00Z`, `8th`,
+/// `b/f`, `p.m.`, and the surname in `Prepared by Mark Lei`.
+fn is_other_notation(title: &str, token: &str) -> bool {
+    let (before, after) = split_around(title, token);
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_letter = |character: char| character.is_alphabetic();
+    let is_single_letter = |text: Option<&str>| text.is_some_and(|text| text.len() == 1);
+    let previous = before.strip_suffix('/').and_then(|text| text.rsplit(|c| !is_letter(c)).next());
+    let next = after.strip_prefix('/').and_then(|text| text.split(|c| !is_letter(c)).next());
+    let is_meridiem = |text: &str| {
+        text.strip_suffix(['a', 'p']).is_some_and(|time| time.trim_end().ends_with(is_digit))
+    };
+    let author = before.rsplit_once("ed by ").map(|(_, author)| author.trim_end());
+    token == "T" && after.trim_start_matches(['+', '-']).starts_with(is_digit)
+        || is_listed("st nd rd th z", token) && before.ends_with(is_digit)
+        || token.len() == 1 && (is_single_letter(previous) || is_single_letter(next))
+        || is_listed("a p", token) && after.starts_with(".m")
+        || token == "m" && before.strip_suffix('.').is_some_and(is_meridiem)
+        || is_listed(CURRENCY_NAMES, token)
+            && token.starts_with(char::is_uppercase)
+            && author.is_some_and(|author| author.chars().all(is_letter) && !is_plain(author))
+}
+
+/// Returns the text before and after `part`, which must be a slice of `title`.
+fn split_around<'a>(title: &'a str, part: &str) -> (&'a str, &'a str) {
+    let start = part.as_ptr().addr() - title.as_ptr().addr();
+    (&title[..start], &title[start + part.len()..])
 }
 
 fn is_form_of(token: &str, word: &str) -> bool {

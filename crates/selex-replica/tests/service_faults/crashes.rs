@@ -46,6 +46,15 @@ pub fn request_that_hangs_is_aborted_although_it_is_ordered_with_a_crash() {
     let mut cluster = TestCluster::start(1000);
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
     cluster.start_call([HANG, 0]);
+    cluster.start_call([SEGFAULT, 1]);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(cluster.call([INCREMENT, 0], 2 * TIMEOUT).unwrap(), 2);
+}
+
+pub fn request_that_hangs_is_aborted_although_a_crash_follows_it() {
+    let mut cluster = TestCluster::start(1000);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.start_call([HANG, 0]);
     // The hang is ordered by then, and not yet listed on disk.
     std::thread::sleep(Duration::from_millis(300));
     cluster.start_call([SEGFAULT, 1]);

@@ -48,6 +48,7 @@ fn main() -> ExitCode {
         crashes::request_that_crashes_the_service_ends_each_replica_at_most_once,
         crashes::request_that_hangs_the_service_is_aborted,
         crashes::request_that_hangs_is_aborted_although_it_is_ordered_with_a_crash,
+        crashes::request_that_hangs_is_aborted_although_a_crash_follows_it,
         crashes::crash_on_one_replica_aborts_nothing,
         crashes::idempotency_key_retains_an_abort,
         crashes::request_finishes_after_two_replicas_were_slow_while_one_is_down,

@@ -14,7 +14,7 @@ the 2f + 1, or else all replicas. Within f faults 2f + 1 replicas have kept thei
 | Always wait for all replicas | After an epoch without a certificate, one silent replica would keep every restarted one unhealthy |
 | Record in the replicated state which epochs have one | Certification is outside the order, so a block would have to carry the certificate |
 
-**Tests.** `history_is_incomplete_while_only_a_silent_peer_has_a_certificate`, whose peers now state their loss, and `replica_knows_across_a_restart_whether_it_has_kept_its_certificates`.
+**Tests.** `history_is_incomplete_while_only_a_silent_peer_has_a_certificate`, whose peers now state their loss, `absence_of_a_certificate_needs_four_replicas_that_have_kept_theirs`, and `replica_knows_across_a_restart_whether_it_has_kept_its_certificates`.
 
 **Cost.** A new kind of frame in the history store, and a field in the inventory. After 2f + 1 losses, replicas stay `repairing` until the silent one answers or is replaced with `--force`.
 Disks that are all rolled back to before the epoch, with the stored count, show no loss.

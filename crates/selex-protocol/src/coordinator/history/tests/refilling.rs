@@ -150,6 +150,23 @@ fn history_is_incomplete_while_only_a_silent_peer_has_a_certificate() {
 }
 
 #[test]
+fn absence_of_a_certificate_needs_four_replicas_that_have_kept_theirs() {
+    for (intact_peer_count, is_intact, is_complete) in
+        [(3, false, false), (4, false, true), (2, true, false), (3, true, true)]
+    {
+        let mut fixture = Fixture::new(5, 1, 2);
+        fixture.history.metadata.certificates = is_intact.then(Default::default);
+        for (index, peer) in fixture.peers[..8].iter_mut().enumerate() {
+            peer.inventory.epochs = [2].into();
+            peer.inventory.has_kept_certificates = index < intact_peer_count;
+        }
+        fixture.peers[8].behavior = Behavior::Silent;
+        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        assert_eq!(fixture.history.is_complete(), is_complete, "{intact_peer_count} {is_intact}");
+    }
+}
+
+#[test]
 fn replica_knows_across_a_restart_whether_it_has_kept_its_certificates() {
     let mut fixture = Fixture::new(5, 1, 3);
     fixture.peers.iter_mut().for_each(|peer| _ = peer.inventory.epochs.remove(&2));

@@ -23,4 +23,4 @@ With real processes and a history of 10 MB, a firm read its positions for 45 s. 
 **Cost.** A legitimate client with over three quarters of the traffic and a low weight is refused once it fills the history, until its weight is raised or an archiver runs. The inventory has one more field.
 
 **What remains.** Traffic within those allowances looks like ordinary use, and still shortens the history: 5.5 GB a day per unit of weight, or several clients with similar rates.
-A restart of most replicas resets the count. `two_flooding_clients_are_limited` is expected to fail.
+A restart of most replicas resets the count, unless it is a rolling one while the client is refused. `two_flooding_clients_are_limited` is expected to fail.

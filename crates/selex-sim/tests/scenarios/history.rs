@@ -299,3 +299,34 @@ fn dominant_client_stays_limited_across_a_restart_until_its_weight_is_raised() {
     let status = get_history_status(&cluster);
     assert!(status.first_sequence > Sequence(1) && status.over_share_client_count == 0);
 }
+
+#[test]
+fn flood_is_limited_after_restarts_that_follow_the_last_call_of_another_client() {
+    // The last flood is already limited at the restarts.
+    for (flood_s, loss) in [(2, DataLoss::None), (2, DataLoss::Wipe), (7, DataLoss::None)] {
+        let mut cluster = start_with_retention(3600 * SECOND);
+        cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+        assert_eq!(flood_history(&mut cluster, flood_s * SECOND), flood_s == 7);
+        restart_three_replicas_in_turn(&mut cluster, loss);
+        let is_refused = flood_history(&mut cluster, 12 * SECOND);
+        let first_sequence = get_history_status(&cluster).first_sequence;
+        assert_eq!((first_sequence, is_refused), (Sequence(1), true), "{flood_s} s, {loss:?}");
+    }
+}
+
+#[test]
+fn only_client_is_not_limited_after_restarts() {
+    let mut cluster = start_with_retention(3600 * SECOND);
+    flood_history(&mut cluster, 2 * SECOND);
+    restart_three_replicas_in_turn(&mut cluster, DataLoss::None);
+    assert!((0..24).all(|_| !flood_history(&mut cluster, 500 * MILLISECOND)));
+    assert!(get_history_status(&cluster).first_sequence > Sequence(1));
+}
+
+fn restart_three_replicas_in_turn(cluster: &mut Cluster, loss: DataLoss) {
+    cluster.wait_for_checkpoint();
+    for replica in (0..3).map(ReplicaId) {
+        restart_replicas(cluster, ReplicaSet::single(replica), loss);
+        wait_until_history_is_complete(cluster, replica);
+    }
+}

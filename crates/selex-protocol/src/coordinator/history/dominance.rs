@@ -5,6 +5,8 @@
 //! clients' bytes and beyond its weight's rate. The excess of two clients cannot grow at once, so one
 //! counter suffices, as in the Boyer-Moore majority vote.
 
+use std::cmp::Reverse;
+
 use selex_types::{ClientId, Sequence, Timestamp};
 
 /// A client may write this many bytes for each byte of the others.
@@ -12,23 +14,59 @@ const DOMINANCE_FACTOR: u64 = 3;
 /// It may also write at this rate per unit of its weight, which is about 175 margin requests/s.
 const BYTES_PER_SECOND_PER_WEIGHT: f64 = 64e3;
 
+/// The last two distinct callers of the service, latest first, each with its last request.
+#[derive(Debug, Default)]
+pub(super) struct LatestCalls([Option<(ClientId, Sequence)>; 2]);
+
+impl LatestCalls {
+    /// Calls may be added in any order.
+    pub fn add_call(&mut self, client: ClientId, sequence: Sequence) {
+        let calls = &mut self.0;
+        let index = usize::from(calls[0].is_none_or(|(first, _)| first != client));
+        if calls[index].is_none_or(|(_, known)| known < sequence) {
+            calls[index] = Some((client, sequence));
+            calls.sort_by_key(|call| Reverse(call.map(|(_, sequence)| sequence)));
+        }
+    }
+
+    pub fn iter_calls(&self) -> impl Iterator<Item = (ClientId, Sequence)> {
+        self.0.into_iter().flatten()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct DominanceTracker {
     client: Option<ClientId>,
     excess_bytes: u64,
     /// The running time of the last update.
     updated_at: Option<Timestamp>,
-    /// The last two distinct callers of the service, latest first, each with its last request.
-    latest_calls: [Option<(ClientId, Sequence)>; 2],
+    latest_calls: LatestCalls,
+    /// `latest_calls` may lack the requests up to this one, which a start or a state sync skipped.
+    pub unread_sequence: Sequence,
 }
 
 impl DominanceTracker {
     /// Records an ordered request for the service. Only those can be changes of a feed.
     pub fn record_call(&mut self, client: ClientId, sequence: Sequence) {
-        let previous = self.latest_calls[0].replace((client, sequence));
-        if previous.is_some_and(|(previous_client, _)| previous_client != client) {
-            self.latest_calls[1] = previous;
-        }
+        self.latest_calls.add_call(client, sequence);
+    }
+
+    /// Raises the excess of a client that peers refuse to the limit, since a start resets the count.
+    pub fn adopt_client(&mut self, client: ClientId, max_bytes: u64) {
+        let is_counted = self.client.replace(client) == Some(client);
+        self.excess_bytes = (max_bytes / 2).max(if is_counted { self.excess_bytes } else { 0 });
+    }
+
+    /// Returns whether the unread records may soon decide a refusal.
+    pub fn needs_unread_records(&self, max_bytes: u64, released_sequence: Sequence) -> bool {
+        self.unread_sequence > released_sequence
+            && self.excess_bytes > max_bytes / 4
+            && !self.has_other_call(released_sequence)
+    }
+
+    fn has_other_call(&self, released_sequence: Sequence) -> bool {
+        let mut calls = self.latest_calls.iter_calls();
+        calls.any(|(caller, sequence)| Some(caller) != self.client && sequence > released_sequence)
     }
 
     /// Counts the records of a checkpoint at `running_time`, each given as its caller and its size.
@@ -61,7 +99,7 @@ impl DominanceTracker {
 
     /// Returns the client whose excess is over half of `max_bytes`, if it displaces records: no archiver
     /// protects them, the history has `byte_count` bytes that nearly fill it, and it has another
-    /// client's call after `released_sequence`.
+    /// client's call, or unread records, after `released_sequence`.
     ///
     /// Otherwise the excess stays at that limit. A refusal thus lasts only as long as the client's rate
     /// needs for the records of its last checkpoints, and does not grow with the history's size.
@@ -72,9 +110,8 @@ impl DominanceTracker {
         max_bytes: u64,
         released_sequence: Sequence,
     ) -> Option<ClientId> {
-        let mut calls = self.latest_calls.iter().flatten();
-        let has_other_call = calls
-            .any(|&(caller, sequence)| Some(caller) != self.client && sequence > released_sequence);
+        let has_other_call =
+            self.has_other_call(released_sequence) || self.unread_sequence > released_sequence;
         let is_nearly_full = byte_count > max_bytes - max_bytes / 4;
         let max_excess_bytes = max_bytes / 2;
         if has_archiver || !is_nearly_full || !has_other_call {

@@ -329,7 +329,7 @@ impl HistoryIndex {
         (base.sequence < sequence).then_some((base.sequence, last))
     }
 
-    fn find_chunk_end_before(&self, sequence: Sequence) -> Sequence {
+    pub fn find_chunk_end_before(&self, sequence: Sequence) -> Sequence {
         self.chunks.range(..sequence).next_back().map_or(Sequence(0), |(&last, _)| last)
     }
 

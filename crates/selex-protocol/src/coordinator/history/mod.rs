@@ -132,6 +132,7 @@ pub(super) struct History {
     next_tick_at: LocalTime,
     shares: ClientShares,
     dominance: DominanceTracker,
+    is_reading_calls: bool,
     /// The client that this replica's own count limits.
     dominant_client: Option<ClientId>,
 }
@@ -190,6 +191,7 @@ impl History {
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
             dominance: DominanceTracker::default(),
+            is_reading_calls: false,
             dominant_client: None,
         }
     }
@@ -253,6 +255,7 @@ impl History {
         self.restart_sequence = sequence;
         if sequence > self.appended_sequence {
             self.skipped_sequence = sequence;
+            self.dominance.unread_sequence = sequence;
         }
         self.next_write.fingerprints.retain(|fingerprint| fingerprint.sequence > sequence);
     }
@@ -270,6 +273,7 @@ impl History {
         self.next_tick_at = now + WRITE_INTERVAL;
         self.start_write(outbox);
         self.read_retries.start_read(outbox, &mut self.index, now);
+        self.start_call_read(outbox);
         self.advance_refill(outbox, now);
     }
 

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    ClusterId, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, Membership,
-    PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId, Sequence, decode, verify_trust,
+    ClusterId, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord,
+    Membership, PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId, Sequence, decode,
+    verify_trust,
 };
 
 use super::certificates::FetchedCheckpoint;
+use super::dominance::LatestCalls;
 use super::feed::ChunkChanges;
 use crate::coordinator::Requester;
 
@@ -29,6 +31,8 @@ pub(super) enum Reader {
     Changes(Arc<dyn Service>),
     /// This replica, to find out whether an item is readable again.
     Retry(HistoryEntry),
+    /// This replica, to find the latest callers through `last`. The entries are newest first.
+    Calls { last: Sequence },
 }
 
 #[derive(Debug)]
@@ -39,6 +43,7 @@ pub(super) enum Response {
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Vec<ChunkChanges>),
     Retried { entry: HistoryEntry, is_lost: bool },
+    Calls { base: Sequence, last: Sequence, calls: LatestCalls },
 }
 
 /// Work for a thread that may block on the history store.
@@ -115,6 +120,10 @@ impl HistoryRead {
                 entry,
                 is_lost: damaged_entry.is_some() && is_item_lost(entry.location),
             },
+            Reader::Calls { last } => {
+                let base = chunks.last().map_or(last, |chunk| chunk.range.base.sequence);
+                Response::Calls { base, last, calls: find_latest_calls(&chunks) }
+            }
             Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
                 Response::Changes(chunks.iter().map(describe_chunk).collect())
@@ -125,6 +134,16 @@ impl HistoryRead {
         };
         Ok(Box::new(HistoryReadOutput { damaged_entry, response }))
     }
+}
+
+fn find_latest_calls(chunks: &[HistoryChunk]) -> LatestCalls {
+    let mut calls = LatestCalls::default();
+    for record in chunks.iter().flat_map(HistoryChunk::iter_records).flatten() {
+        if matches!(record.request.body.command, Command::Service(_)) {
+            calls.add_call(record.caller.client, record.sequence);
+        }
+    }
+    calls
 }
 
 fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> Vec<Receipt> {

@@ -171,6 +171,7 @@ impl History {
                     now,
                 )
             }
+            Response::Calls { base, last, calls } => self.finish_call_read(base, last, calls),
             Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
             Response::Peer(peer, messages) => {
                 self.read_limits.get_peer_limits(peer).read_count -= 1;

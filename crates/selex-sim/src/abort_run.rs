@@ -31,7 +31,7 @@ pub fn run_abort_seed(seed: u64, agreement: AgreementKind) -> RunSummary {
     let faulty: ReplicaSet = faulty.into_iter().collect();
     for replica in faulty.iter() {
         cluster.add_behavior(replica, Withhold::drop_all(Traffic::Receipts));
-        cluster.get_node_mut(replica).may_be_overruled = true;
+        cluster.allow_overruling(replica);
     }
 
     let mut attacked = BTreeSet::new();
@@ -75,6 +75,12 @@ pub fn run_abort_seed(seed: u64, agreement: AgreementKind) -> RunSummary {
 }
 
 impl Cluster {
+    /// Accepts that an abort which excludes `replica` contradicts its results, and ends its process.
+    pub fn allow_overruling(&mut self, replica: ReplicaId) {
+        self.oracle.allows_discarded_results = true;
+        self.get_node_mut(replica).may_be_overruled = true;
+    }
+
     fn inject_abort_fault(&mut self, faulty: ReplicaSet) {
         let replicas = self.get_replicas();
         let probability = if self.random.random() { 1.0 } else { 0.5 };

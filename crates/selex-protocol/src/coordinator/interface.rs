@@ -145,6 +145,9 @@ pub enum Action {
     Halt(String),
     /// Like `Halt`, for a condition that a restart resolves without an operator.
     Restart(String),
+    /// Precedes `Restart`. Write the state before the next action, in place of any running or later
+    /// `SaveAbortVotes`.
+    SaveFinalAbortVotes(AbortVoteState),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -218,7 +218,12 @@ impl TrackingHalf {
                 Progress { height, load_corrections_us, ..std::mem::take(&mut outbox.progress) };
             outbox.send_to_ordering(TrackingEvent::Progress(progress));
         }
-        outbox.drain(context.now)
+        let mut actions = outbox.drain(context.now);
+        if let Some(index) = actions.iter().position(|action| matches!(action, Action::Restart(_)))
+        {
+            actions.insert(index, Action::SaveFinalAbortVotes(tracker.compute_final_vote_state()));
+        }
+        actions
     }
 
     fn handle_tick(&mut self) {

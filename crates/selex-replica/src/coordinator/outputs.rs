@@ -6,7 +6,8 @@ use selex_protocol::coordinator::{Action, Input, ScrubRequest, TrackingEvents};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
 use selex_types::{
-    ActivityRecorder, QueryResponse, ReplicaStatus, ServerMessage, StableCheckpoint, WallTime,
+    AbortVoteState, ActivityRecorder, QueryResponse, ReplicaStatus, ServerMessage,
+    StableCheckpoint, WallTime,
 };
 
 use super::agreement::HandleSlot;
@@ -77,6 +78,7 @@ impl Outputs {
                 let event = ControlEvent::Input(Input::AbortVotesSaved);
                 self.tasks.spawn_blocking(move || file.save_state(&state).map(|()| event));
             }
+            Action::SaveFinalAbortVotes(state) => self.save_final_abort_votes(&state),
             Action::WriteHistory(write) => {
                 self.use_history_store(move |store| store.write(&write).map(Input::HistoryWritten));
             }
@@ -96,6 +98,13 @@ impl Outputs {
             Action::Halt(reason) => anyhow::bail!(reason),
         }
         Ok(())
+    }
+
+    /// The process ends even if the write fails.
+    pub fn save_final_abort_votes(&self, state: &AbortVoteState) {
+        if let Err(error) = self.vote_file.save_final_state(state) {
+            tracing::warn!("{error:#}");
+        }
     }
 
     fn save_checkpoint(&mut self, checkpoint: StableCheckpoint) {

@@ -73,10 +73,7 @@ impl TrackingDriver {
 
     /// Saves which requests are unanswered, and blocks this thread so that they stay so.
     fn stop_for_exit(&self) -> ! {
-        let state = self.half.compute_final_abort_votes();
-        if let Err(error) = self.outputs.vote_file.save_final_state(&state) {
-            tracing::warn!("{error:#}");
-        }
+        self.outputs.save_final_abort_votes(&self.half.compute_final_abort_votes());
         release_exit_delay();
         loop {
             std::thread::park();

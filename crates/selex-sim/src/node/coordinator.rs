@@ -193,6 +193,7 @@ impl Cluster {
                 let delay = self.draw_delay(2 * self.conditions.max_disk_delay);
                 self.schedule_on_node(node, delay, NodeEvent::SaveAbortVotes(state));
             }
+            Action::SaveFinalAbortVotes(state) => self.nodes[node].disks.abort_votes = state,
             Action::Halt(_) | Action::Restart(_) if self.is_replaced(node) => {
                 self.nodes[node].process = None
             }

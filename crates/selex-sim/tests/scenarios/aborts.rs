@@ -297,6 +297,27 @@ fn blocked_request_that_is_ordered_around_a_crash_of_the_service_is_aborted() {
 }
 
 #[test]
+fn blocked_request_that_is_ordered_while_an_overruled_replica_restarts_is_aborted() {
+    let mut cluster = start_cluster(1);
+    let (replicas, overruled) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[0]);
+    cluster.allow_overruling(overruled);
+    cluster.add_behavior(overruled, Withhold::drop_all(Traffic::Receipts));
+    set_stalling(&mut cluster, replicas.without(overruled), true);
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    expire_watchdogs(&mut cluster, replicas.without(overruled));
+    cluster.run_for(SECOND);
+    assert!(exclude_from_abort(&mut cluster, ReplicaSet::single(overruled)));
+    assert_aborted(&mut cluster, first);
+
+    let second = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(500 * MILLISECOND);
+    cluster.resume_replica(overruled);
+    set_stalling(&mut cluster, replicas, true);
+    expire_watchdogs(&mut cluster, replicas);
+    assert_aborted(&mut cluster, second);
+}
+
+#[test]
 fn request_that_was_answered_before_a_crash_of_the_service_is_not_aborted() {
     let mut cluster = start_cluster_after_checkpoint(10_000);
     let (replicas, liar) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[0]);

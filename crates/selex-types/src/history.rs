@@ -329,6 +329,8 @@ pub struct HistoryInventory {
     pub epochs: BTreeSet<u64>,
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
+    /// The archiver has detached from it, as opposed to lacking records that it has released for space.
+    pub has_seen_detachment: bool,
     /// The client whose requests it refuses by its own count, although no archiver is attached.
     pub dominant_client: Option<ClientId>,
     /// It has lost none of its certificates since it last had all of them.

@@ -42,6 +42,12 @@ impl History {
         );
     }
 
+    /// Returns whether this process has heard from an archiver, which has since detached.
+    pub(super) fn has_seen_detachment(&self) -> bool {
+        self.has_archiver_reported
+            && self.index.get_archived_sequence().or(self.passed_archived_sequence).is_none()
+    }
+
     /// Answers with the archiver's position once it is synced. `None` means that the answer follows.
     pub fn confirm_archived_sequence(&mut self, requester: Requester) -> Option<QueryResponse> {
         let response = QueryResponse::ArchiveAcknowledged(self.index.get_archived_sequence());

@@ -52,11 +52,13 @@ impl PeerInventories {
         peers.len() + usize::from(own_sequence.is_none()) >= self.quorums.strong()
     }
 
-    /// Returns whether 2f + 1 peers know of no archiver, although they retain the records after
-    /// `archived_sequence`. A peer that has released one of those reports no archiver either.
+    /// Returns whether 2f + 1 peers have seen a detachment, or know of no archiver although they retain
+    /// the records after `archived_sequence`. A peer that has released one of those for space reports no
+    /// archiver either.
     pub fn is_detachment_confirmed(&self, archived_sequence: Sequence) -> bool {
         let peers = self.find_peers(|inventory| {
-            inventory.archived_sequence.is_none() && inventory.first <= archived_sequence.next()
+            inventory.archived_sequence.is_none()
+                && (inventory.has_seen_detachment || inventory.first <= archived_sequence.next())
         });
         peers.len() >= self.quorums.strong()
     }

@@ -75,6 +75,7 @@ impl Fixture {
             last: Sequence(origin.sequence.0 + 10 * chunk_count as u64),
             epochs: (1..=epoch).collect(),
             archived_sequence: None,
+            has_seen_detachment: false,
             dominant_client: None,
             has_kept_certificates: true,
             restored_sequence: None,

@@ -88,6 +88,29 @@ fn peers_that_have_released_unarchived_records_do_not_detach_the_archiver() {
 }
 
 #[test]
+fn missed_detachment_is_adopted_after_the_peers_have_released_the_records() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(create_range(0, 15)));
+    for peer in &mut fixture.peers {
+        (peer.inventory.first, peer.inventory.has_seen_detachment) = (Sequence(31), true);
+    }
+    fixture.run_for(20 * SECOND);
+    assert_eq!(report_archiver(&mut fixture, &[]), None);
+}
+
+#[test]
+fn release_for_space_is_not_reported_as_a_detachment() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(create_range(0, 5)));
+    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count / 2);
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.history.get_status().archived_sequence, None);
+    assert!(!fixture.history.has_seen_detachment());
+    fixture.history.acknowledge_archive(None);
+    assert!(fixture.history.has_seen_detachment());
+}
+
+#[test]
 fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 15)));

@@ -99,6 +99,10 @@ class Trade:
     is_cancelled: bool = False
     # Whether its lot was ported or closed out.
     is_moved: bool = False
+    # Whether an earlier release booked or imported it, so that its lot records no credit.
+    is_old: bool = False
+    # Whether nothing records its credit, since an earlier release imported it.
+    has_unknown_credit: bool = False
 
 
 @dataclass

@@ -234,8 +234,8 @@ def _check_serial_execution(
             case {"command": "set_logic_version", "version": version}:
                 model.market.logic_version = version
             case {"command": "update_client", "roles": roles} if roles:
-                # Only the upgrade from release 0.2 changes roles, before any trade of the new one.
-                model.upgrade_release()
+                # Only an upgrade sets roles, before any trade of the new release.
+                model.upgrade_release(max(call.old_release or "" for call in executed.values()))
         model.running_time = record["running_time_us"]
         call = executed.get(record["sequence"])
         for retry in attempts.get(record["sequence"], []):

@@ -114,11 +114,14 @@ class Model:
         model.settlements = [replace(it, reported_amounts={}) for it in self.settlements]
         return "code" in model.execute_operation(operation, client, time)
 
-    def upgrade_release(self) -> None:
-        """The trades of an earlier release follow the rules for imported ones."""
+    def upgrade_release(self, old_release: str) -> None:
+        """The trades of release 0.2 follow the rules for imported ones."""
         for portfolio in self.portfolios.values():
             for trade in portfolio.trades.values():
-                trade.kind = "imported"
+                if not trade.is_old:
+                    trade.is_old, trade.has_unknown_credit = True, trade.kind == "imported"
+                if old_release == "0.2":
+                    trade.kind = "imported"
 
     def _load_portfolio(self, name: str) -> Portfolio:
         portfolio = self.portfolios.get(name)
@@ -308,6 +311,8 @@ class Model:
             instrument = portfolio.trades[trade_id].lot.instrument
             if quantity and not confirm and not self._is_within_band(instrument, price):
                 status = "outside_band"
+            elif any(_is_credit_unknown(it, trade_id) for it in (portfolio, counterparty) if it):
+                raise RejectedError
             else:
                 self._replace_trade(portfolio, counterparty, trade_id, quantity, price)
                 if counterparty:
@@ -580,6 +585,19 @@ def _record_lot(
     if lot.trade_id:
         trade = Trade(lot, "cleared", counterparty.name) if counterparty else Trade(lot, "booked")
         portfolio.trades[lot.trade_id], portfolio.credits[lot.trade_id] = trade, credit
+
+
+def _is_credit_unknown(portfolio: Portfolio, trade_id: str) -> bool:
+    """Returns whether the trade may have a part of a pending credit that no open lot records."""
+    trades = portfolio.trades
+    recorded_credit = sum(
+        credit
+        for name, credit in portfolio.credits.items()
+        if not trades[name].is_old and not trades[name].is_moved
+    )
+    return (
+        trades[trade_id].has_unknown_credit and portfolio.balance.pending_credit > recorded_credit
+    )
 
 
 def _classify_repeat(portfolio: Portfolio, lot: Lot) -> str | None:

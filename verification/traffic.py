@@ -5,7 +5,7 @@ import math
 import random
 import time
 from collections import Counter
-from collections.abc import Coroutine
+from collections.abc import Container, Coroutine
 
 from book import (
     CONTRACTS,
@@ -166,11 +166,15 @@ class Traffic:
         elif call.client == HOUSE and self.generator.random() < 0.5:
             other = {"operation": "set_price_floor", "instrument": "ESH7", "price_floor": "77"}
         attempt = self.routes.prepare_attempt("python", call.client, other, call.idempotency_key)
-        # What release 0.2 stored cannot tell another operation from another notation.
-        final_failure = (
-            describe_unresolved_key(call.sequence) if call.old_release == "0.2" else None
-        )
-        call.reuse_outcome, _ = await _repeat_attempt(attempt, final_failure)
+        final_failures = set()
+        if call.old_release == "0.2":
+            # What it stored cannot tell another operation from another notation. A rejection's
+            # sequence number may be that of a repeat, so the key's first use may be earlier.
+            first_sequence = 1 if "code" in call.outcomes[0] else call.sequence
+            final_failures = set(
+                map(describe_unresolved_key, range(first_sequence, call.sequence + 1))
+            )
+        call.reuse_outcome, _ = await _repeat_attempt(attempt, final_failures)
 
     async def _record_outcome(self, call: Call, attempt: Attempt) -> None:
         outcome, attempt_count = await _repeat_attempt(attempt)
@@ -204,11 +208,13 @@ class Traffic:
             call.outcomes.append(outcome)
 
 
-async def _repeat_attempt(attempt: Attempt, final_failure: str | None = None) -> tuple[Json, int]:
-    """Returns the outcome, and the number of attempts. `final_failure` counts as a rejection."""
+async def _repeat_attempt(
+    attempt: Attempt, final_failures: Container[str] = ()
+) -> tuple[Json, int]:
+    """Returns the outcome, and the number of attempts. `final_failures` count as rejections."""
     attempt_count = 1
     while isinstance(outcome := await attempt(ATTEMPT_TIMEOUT_S * min(attempt_count, 8)), str):
-        if outcome == final_failure:
+        if outcome in final_failures:
             return {"code": outcome}, attempt_count
         attempt_count += 1
         await asyncio.sleep(0.05)

@@ -70,8 +70,7 @@ class GatewayTraffic(Traffic):
 async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     generator, import_directory = random.Random(options.seed), options.output / "import"
     write_import(options.seed, import_directory)
-    has_trade_sources = options.old_release != "0.2"
-    if not has_trade_sources:
+    if options.old_release == "0.2":
         clients = import_directory / "clients.csv"
         clients.write_text(clients.read_text().replace(",trade_source", ""))
     await cluster.create_cluster("init", "--import", import_directory)
@@ -96,10 +95,10 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     cluster.program = options.program
     await cluster.run_command("migrate")
     cluster.start_replicas(correct)
-    if not has_trade_sources:
-        for owner, roles in ((OWNER, "firm"), (RESTRICTED_OWNER, "firm,reduce_only")):
-            arguments = [owner, "--roles", f"{roles},trade_source"]
-            await cluster.administer_cluster("client", "update", *arguments)
+    # Release 0.3 has these roles already. The commands also show the checker where the upgrade is.
+    for owner, roles in ((OWNER, "firm"), (RESTRICTED_OWNER, "firm,reduce_only")):
+        arguments = [owner, "--roles", f"{roles},trade_source"]
+        await cluster.administer_cluster("client", "update", *arguments)
     cluster.restart_gateway()
     await asyncio.sleep(generator.uniform(0, 3))
     cluster.kill_replicas(correct)

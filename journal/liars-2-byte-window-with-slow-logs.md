@@ -31,10 +31,14 @@ The tester's script was not kept. In the case below it was no regression: releas
 
 **Fix.** Agreement measures the [ordering delay](ordering-7-slow-log.md#the-remainders), and all three rules follow it.
 
-**Test.** `load_is_accepted_while_every_log_write_takes_400_ms`, with timeouts of 10 s. On real processes, with 400 deposits per second through a gateway and timeouts of 5 s, these
-shares were accepted from second 10 to 50 on a busy machine: 51% by release 0.3 and 53% before this fix (one run each), and 89%, 89% and 100% with it.
+**Test.** `load_is_accepted_while_every_log_write_takes_400_ms`, with timeouts of 10 s, and
+`most_calls_meet_a_timeout_of_5_s_while_every_log_write_takes_400_ms`. On real processes, with 400 deposits per second through a gateway and timeouts of 5 s, these
+shares were accepted from second 10 to 50 on a busy machine: 51% by release 0.3 and 53% before this fix (one run each), and 89%, 89% and 100% with it. Attempts then still
+[grew with the delay](delays-2-late-effect-of-abandoned-calls.md).
 
 **Cost.** The first seconds after the disks slow down still lose calls, until the view timeout has adapted.
 
 **Still open.** A call takes about 3 s, and at times over 5 s. With timeouts of 5 s, five of eight seeds of that test lose 4 to 24% of the calls. A floor on the view timeout of six
-rounds of votes changed none of those counts. The slow growth of the byte window is suspected.
+rounds of votes changed none of those counts. The cause is the byte window, which starts at 64 KiB and needs several rounds of seconds to grow. With a least limit of 4 MiB, six seeds
+lost 0 to 2 of 6,000 calls instead of 18 to 1,461. That undoes the fix of [leads-13](leads-13-burst-on-limited-links.md), so it was discarded. A least limit in proportion to the replica's own write
+duration is untried; it would be too large where both logs and links are slow. `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` is the expected failure.

@@ -30,16 +30,17 @@ short by one write, which began while it built the block, and it left out the li
 
 **Fix.** Each replica times the rounds of votes in which no leader has a part. The **ordering delay** is three times the second longest of the last six, so one outage
 does not raise it. A stall, and a block that is late, need three ordering delays and at least 2 s. Replicas report the delay with their time. If f + 1 reports exceed an
-attempt's lifetime, the client signs the next one at its expiry, for twice the delay but at most the call's age. So a caller can still bound how long an abandoned call can
-apply. A leader dates its block for the longest expected wait, and voters wait for a block that is early instead of refusing it.
+attempt's lifetime, the client signs the next one at its expiry. A leader dates its block for the longest expected wait, and voters wait for a block that is early instead of refusing it.
 
-Longer first attempts would save signatures, but a caller that has disconnected could not learn their deadline. The view timeout as the measure of slowness would
+Attempts also grew with the delay. That ordered calls with writes of up to 25 s, but was [undone](delays-2-late-effect-of-abandoned-calls.md).
+The view timeout as the measure of slowness would
 also follow failed terms, and so delay the report of a real outage.
 
-**Test.** The simulator's `slow_ordering` scenarios, `only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts` and
-`no_term_fails_once_the_timeout_has_adapted_to_slow_logs_and_links`. `short_attempts_are_ordered_while_every_log_write_takes_seconds` replaces an expected failure
-in the agreement's tests, which had no client and so assumed that attempts never grow.
+**Test.** The simulator's `slow_ordering` scenarios and `no_term_fails_once_the_timeout_has_adapted_to_slow_logs_and_links`.
 
-**Cost.** A call takes about ten log writes, and is signed several times. On such a cluster, an outage is reported later in proportion. Until the delay has been
-measured, the status reports an outage, and with writes of seconds it often shows single replicas as catching up or repairing. An attempt lasts at most 50 s, so
-writes of over about 25 s still order no call.
+**Cost.** A call takes about ten log writes, and is signed several times. On such a cluster, an outage is reported later, [within a limit](delays-1-serving-during-a-hang.md).
+Until the delay has been measured, the status reports an outage.
+
+**Still open.** A block is dated two writes less 1.5 s ahead, so writes of over about 1.25 s put it past the deadline of every attempt of 1 s. Longer attempts let an abandoned
+call apply late. Voters that allowed older blocks would let a faulty leader do the same. `short_attempts_are_ordered_while_every_log_write_takes_seconds` is the expected failure.
+With writes of seconds, the status also shows single replicas as catching up or repairing. The simulator does not reproduce that with writes of 3 s, idle or under load, so it has no test.

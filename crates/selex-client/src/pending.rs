@@ -62,7 +62,7 @@ pub(crate) struct Pending<S> {
     pub timer: Option<Instant>,
 }
 
-/// Lengthens an attempt's usual `lifetime` if the link or the cluster's ordering needs a longer
+/// Lengthens an attempt's usual `lifetime` if the client's link needs a longer
 /// `delay`. The result stays below the call's `age`, so that a caller can bound it.
 pub(crate) fn scale_lifetime(lifetime: Duration, delay: Duration, age: Duration) -> Duration {
     match delay > lifetime {

@@ -232,10 +232,16 @@ impl Suspicion {
 
     /// Counts the peers that want to abandon the term of `position`.
     pub fn count_abandoning(&self, position: Position) -> usize {
+        self.get_abandoning(position).len()
+    }
+
+    pub fn get_abandoning(&self, position: Position) -> ReplicaSet {
         let term = (position.epoch, get_term(position.view));
         let is_in_term = |other: Position| (other.epoch, get_term(other.view)) == term;
-        let headers = self.iterate_headers().map(|(_, header)| header);
-        headers.filter(|header| header.is_abandoning && is_in_term(header.position)).count()
+        self.iterate_headers()
+            .filter(|(_, header)| header.is_abandoning && is_in_term(header.position))
+            .map(|(replica, _)| replica)
+            .collect()
     }
 
     /// Returns whether a peer needs the views after `position` soon, because it is rejoining or wants to

@@ -112,7 +112,13 @@ impl<S: ResultSender> Tracker<S> {
     /// Returns the least lifetime with which an attempt is likely to be ordered. The client's time lags
     /// by one way, so an attempt has aged by a round trip when it arrives.
     pub(super) fn get_attempt_delay(&self) -> Duration {
-        self.clock.get_ordering_delay().max(2 * self.outbox.round_trip.get_estimate())
+        2 * self.outbox.round_trip.get_estimate()
+    }
+
+    /// Returns about how long the proof of an attempt's expiry takes. The ordering delay lengthens no
+    /// attempt: a caller cannot see it, and relies on the usual lifetime after a cancellation.
+    pub(super) fn get_expiry_proof_delay(&self) -> Duration {
+        self.clock.get_ordering_delay().max(self.get_attempt_delay())
     }
 
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
@@ -133,7 +139,7 @@ impl<S: ResultSender> Tracker<S> {
         let attempt = pending.request.get_encoded_attempt().expect("a sent request is signed");
         let expires_at = get_expiry_time(&attempt, time, now);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
-        pending.schedule_renewal(self.get_attempt_delay(), now);
+        pending.schedule_renewal(self.get_expiry_proof_delay(), now);
         is_extended
     }
 

@@ -188,7 +188,7 @@ impl<S: ResultSender> Tracker<S> {
             return self.hold_call(request, waiter);
         }
         let time = self.get_signing_time(waiter.timeout, now);
-        let delay = self.get_attempt_delay();
+        let (delay, proof_delay) = (self.get_attempt_delay(), self.get_expiry_proof_delay());
         if let Some((time, remaining)) = time.zip(waiter.get_lifetime(now)) {
             let age = now.saturating_duration_since(waiter.get_start_time());
             let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
@@ -217,7 +217,7 @@ impl<S: ResultSender> Tracker<S> {
         if pending.adopt_attempt(attempt, expires_at) {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
-        pending.schedule_renewal(delay, now);
+        pending.schedule_renewal(proof_delay, now);
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
         if let Some(flow) = added_flow {

@@ -499,7 +499,7 @@ fn backlog_is_neither_signed_nor_sent_until_a_weak_quorum_has_read_the_earlier_f
 }
 
 #[test]
-fn only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts() {
+fn long_ordering_delay_lengthens_no_attempt() {
     let measure_lifetime = |(reporter_count, ordering_delay_ms)| {
         let mut fixture = Fixture::new();
         for replica in (0..reporter_count).map(ReplicaId) {
@@ -510,10 +510,8 @@ fn only_a_weak_quorum_with_a_long_ordering_delay_lengthens_attempts() {
         measure_attempt_lifetime_with(fixture, SECOND / 100)
     };
     let weak_quorum = Fixture::new().tracker.quorums.weak() as u8;
-    let cases = [(weak_quorum - 1, u32::MAX), (weak_quorum, 900), (weak_quorum, 2000)];
-    assert_eq!(cases.map(measure_lifetime), [SECOND, SECOND, 4 * SECOND]);
-    // No attempt lasts longer than its call has, which is at most 20 s.
-    assert!(measure_lifetime((weak_quorum, u32::MAX)) <= 20 * SECOND);
+    let cases = [(weak_quorum, 900), (weak_quorum, 2000), (weak_quorum, u32::MAX)];
+    assert_eq!(cases.map(measure_lifetime), [SECOND; 3]);
 }
 
 #[test]

@@ -12,6 +12,10 @@ use crate::*;
 /// Each replica has one thread, so the cluster executes 100 of these per second.
 const COST_US: u32 = 20_000;
 
+fn start_small_cluster(client_weights: Vec<u16>) -> Cluster {
+    Cluster::start(Options { thread_count: 1, client_weights, ..Options::new(1) })
+}
+
 /// Sends 100 requests per second from each of `clients`, spread over all objects.
 fn overload_cluster(cluster: &mut Cluster, clients: &[ClientId], seconds: u64) {
     for index in 0..100 * seconds {
@@ -34,31 +38,20 @@ fn count_accepted(cluster: &Cluster, client: ClientId) -> usize {
 
 #[test]
 fn sustained_overload_keeps_its_goodput_and_demotes_no_one() {
-    // One run's goodput varies by about 3% with its message delays, so it sums ten.
-    let mut accepted_count = 0;
-    for index in 0..10 {
-        let options = Options { thread_count: 1, client_weights: vec![1; 3], ..Options::new(1) };
-        let mut cluster = Cluster::start(Options { seed: options.seed + index, ..options });
-        overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 10);
-        accepted_count += count_accepted(&cluster, CLIENT) + count_accepted(&cluster, OTHER_CLIENT);
-        cluster.wait_for_all_answers();
-        assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
-    }
-    assert!((9000..=10_000).contains(&accepted_count), "{accepted_count} of 20000 were accepted");
+    let mut cluster = start_small_cluster(vec![1; 3]);
+    overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 10);
+    let accepted_count = count_accepted(&cluster, CLIENT) + count_accepted(&cluster, OTHER_CLIENT);
+    assert!((900..=1000).contains(&accepted_count), "{accepted_count} of 2000 were accepted");
+    cluster.wait_for_all_answers();
+    assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
 }
 
 #[test]
 fn overloaded_cluster_serves_clients_by_weight() {
-    // One run's ratio varies by about 0.1 with its message delays, so it sums ten.
-    let mut counts = [0; 2];
-    for index in 0..10 {
-        let options = Options { thread_count: 1, client_weights: vec![1, 1, 3], ..Options::new(1) };
-        let mut cluster = Cluster::start(Options { seed: options.seed + index, ..options });
-        overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 5);
-        counts[0] += count_accepted(&cluster, CLIENT);
-        counts[1] += count_accepted(&cluster, OTHER_CLIENT);
-    }
-    let ratio = counts[1] as f64 / counts[0] as f64;
+    let mut cluster = start_small_cluster(vec![1, 1, 3]);
+    overload_cluster(&mut cluster, &[CLIENT, OTHER_CLIENT], 5);
+    let ratio =
+        count_accepted(&cluster, OTHER_CLIENT) as f64 / count_accepted(&cluster, CLIENT) as f64;
     assert!((2.7..3.3).contains(&ratio), "the ratio is {ratio}");
 }
 

@@ -1,9 +1,12 @@
 //! Open bugs. Each test asserts the correct behavior, and expects that assertion to fail.
 
-use selex_sim::{Damage, Operation};
+use selex_sim::{Damage, Hardware, Operation};
 use selex_types::{AccessMode, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
+use crate::slow_ordering::{
+    count_errors, delay_log_writes, send_calls, start_cluster_with_short_attempts,
+};
 use crate::stalls::expire_watchdogs;
 use crate::*;
 
@@ -47,4 +50,48 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
     assert_eq!(cluster.get_status(ReplicaId(0)).applied_sequence.0, 1);
     let sequence = cluster.get_stable_snapshot().position().sequence;
     assert_eq!(sequence.0, 1, "no checkpoint covers the request");
+}
+
+/// See journal/ordering-7-slow-log.md.
+#[test]
+#[should_panic(expected = "of 40 calls failed")]
+fn short_attempts_are_ordered_while_every_log_write_takes_seconds() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 3 * SECOND);
+    let failure_count = count_errors(send_calls(&mut cluster, 40, 2 * SECOND, 90 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of 40 calls failed");
+}
+
+/// See journal/delays-2-late-effect-of-abandoned-calls.md.
+#[test]
+#[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotFinishing))")]
+fn cluster_with_slow_links_serves_without_an_outage() {
+    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    cluster.run_for(40 * SECOND);
+    let (calls, outage) = send_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND);
+    assert_eq!(count_errors(calls), 0);
+    assert!(outage.is_none(), "every call succeeded, but the status was {outage:?}");
+}
+
+/// See journal/liars-2-byte-window-with-slow-logs.md.
+#[test]
+#[should_panic(expected = "of 6000 calls failed")]
+fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 400 * MILLISECOND);
+    let failure_count = count_errors(send_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of 6000 calls failed");
+}
+
+/// See journal/order2-1-overload-of-slow-replica-links.md.
+#[test]
+#[should_panic(expected = "calls in a row failed")]
+fn results_continue_while_links_of_1_mbit_are_overloaded() {
+    let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    let (calls, _) = send_calls(&mut cluster, 30_000, MILLISECOND, 5 * SECOND);
+    let failure_runs = calls.split(|call| call.accepted.is_some());
+    let failure_count = failure_runs.map(<[_]>::len).max().unwrap();
+    assert!(failure_count < 3000, "{failure_count} calls in a row failed, at 1,000 per second");
 }

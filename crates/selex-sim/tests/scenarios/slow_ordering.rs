@@ -5,7 +5,7 @@ use selex_sim::{AgreementKind, Conditions, Hardware, Operation};
 
 use crate::*;
 
-fn start_cluster_with_short_attempts(hardware: Hardware) -> Cluster {
+pub(crate) fn start_cluster_with_short_attempts(hardware: Hardware) -> Cluster {
     let agreement = AgreementKind::Simplex;
     let mut cluster =
         Cluster::start(Options { agreement, hardware, object_count: 1000, ..Options::new(1) });
@@ -15,20 +15,20 @@ fn start_cluster_with_short_attempts(hardware: Hardware) -> Cluster {
 }
 
 /// Gives the view timeout 30 log writes to adapt.
-fn delay_log_writes(cluster: &mut Cluster, log_write_delay: Duration) {
+pub(crate) fn delay_log_writes(cluster: &mut Cluster, log_write_delay: Duration) {
     cluster.set_conditions(Conditions { log_write_delay, ..Conditions::default() });
     cluster.run_for(30 * log_write_delay);
 }
 
-/// Sends `call_count` writes, one per `interval`, and returns how many of them failed. The status must
-/// show no outage meanwhile.
-fn count_failed_calls(
+/// Sends `call_count` writes, one per `interval`, and waits for `timeout`. Returns them, and the first
+/// sampled status that was not serving.
+pub(crate) fn send_calls(
     cluster: &mut Cluster,
     call_count: u64,
     interval: Duration,
     timeout: Duration,
-) -> usize {
-    let first = cluster.get_submissions().len();
+) -> (&[Submission], Option<Health>) {
+    let (first, mut outage) = (cluster.get_submissions().len(), None);
     for index in 0..call_count {
         let operation = Operation { cost_us: 100, ..Operation::write(ObjectId(index % 1000)) };
         let request = cluster.prepare_operation(CLIENT, operation, Default::default());
@@ -36,11 +36,27 @@ fn count_failed_calls(
         cluster.run_for(interval);
         if index % call_count.div_ceil(100) == 0 {
             let health = cluster.get_cluster_status().health;
-            assert!(health.is_serving(), "the status at call {index} is {health:?}");
+            outage = outage.or((!health.is_serving()).then_some(health));
         }
     }
     cluster.run_for(timeout);
-    cluster.get_submissions()[first..].iter().filter_map(Submission::get_error).count()
+    (&cluster.get_submissions()[first..], outage)
+}
+
+pub(crate) fn count_errors(calls: &[Submission]) -> usize {
+    calls.iter().filter_map(Submission::get_error).count()
+}
+
+/// Returns how many of the calls of [`send_calls`] failed. The status must show no outage meanwhile.
+fn count_failed_calls(
+    cluster: &mut Cluster,
+    call_count: u64,
+    interval: Duration,
+    timeout: Duration,
+) -> usize {
+    let (calls, outage) = send_calls(cluster, call_count, interval, timeout);
+    assert_eq!(outage, None);
+    count_errors(calls)
 }
 
 #[test]
@@ -51,17 +67,13 @@ fn load_is_accepted_while_every_log_write_takes_400_ms() {
 }
 
 #[test]
-fn short_attempts_are_ordered_while_every_log_write_takes_seconds() {
-    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
-    delay_log_writes(&mut cluster, 3 * SECOND);
-    assert_eq!(count_failed_calls(&mut cluster, 40, 2 * SECOND, 90 * SECOND), 0);
-}
-
-#[test]
-fn cluster_with_slow_links_serves_without_an_outage() {
+fn cluster_with_slow_links_serves_without_an_outage_after_the_first_calls() {
     let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
     let mut cluster = start_cluster_with_short_attempts(hardware);
     cluster.run_for(40 * SECOND);
+    // The client measures its link with the first calls.
+    let (calls, _) = send_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND);
+    assert_eq!(count_errors(calls), 0);
     assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
 }
 
@@ -119,4 +131,62 @@ fn is_ready_behind_limited_link(bytes_per_second: u64) -> bool {
 fn wiped_replica_becomes_ready_behind_a_very_slow_link() {
     assert!(is_ready_behind_limited_link(128_000));
     assert!(is_ready_behind_limited_link(32_000), "the replica is not ready at 32 KB/s");
+}
+
+#[test]
+fn hang_after_stalled_log_writes_is_reported_within_5_s() {
+    for stall_count in [2, 6] {
+        let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+        cluster.set_conditions(Conditions { log_write_delay: 5 * SECOND, ..Conditions::default() });
+        cluster.run_for(stall_count * 5 * SECOND + SECOND);
+        let log_write_delay = 600 * SECOND;
+        cluster.set_conditions(Conditions { log_write_delay, ..Conditions::default() });
+        let get_height = |cluster: &Cluster| cluster.get_status(ReplicaId(0)).applied_height;
+        let (mut height, mut ordered_at) = (get_height(&cluster), cluster.now());
+        let mut was_serving = cluster.get_cluster_status().health.is_serving();
+        for _ in 0..120 {
+            cluster.run_for(500 * MILLISECOND);
+            let is_serving = cluster.get_cluster_status().health.is_serving();
+            if get_height(&cluster) != height {
+                (height, ordered_at) = (get_height(&cluster), cluster.now());
+            }
+            let silence = cluster.now().duration_since(ordered_at);
+            assert!(!is_serving || silence <= 5 * SECOND, "serving {silence:?} after a block");
+            assert!(!is_serving || was_serving || silence < SECOND, "serving without a new block");
+            was_serving = is_serving;
+        }
+    }
+}
+
+/// Returns for how much of 20 s calls fail after `write_count` log writes of `log_write_delay` have ended.
+fn measure_halt_after_slow_writes(log_write_delay: Duration, write_count: u32) -> Duration {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    cluster.set_conditions(Conditions { log_write_delay, ..Conditions::default() });
+    cluster.run_for(log_write_delay * write_count - SECOND);
+    cluster.set_conditions(Conditions::default());
+    cluster.run_for(SECOND);
+    let (calls, _) = send_calls(&mut cluster, 80, 250 * MILLISECOND, SECOND);
+    250 * MILLISECOND * count_errors(calls) as u32
+}
+
+#[test]
+fn calls_are_accepted_directly_after_a_few_slow_log_writes() {
+    for (log_write_delay, write_count) in [(5 * SECOND, 6), (8 * SECOND, 3), (8 * SECOND, 7)] {
+        assert_eq!(measure_halt_after_slow_writes(log_write_delay, write_count), Duration::ZERO);
+    }
+}
+
+/// The last slow write can be the leader's vote, so that no replica learns of the recovery.
+#[test]
+fn calls_are_accepted_within_one_slow_log_write_after_many() {
+    let halt = measure_halt_after_slow_writes(8 * SECOND, 20);
+    assert!(halt < 8 * SECOND, "calls failed for {halt:?}");
+}
+
+#[test]
+fn most_calls_meet_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 400 * MILLISECOND);
+    let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
+    assert!(failure_count < 120, "{failure_count} of 6000 calls failed");
 }

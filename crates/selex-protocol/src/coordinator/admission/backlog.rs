@@ -58,9 +58,10 @@ impl Backlog {
         self.client_times_ns.get(&client).copied().unwrap_or(0)
     }
 
-    /// Returns whether there are requests, and each of their clients has over `time_ns`.
-    pub fn are_all_clients_above(&self, time_ns: u64) -> bool {
-        self.time_ns > 0 && self.client_times_ns.values().all(|&sum_ns| sum_ns > time_ns)
+    /// Returns whether there are requests, and each of their clients and its time satisfy `predicate`.
+    pub fn check_all_clients(&self, predicate: impl Fn(ClientId, u64) -> bool) -> bool {
+        self.time_ns > 0
+            && self.client_times_ns.iter().all(|(&client, &time_ns)| predicate(client, time_ns))
     }
 
     /// Returns the declared cost of all requests.

@@ -235,7 +235,13 @@ impl Admission {
     /// Every replica calls this for each final block, so that a new leader keeps the limit.
     pub(super) fn review_heavy_clients(&mut self, context: &Context) {
         let limit = Limit::new(self.get_nominal_window(context), self.window.get_scale());
-        if !self.backlog.are_all_clients_above(limit.time_ns / HEAVY_CLIENT_DIVISOR) {
+        // The fair order can leave a client with a long queue only one request in the window.
+        let window_cost_us = self.get_window_cost_us(context);
+        let is_heavy = |client, time_ns| {
+            time_ns > limit.time_ns / HEAVY_CLIENT_DIVISOR
+                || self.pool.queue.get_client_cost_us(client, Class::Normal) > window_cost_us
+        };
+        if !self.backlog.check_all_clients(is_heavy) {
             self.heavy_clients_limited_until = context.now + HEAVY_CLIENT_DELAY;
         }
     }

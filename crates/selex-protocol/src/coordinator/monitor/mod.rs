@@ -21,6 +21,9 @@ use super::{Context, Outbox, RequestLog};
 pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 /// A request waits for the blocks in progress and then for its own, and those delays vary.
 const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
+/// A call waits for at least two blocks, and its default timeout is 10 s. So a longer time without a block
+/// is an outage, whatever explains it.
+const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
 /// A faulty leader can date its blocks this far back, so recent blocks count as progress for this much longer.
 const MAX_BACKDATING: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +42,8 @@ pub(super) fn compute_stall_threshold(ordering_delay: Duration) -> Duration {
 }
 
 pub(super) struct ProgressMonitor {
+    ordering_delay: Duration,
+    /// It changes only with a new block, so a rise of `ordering_delay` alone ends no outage.
     stall_threshold: Duration,
     /// For each peer, until when its last ready heartbeat counts.
     working_until: Vec<LocalTime>,
@@ -62,6 +67,7 @@ pub(super) struct ProgressMonitor {
 impl ProgressMonitor {
     pub fn new(context: &Context) -> Self {
         Self {
+            ordering_delay: Duration::ZERO,
             stall_threshold: OUTAGE_THRESHOLD,
             working_until: vec![context.now; context.quorums.replica_count],
             stall: None,
@@ -79,7 +85,7 @@ impl ProgressMonitor {
     }
 
     pub fn set_ordering_delay(&mut self, ordering_delay: Duration) {
-        self.stall_threshold = compute_stall_threshold(ordering_delay);
+        self.ordering_delay = ordering_delay;
     }
 
     /// Records that `peer` has caught up and has a worker.
@@ -117,6 +123,7 @@ impl ProgressMonitor {
         self.next_sample_at = context.now + SAMPLE_INTERVAL;
         if context.state.position.height != self.last_block.0 {
             self.last_block = (context.state.position.height, context.block_clock);
+            self.stall_threshold = compute_stall_threshold(self.ordering_delay);
         }
         let own_epoch = context.config.membership.epoch;
         if let Some(epoch) = self.find_unconfirmed_epoch(context)
@@ -195,7 +202,8 @@ impl ProgressMonitor {
             + usize::from(context.is_ready() && context.workers.has_owners());
         let block_time = context.state.position.time;
         let ordered_at = self.last_block.1.clamp(block_time, block_time + MAX_BACKDATING);
-        if context.block_clock > ordered_at + self.stall_threshold {
+        let latest = self.last_block.1.max(block_time) + MAX_BLOCK_GAP;
+        if context.block_clock > (ordered_at + self.stall_threshold).min(latest) {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {
             Some(Outage::TooFewWorkers)

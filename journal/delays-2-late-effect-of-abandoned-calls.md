@@ -1,0 +1,16 @@
+# delays-2: after slow log writes, an abandoned call applied up to 10 s later
+
+**Found by** a model tester of the ordering delay, as a regression of the fix of [ordering-7](ordering-7-slow-log.md#the-remainders).
+
+**Symptom.** Log writes took 1 s, and then stalled. The deposits of 29 HTTP callers were ordered up to 9.9 s after their disconnects. A caller that waits the documented 1 s,
+sees no effect and sends again has both applied.
+
+**Cause.** Attempts grew with the ordering delay that the replicas report, which a caller cannot see.
+
+**Fix.** That part is undone, since a repeated effect is worse than failed calls. The delay only decides whether an attempt is renewed without the proof of its expiry.
+Longer attempts for keyed calls alone would prevent the repeat, but not the late effect.
+
+**Test.** `long_ordering_delay_lengthens_no_attempt`.
+
+**Cost.** Log writes of over about 1.25 s again order no attempt of 1 s. On links with 0.8 s of delay, attempts grow only once the client has measured its round trip. Its first calls then
+took 11.6 s instead of the later 7.6 s, and the status reported an outage for 3.5 s. `cluster_with_slow_links_serves_without_an_outage` is therefore an expected failure.

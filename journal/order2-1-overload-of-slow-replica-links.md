@@ -1,0 +1,12 @@
+# order2-1: an overload of slow links stops all results for seconds
+
+**Found by** a model review of ordering, in the simulator. It has not been tried on real processes.
+
+**Symptom.** With links of 1 Mbit/s and 1,000 calls per second, 4,444 calls in a row failed. With 400 per second, no block was ordered for over 2 s at a time.
+
+**Cause.** Probably the least [byte window](liars-2-byte-window-with-slow-logs.md): 64 KiB for each of three peers take 1.5 s on such a link, so blocks are nearly too old for a vote when they arrive.
+
+**Attempt.** A limit that restarts at 8 KiB raised the accepted calls of 20 s from 1,761 to 2,170 at 400 per second, and from 1,106 to 2,425 at 1,000. Whole seconds still passed without one. It would also
+slow the growth that liars-2 already lacks, so it was discarded.
+
+**Test.** `results_continue_while_links_of_1_mbit_are_overloaded` is expected to fail.

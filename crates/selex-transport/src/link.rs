@@ -18,7 +18,7 @@ use crate::{Connection, Endpoint, FrameReceiver, FrameSender, Limits, Purpose, T
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// After a timeout, the next attempt allows a round trip as long as the idle timeout.
-const RETRY_TIMEOUT_SCALE: u32 = 2;
+pub(crate) const RETRY_TIMEOUT_SCALE: u32 = 2;
 
 #[derive(Debug)]
 pub enum LinkEvent {

@@ -15,10 +15,14 @@ use tokio_rustls::TlsAcceptor;
 use crate::connection::{Stream, send_refusal};
 use crate::connection_limit::ConnectionLimit;
 use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
+use crate::link::RETRY_TIMEOUT_SCALE;
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
 /// One more handshake aborts another, so stalled dialers cannot lock others out.
 const MAX_HANDSHAKE_COUNT: usize = 256;
+/// Equals a dialer's longest attempt. Behind a proxy, a connection is accepted up to a round trip before its
+/// first bytes arrive, so the handshake takes two round trips on this side too.
+const INBOUND_HANDSHAKE_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_mul(RETRY_TIMEOUT_SCALE);
 /// The pause after an error of `accept`, such as a lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -96,8 +100,8 @@ impl Listener {
         }
         let handshake = self.context.clone().run_handshake(socket);
         let task = self.handshakes.spawn(async {
-            let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
-            result.map_err(|_| TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
+            let result = tokio::time::timeout(INBOUND_HANDSHAKE_TIMEOUT, handshake).await;
+            result.map_err(|_| TransportError::HandshakeTimeout(INBOUND_HANDSHAKE_TIMEOUT))?
         });
         self.handshakes_by_age.push((peer_address.ip(), task));
     }

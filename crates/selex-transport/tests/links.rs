@@ -6,8 +6,9 @@ use bytes::Bytes;
 use selex_transport::Priority::{Bulk, Deferred, Immediate};
 use selex_transport::*;
 use selex_types::{ClusterId, Member, Membership, PublicKey, ReplicaId, ReplicaSet, SecretKey};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 const CLUSTER: ClusterId = ClusterId([1; 16]);
 const LIMITS: Limits = Limits::new(4 << 20, 16 << 20);
@@ -292,4 +293,52 @@ async fn flood_of_handshakes_displaces_neither_the_oldest_nor_one_of_another_hos
     // Only the handshake timeout closes them.
     let (oldest, other) = tokio::join!(measure_lifetime(0), measure_lifetime(200));
     assert!(oldest.min(other) >= Duration::from_secs(3), "{oldest:?}, {other:?}");
+}
+
+/// Forwards each read to `writer` after `delay`.
+async fn forward_with_delay(
+    mut reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    delay: Duration,
+) {
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let mut buffer = [0; 4096];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            let _ = sender.send((tokio::time::Instant::now() + delay, buffer[..length].to_vec()));
+        }
+    });
+    while let Some((due_at, bytes)) = receiver.recv().await {
+        tokio::time::sleep_until(due_at).await;
+        let _ = writer.write_all(&bytes).await;
+    }
+}
+
+/// A proxy connects to the listener before the dialer's first bytes arrive.
+#[tokio::test]
+async fn link_connects_through_a_proxy_with_a_long_round_trip() {
+    const DELAY: Duration = Duration::from_millis(1100);
+    let mut server = Server::start().await;
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target = std::mem::replace(&mut server.address, proxy.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        loop {
+            let inbound = proxy.accept().await.unwrap().0.into_split();
+            let outbound = TcpStream::connect(&target).await.unwrap().into_split();
+            tokio::spawn(forward_with_delay(inbound.0, outbound.1, DELAY));
+            tokio::spawn(forward_with_delay(outbound.0, inbound.1, DELAY));
+        }
+    });
+    let (_sender, mut link) = server.dial_link(LIMITS);
+    tokio::spawn(async move {
+        let mut connections = Vec::new();
+        loop {
+            connections.push(server.listener.accept().await.split(LIMITS));
+        }
+    });
+    let connection = async { while !matches!(link.receive().await, Some(LinkEvent::Connected)) {} };
+    assert!(
+        tokio::time::timeout(Duration::from_secs(30), connection).await.is_ok(),
+        "no connection within 30 s"
+    );
 }

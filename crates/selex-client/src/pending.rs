@@ -1,11 +1,12 @@
 //! One outstanding request: who waits for it, and what each replica has said.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
-use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
+use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION, ReuseGuard};
 use crate::tracker::{FlowId, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
@@ -13,6 +14,8 @@ use crate::{
 
 pub(crate) struct Pending<S> {
     pub request: PreparedRequest,
+    /// `None` without an idempotency key.
+    pub reuse_guard: Option<Arc<ReuseGuard>>,
     /// The attempt that was last sent, and when the cluster's time passes its deadline.
     pub attempt: Attempt,
     pub expires_at: Instant,
@@ -81,6 +84,7 @@ impl<S: ResultSender> Pending<S> {
     ) -> Self {
         Self {
             flow: request.get_flow(),
+            reuse_guard: request.allow_reuse(),
             congested: ReplicaSet::EMPTY,
             request,
             attempt,
@@ -144,7 +148,16 @@ impl<S: ResultSender> Pending<S> {
 
     /// Returns the lifetime of an attempt that is signed at `now`. See [`scale_lifetime`].
     pub fn compute_lifetime(&self, delay: Duration, now: Instant) -> Duration {
-        scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at)
+        let lifetime = scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at);
+        if !self.request.is_reused() {
+            return lifetime;
+        }
+        // Each caller knows only the age of its own call.
+        let get_limit = |waiter: &Waiter<S>| {
+            let age = now.saturating_duration_since(waiter.get_start_time());
+            Some(waiter.get_lifetime(now)?.min(age.max(self.request.get_max_lifetime())))
+        };
+        lifetime.min(self.waiters.iter().filter_map(get_limit).max().unwrap_or_default())
     }
 
     /// If `delay` exceeds an attempt's lifetime, the proof of its expiry comes late. So the next attempt
@@ -308,6 +321,10 @@ impl<S: ResultSender> Pending<S> {
                 Err(Uncertainty::OutcomeLost { sequence }.into())
             }
             Answer::Ordered { sequence, result: Err(failure) } => {
+                // Another request may have used the key between this refusal and the latest call's start.
+                if failure == Failure::IdempotencyKeyQuotaExceeded && self.request.is_reused() {
+                    self.request.renumber_with_unused_key(now);
+                }
                 Err(Rejection::Failed { sequence, failure }.into())
             }
             Answer::Invalid(cause) => Err(Rejection::Invalid(cause).into()),
@@ -340,7 +357,7 @@ impl<S: ResultSender> Pending<S> {
 
     pub fn notify_waiters(self, result: CallResult) {
         // Release the number first, so that the caller's next request acknowledges it.
-        drop(self.request);
+        drop((self.request, self.reuse_guard));
         for waiter in self.waiters {
             waiter.sender.send_result(result.clone());
         }

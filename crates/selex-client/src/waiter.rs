@@ -92,9 +92,17 @@ impl<S> Waiter<S> {
     {
         if self.sender.is_closed() {
             self.order_by = None;
-        } else if self.is_cancelled.take_if(|is_cancelled| is_cancelled()).is_some() {
+        } else if self.has_caller_gone() {
             self.order_by = self.order_by.min(Some(self.get_start_time() + SHORT_ATTEMPT_LIFETIME));
         }
+    }
+
+    pub(crate) fn has_caller_gone(&self) -> bool
+    where
+        S: ResultSender,
+    {
+        self.sender.is_closed()
+            || self.is_cancelled.as_ref().is_some_and(|is_cancelled| is_cancelled())
     }
 
     pub(crate) fn get_start_time(&self) -> Instant {

@@ -1,6 +1,7 @@
 //! A client's key, and the session in which it signs requests.
 
 mod request;
+mod reuse;
 mod session;
 
 use std::collections::VecDeque;
@@ -20,6 +21,8 @@ use selex_types::{
 pub use self::request::PreparedRequest;
 pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION, SHORT_ATTEMPT_LIFETIME};
 use self::request::{Contents, MAX_ATTEMPT_LIFETIME};
+pub(crate) use self::reuse::ReuseGuard;
+use self::reuse::ReuseIndex;
 pub use self::session::CallGuard;
 use self::session::{Session, Signer};
 
@@ -30,6 +33,7 @@ pub struct Identity {
     /// For connections that need this client's authentication.
     secret_key: Arc<SecretKey>,
     sessions: Arc<Mutex<Sessions>>,
+    reuse_index: Arc<ReuseIndex>,
 }
 
 struct Sessions {
@@ -109,7 +113,12 @@ impl Identity {
         };
         let sessions =
             Sessions { current: None, retired: VecDeque::new(), counterpart: None, random };
-        Self { signer: Arc::new(signer), secret_key, sessions: Arc::new(Mutex::new(sessions)) }
+        Self {
+            signer: Arc::new(signer),
+            secret_key,
+            sessions: Arc::new(Mutex::new(sessions)),
+            reuse_index: Arc::default(),
+        }
     }
 
     /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
@@ -145,6 +154,9 @@ impl Identity {
     }
 
     /// Numbers a request for the service that has an idempotency key or a low priority.
+    ///
+    /// If a request with the same key, payload and priority is in progress, or its call has ended
+    /// without an outcome in the last 2 s, it may return that request instead.
     pub fn prepare_request_with(&self, payload: Bytes, options: RequestOptions) -> PreparedRequest {
         self.prepare_command(Command::Service(payload), options, Instant::now())
     }
@@ -157,6 +169,18 @@ impl Identity {
 
     /// Numbers any command, on the caller's own clock.
     pub fn prepare_command(
+        &self,
+        command: Command,
+        options: RequestOptions,
+        now: Instant,
+    ) -> PreparedRequest {
+        if let Some(request) = self.reuse_index.reuse_request(&command, options) {
+            return request;
+        }
+        self.number_command(command, options, now)
+    }
+
+    fn number_command(
         &self,
         command: Command,
         options: RequestOptions,

@@ -12,8 +12,8 @@ use selex_types::{
     RequestOptions, RequestTerms, Timestamp, decode, encode,
 };
 
-use super::Identity;
 use super::session::{CallGuard, Session};
+use super::{Identity, ReuseGuard};
 use crate::tracker::FlowId;
 
 /// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
@@ -43,6 +43,8 @@ struct Prepared {
     /// No earlier attempt has a later deadline.
     attempt: Mutex<Option<Attempt>>,
     was_sent: AtomicBool,
+    /// Whether it also stands for a later call with its idempotency key.
+    is_reused: AtomicBool,
     first_called_at: OnceLock<Instant>,
     /// The cluster's time at the first attempt.
     first_signed_at: OnceLock<Timestamp>,
@@ -208,6 +210,25 @@ impl PreparedRequest {
         options.is_some_and(|options| options.idempotency_key.is_some())
     }
 
+    /// Lets calls with the same idempotency key reuse the request while the guard exists.
+    pub(crate) fn allow_reuse(&self) -> Option<Arc<ReuseGuard>> {
+        let Contents { identity, options, .. } = self.0.contents.as_ref()?;
+        Some(identity.reuse_index.insert_request(options.idempotency_key?, self.clone()))
+    }
+
+    /// Returns whether the request stands for a new call with `command` and `options` from now on.
+    pub(super) fn try_reuse_for(&self, command: &Command, options: RequestOptions) -> bool {
+        let is_equal =
+            |contents: &Contents| contents.options == options && contents.command == *command;
+        let is_reusable = self.0.contents.as_ref().is_some_and(is_equal) && self.is_renewable();
+        self.0.is_reused.fetch_or(is_reusable, Ordering::Relaxed);
+        is_reusable
+    }
+
+    pub(crate) fn is_reused(&self) -> bool {
+        self.0.is_reused.load(Ordering::Relaxed)
+    }
+
     /// Returns whether its signatures are valid in `cluster`.
     pub(crate) fn is_for_cluster(&self, cluster: ClusterId) -> bool {
         match &self.0.contents {
@@ -281,6 +302,11 @@ impl PreparedRequest {
         self.create_successor(Identity::clone, now);
     }
 
+    /// Numbers the command again, since the request was ordered without using its idempotency key.
+    pub(crate) fn renumber_with_unused_key(&self, now: Instant) {
+        self.create_successor(Identity::clone, now);
+    }
+
     /// Numbers the command again and returns true, unless an attempt was signed with a later deadline
     /// than the one that is proven to have expired.
     pub(crate) fn try_renumber_after(&self, deadline: Option<Timestamp>, now: Instant) -> bool {
@@ -302,7 +328,7 @@ impl PreparedRequest {
         if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
             self.0.successor.get_or_init(|| {
                 let successor =
-                    get_identity(identity).prepare_command(command.clone(), *options, now);
+                    get_identity(identity).number_command(command.clone(), *options, now);
                 if let Some(&expiry) = self.0.key_expiry.get() {
                     successor.0.key_expiry.get_or_init(|| expiry);
                 }

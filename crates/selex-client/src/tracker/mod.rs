@@ -14,10 +14,12 @@
 //! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers, or move them if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
+//! | the last call of a keyed request ends without an outcome | retain the request for a repeat, unless 2f + 1 replicas refuse it |
 //!
 //! Polls after silence, and all retries but a request's first, wait in one queue for a [`RetryBudget`]
 //! and for the link's window.
 
+mod abandoned;
 mod attempts;
 mod bandwidth;
 mod budget;
@@ -38,6 +40,7 @@ use selex_types::{
     ServerMessage, Timestamp, encode,
 };
 
+use self::abandoned::AbandonedRequests;
 use self::budget::RetryBudget;
 use self::congestion::Congestion;
 pub(crate) use self::congestion::FlowId;
@@ -85,6 +88,7 @@ pub struct Tracker<S> {
     arrival_count: u64,
     pending: HashMap<Digest, Box<Pending<S>>, foldhash::fast::RandomState>,
     timers: BTreeSet<(Instant, Digest)>,
+    abandoned: AbandonedRequests,
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
     last_accepted_at: Option<Instant>,
@@ -116,6 +120,7 @@ impl<S: ResultSender> Tracker<S> {
             arrival_count: 0,
             pending: HashMap::default(),
             timers: BTreeSet::new(),
+            abandoned: AbandonedRequests::default(),
             typical_latency: Duration::ZERO,
             last_accepted_at: None,
             repeats: VecDeque::new(),
@@ -167,6 +172,7 @@ impl<S: ResultSender> Tracker<S> {
             repeat_timeout,
             self.congestion.queue_timeout,
             self.get_link_timeout(),
+            self.abandoned.get_release_time(),
             self.outbox.get_marker_retry_time(),
         ];
         timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
@@ -325,6 +331,9 @@ impl<S: ResultSender> Tracker<S> {
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
         self.statistics.wrong_answer_count += wrong_senders.len() as u64;
+        if pending.reuse_guard.is_some() && pending.waiters.iter().all(Waiter::has_caller_gone) {
+            self.abandoned.retain_request(&pending, now);
+        }
         let id = pending.attempt.id;
         pending.notify_waiters(result);
         self.send_deferred_requests(id, digest, now);
@@ -399,6 +408,10 @@ impl<S: ResultSender> Tracker<S> {
         let mut pending = self.remove_request(digest)?;
         modify(self, &mut pending);
         if pending.waiters.is_empty() {
+            // The repeat of a refused or expired request is a new one, to which the congestion window applies.
+            if pending.refusing.len() < self.quorums.strong() {
+                self.abandoned.retain_request(&pending, now);
+            }
             self.record_abandonment(&pending, now);
             return Some(pending.attempt.id);
         }

@@ -15,6 +15,8 @@ impl<S: ResultSender> Tracker<S> {
     /// Makes the session's later requests wait, since f + 1 replicas have refused
     /// this one for the quota.
     pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
+        // They hold back the acknowledgements that free the quota.
+        self.abandoned.release_all();
         self.modify_request(digest, now, |this, pending| {
             this.quota_queue.insert((pending.attempt.id, digest));
             pending.request.record_quota_refusal(now);

@@ -537,3 +537,5 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     let lifetime = request.get_encoded_attempt().unwrap().deadline.duration_since(block_clock);
     assert!((TIMEOUT * 3 / 4..=TIMEOUT * 49 / 50).contains(&lifetime), "{lifetime:?}");
 }
+
+mod reuse;

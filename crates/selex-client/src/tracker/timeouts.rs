@@ -20,6 +20,7 @@ impl<S: ResultSender> Tracker<S> {
             self.link_queue.retain(|_, (_, waiter)| !waiter.sender.is_closed());
         }
         self.outbox.repeat_marker(now);
+        self.abandoned.release_expired(now);
         self.end_unsigned_calls(now);
         for _ in 0..BATCH_SIZE {
             self.handle_queue_timeout(now);

@@ -424,15 +424,15 @@ fn limited_client_link_stays_useful_in_a_lasting_overload() {
 /// See journal/K19-keyed-retries-in-an-overload.md. A lack of CPU time appears as an execution that takes longer than admission
 /// estimates. The call is repeated as an HTTP caller does, with timeouts that grow by 0.5 s.
 #[test]
-#[should_panic(expected = "requests were ordered for one key")]
 fn repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered() {
     let mut cluster = start_cluster(1);
     cluster.shorten_attempts(CLIENT);
     let operation = Operation { undeclared_cost_us: 900_000, ..Operation::write(OBJECT) };
+    let command = cluster.create_command(operation);
     let idempotency_key = Some(selex_types::IdempotencyKey::from_text("deposit"));
     let is_accepted = (1..=8).any(|call_count| {
         let options = RequestOptions { idempotency_key, ..Default::default() };
-        let request = cluster.prepare_operation(CLIENT, operation.clone(), options);
+        let request = cluster.prepare_command(CLIENT, command.clone(), options);
         let handle = cluster.send_request(&request, call_count * SECOND / 2);
         cluster.wait_for_answer(handle).get_error().is_none()
     });

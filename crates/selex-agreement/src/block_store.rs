@@ -4,6 +4,7 @@
 //! finalization retains it. A retained block stays until it is pruned.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::time::Instant;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 use selex_types::{Digest, Height, ReplicaId};
@@ -16,9 +17,16 @@ const CANDIDATE_COUNT_PER_PEER: usize = 2 * MEMBERSHIP_ACTIVATION_DELAY as usize
 
 #[derive(Default)]
 pub struct BlockStore {
-    blocks: HashMap<Digest, (BlockBody, Retention)>,
+    blocks: HashMap<Digest, StoredBlock>,
     retained: BTreeSet<(Height, Digest)>,
     quotas: BTreeMap<ReplicaId, Quota>,
+}
+
+struct StoredBlock {
+    body: BlockBody,
+    retention: Retention,
+    /// Absent if the block was recovered from the log.
+    received_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,17 +49,23 @@ impl BlockStore {
         for block in blocks {
             let digest = block.compute_digest();
             store.retained.insert((block.height, digest));
-            store.blocks.insert(digest, (block, Retention::Logged));
+            let stored =
+                StoredBlock { body: block, retention: Retention::Logged, received_at: None };
+            store.blocks.insert(digest, stored);
         }
         store
     }
 
     pub fn get(&self, digest: Digest) -> Option<&BlockBody> {
-        self.blocks.get(&digest).map(|(block, _)| block)
+        self.blocks.get(&digest).map(|stored| &stored.body)
+    }
+
+    pub fn get_received_at(&self, digest: Digest) -> Option<Instant> {
+        self.blocks.get(&digest)?.received_at
     }
 
     pub fn is_logged(&self, digest: Digest) -> bool {
-        matches!(self.blocks.get(&digest), Some((_, Retention::Logged)))
+        matches!(self.blocks.get(&digest), Some(StoredBlock { retention: Retention::Logged, .. }))
     }
 
     /// Iterates over the block `digest` and its ancestors, until one is absent.
@@ -60,20 +74,28 @@ impl BlockStore {
         std::iter::successors(find(digest), move |(_, block)| find(block.parent))
     }
 
-    pub fn insert_candidate(&mut self, sender: ReplicaId, digest: Digest, block: BlockBody) {
+    pub fn insert_candidate(
+        &mut self,
+        sender: ReplicaId,
+        digest: Digest,
+        block: BlockBody,
+        now: Instant,
+    ) {
         if self.blocks.contains_key(&digest) {
             return;
         }
         let quota = self.quotas.entry(sender).or_default();
         quota.byte_count += block.get_memory_bytes();
         quota.blocks.push_back((digest, block.get_memory_bytes()));
-        self.blocks.insert(digest, (block, Retention::Candidate));
+        let stored =
+            StoredBlock { body: block, retention: Retention::Candidate, received_at: Some(now) };
+        self.blocks.insert(digest, stored);
         while (quota.byte_count > CANDIDATE_BYTES_PER_PEER
             || quota.blocks.len() > CANDIDATE_COUNT_PER_PEER)
             && let Some((oldest, byte_count)) = quota.blocks.pop_front()
         {
             quota.byte_count -= byte_count;
-            if matches!(self.blocks.get(&oldest), Some((_, Retention::Candidate))) {
+            if self.blocks.get(&oldest).is_some_and(|old| old.retention == Retention::Candidate) {
                 self.blocks.remove(&oldest);
             }
         }
@@ -93,15 +115,15 @@ impl BlockStore {
 
     /// Returns the block if its retention changed.
     fn raise_retention(&mut self, digest: Digest, target: Retention) -> Option<&BlockBody> {
-        let (block, retention) = self.blocks.get_mut(&digest).filter(|entry| entry.1 < target)?;
-        *retention = target;
-        self.retained.insert((block.height, digest));
-        Some(block)
+        let stored = self.blocks.get_mut(&digest).filter(|stored| stored.retention < target)?;
+        stored.retention = target;
+        self.retained.insert((stored.body.height, digest));
+        Some(&stored.body)
     }
 
     pub fn remove(&mut self, digest: Digest) {
-        if let Some((block, _)) = self.blocks.remove(&digest) {
-            self.retained.remove(&(block.height, digest));
+        if let Some(stored) = self.blocks.remove(&digest) {
+            self.retained.remove(&(stored.body.height, digest));
         }
     }
 

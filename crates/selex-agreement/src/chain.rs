@@ -4,6 +4,7 @@
 //! before it, so catching up needs no further certificate and trusts no peer's claim of a height.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 use selex_types::{Block, Digest, Height, ReplicaId};
@@ -61,11 +62,11 @@ impl Chain {
     }
 
     /// Accepts any block from a peer or the local proposer, and returns its digest.
-    pub fn add_block(&mut self, sender: ReplicaId, block: BlockBody) -> Digest {
+    pub fn add_block(&mut self, sender: ReplicaId, block: BlockBody, now: Instant) -> Digest {
         let digest = block.compute_digest();
         let fills_gap =
             self.gaps.get(&block.height).or(self.evicted.get(&block.height)) == Some(&digest);
-        self.store.insert_candidate(sender, digest, block);
+        self.store.insert_candidate(sender, digest, block, now);
         if let Some(index) = self.unresolved.iter().position(|&other| other == digest) {
             self.unresolved.drain(..=index);
             self.extend_backlog(digest);

@@ -165,6 +165,10 @@ impl Outbox {
         !self.held.is_empty()
     }
 
+    pub fn has_held_certificate(&self) -> bool {
+        self.held.iter().any(|(_, output)| matches!(output, Output::Certificate(..)))
+    }
+
     pub fn get_unsent_since(&self) -> Option<Instant> {
         self.unsent_since
     }

@@ -32,8 +32,6 @@ const INITIAL_BLOCK_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 /// A block waits for the leader's vote, the notarize votes and the finalize votes.
 const VOTE_ROUND_COUNT: u32 = 3;
-/// Half the longest supported round trip. The rest of a round of votes is the peers' log writes.
-const MAX_LINK_DELAY: Duration = Duration::from_millis(1500);
 
 pub struct Pacemaker {
     pub suspicion: Suspicion,
@@ -61,8 +59,7 @@ pub struct Pacemaker {
     failed_term: Option<(u64, u64)>,
     /// From this view on, this replica abandons the current term without waiting for the timeout.
     abandoned_from: Option<u64>,
-    /// The latest instant for which this replica has dated a block in the current term.
-    dated_until: Option<Instant>,
+    term_entered_at: Instant,
     timeout_count: u64,
 }
 
@@ -114,7 +111,7 @@ impl Pacemaker {
             votes: BTreeMap::new(),
             failed_term: None,
             abandoned_from: None,
-            dated_until: None,
+            term_entered_at: now,
             timeout_count: 0,
         }
     }
@@ -174,7 +171,8 @@ impl Pacemaker {
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
         if !is_same_epoch || get_term(previous.position.view) != get_term(position.view) {
-            (self.abandoned_from, self.dated_until) = (None, None);
+            self.abandoned_from = None;
+            self.term_entered_at = now;
         }
         self.early_proposals.retain(|&view, _| is_same_epoch && view >= position.view);
         self.view.proposal_due_at = self.early_proposals.remove(&position.view);
@@ -288,7 +286,7 @@ impl Pacemaker {
         }
     }
 
-    /// Abandons the term once it reaches `view`, whose block has a time that prevents or delays the votes.
+    /// Abandons the term once it reaches `view`, whose block has a time that prevents the votes.
     /// Only a timeout that slow votes have raised is cut short, since timeouts must raise a lower one.
     pub fn abandon_view(&mut self, view: u64) {
         if self.get_timeout() > self.timeouts.max_view
@@ -298,20 +296,9 @@ impl Pacemaker {
         }
     }
 
-    pub fn record_block_date(&mut self, dated_at: Instant) {
-        self.dated_until = self.dated_until.max(Some(dated_at));
-    }
-
-    /// Withdraws the blocks that were dated for slow writes which have ended, since voters would wait.
-    pub fn record_write_completion(&mut self, now: Instant) {
-        self.write_latency.record_completion(now);
-        if self.dated_until > Some(now + self.estimate_vote_delay()) {
-            self.abandon_view(self.view.position.view);
-        }
-    }
-
-    pub fn is_leader_abandoning(&self) -> bool {
-        self.suspicion.get_abandoning(self.view.position).contains(self.get_leader())
+    /// Returns when this replica entered the term of `view`, if that is the current term.
+    pub fn get_term_entered_at(&self, view: u64) -> Option<Instant> {
+        (get_term(view) == get_term(self.view.position.view)).then_some(self.term_entered_at)
     }
 
     pub fn get_earliest_proposal(&self) -> Instant {
@@ -462,14 +449,6 @@ impl Pacemaker {
             .get_high_duration()
             .max(self.write_latency.durations.get_high_duration());
         round * VOTE_ROUND_COUNT
-    }
-
-    /// Returns the longest expected time until a new vote of this replica arrives. It waits for the write
-    /// in progress, and then for its own write and the link.
-    pub fn estimate_vote_delay(&self) -> Duration {
-        let write_duration = self.write_latency.durations.get_current_duration();
-        let round = self.vote_round.durations.get_lasting_duration();
-        write_duration + round.clamp(write_duration, write_duration + MAX_LINK_DELAY)
     }
 
     pub fn get_timeout_count(&self) -> u64 {

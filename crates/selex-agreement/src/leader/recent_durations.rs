@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 const SAMPLE_COUNT: usize = 6;
-/// A sample that is shorter than the others by this factor is no variation, but the end of a slow period.
-const MAX_VARIATION_FACTOR: u32 = 32;
 
 /// Newest first.
 #[derive(Default)]
@@ -26,10 +24,5 @@ impl RecentDurations {
         let mut samples = self.0;
         samples.sort_unstable();
         samples[SAMPLE_COUNT - 2]
-    }
-
-    /// Returns [`Self::get_high_duration`], unless the last sample has ended a slow period.
-    pub fn get_current_duration(&self) -> Duration {
-        self.get_high_duration().min(self.0[0] * MAX_VARIATION_FACTOR)
     }
 }

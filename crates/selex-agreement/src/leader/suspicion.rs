@@ -235,7 +235,7 @@ impl Suspicion {
         self.get_abandoning(position).len()
     }
 
-    pub fn get_abandoning(&self, position: Position) -> ReplicaSet {
+    fn get_abandoning(&self, position: Position) -> ReplicaSet {
         let term = (position.epoch, get_term(position.view));
         let is_in_term = |other: Position| (other.epoch, get_term(other.view)) == term;
         self.iterate_headers()

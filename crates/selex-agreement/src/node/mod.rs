@@ -173,7 +173,7 @@ impl Node {
 
     pub fn handle_write_completion(&mut self) {
         self.log.complete_write();
-        self.pacemaker.record_write_completion(self.now);
+        self.pacemaker.write_latency.record_completion(self.now);
     }
 
     /// Processes everything that was passed in, and returns the actions to perform.

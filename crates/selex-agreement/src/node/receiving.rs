@@ -98,7 +98,7 @@ impl Node {
                 self.inputs.push(Input::new(sender, epoch, channel, bytes));
             }
             Message::Proposal(block) => {
-                let digest = self.chain.add_block(sender, block);
+                let digest = self.chain.add_block(sender, block, self.now);
                 self.start_early_check(sender, digest);
             }
             Message::BlockRequest { digest, block_count } => {
@@ -109,7 +109,7 @@ impl Node {
                 let mut expected = digest;
                 for block in blocks {
                     let parent = block.parent;
-                    if self.chain.add_block(sender, block) != expected {
+                    if self.chain.add_block(sender, block, self.now) != expected {
                         return Err(PeerError::WrongBlock);
                     }
                     expected = parent;

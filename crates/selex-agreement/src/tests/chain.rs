@@ -64,7 +64,7 @@ fn fetched_blocks_beyond_the_backlog_limit_are_delivered_without_a_checkpoint() 
         fetch_count += 1;
         assert!(fetch_count <= BLOCK_COUNT + 21);
         for block in collect_response(&peer_store, fetch) {
-            chain.add_block(ReplicaId(1), block);
+            chain.add_block(ReplicaId(1), block, std::time::Instant::now());
         }
         let is_waiting = |(digest, block): &(Digest, &BlockBody)| {
             block.height > chain.get_delivered().height && chain.store.get(*digest).is_some()

@@ -213,6 +213,23 @@ async fn no_term_fails_once_the_timeout_has_adapted_to_slow_logs_and_links() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_with_the_only_slow_log_of_a_quorum_gets_its_blocks_ordered() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.crash_instance(3);
+    cluster.instances[1].disk.0.lock().latency = millis(4000);
+    cluster.run_for(millis(100_000)).await;
+    let get_leader = |cluster: &Cluster| cluster.get_status(0).leader.unwrap().0;
+    let mut heights = Vec::new();
+    for leader in [0, 1, 2] {
+        cluster
+            .wait_until(millis(400_000), "the next term", |cluster| get_leader(cluster) == leader)
+            .await;
+        heights.push(cluster.get_height().0);
+    }
+    assert!(heights[2] > heights[1] + 8, "the terms began at heights {heights:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn malformed_frames_harm_nothing() {
     let mut cluster = Cluster::start(4, 1).await;
     cluster.crash_instance(3);

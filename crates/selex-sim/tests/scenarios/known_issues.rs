@@ -52,16 +52,6 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
     assert_eq!(sequence.0, 1, "no checkpoint covers the request");
 }
 
-/// See journal/ordering-7-slow-log.md.
-#[test]
-#[should_panic(expected = "of 40 calls failed")]
-fn short_attempts_are_ordered_while_every_log_write_takes_seconds() {
-    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
-    delay_log_writes(&mut cluster, 3 * SECOND);
-    let failure_count = count_errors(send_calls(&mut cluster, 40, 2 * SECOND, 90 * SECOND).0);
-    assert!(failure_count == 0, "{failure_count} of 40 calls failed");
-}
-
 /// See journal/delays-2-late-effect-of-abandoned-calls.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotFinishing))")]

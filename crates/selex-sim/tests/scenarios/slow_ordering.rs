@@ -176,11 +176,19 @@ fn calls_are_accepted_directly_after_a_few_slow_log_writes() {
     }
 }
 
-/// The last slow write can be the leader's vote, so that no replica learns of the recovery.
 #[test]
-fn calls_are_accepted_within_one_slow_log_write_after_many() {
-    let halt = measure_halt_after_slow_writes(8 * SECOND, 20);
-    assert!(halt < 8 * SECOND, "calls failed for {halt:?}");
+fn calls_are_accepted_directly_after_many_slow_log_writes() {
+    for write_count in 20..24 {
+        assert_eq!(measure_halt_after_slow_writes(8 * SECOND, write_count), Duration::ZERO);
+    }
+}
+
+#[test]
+fn short_attempts_are_ordered_while_every_log_write_takes_seconds() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 3 * SECOND);
+    let failure_count = count_errors(send_calls(&mut cluster, 40, 2 * SECOND, 90 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of 40 calls failed");
 }
 
 #[test]

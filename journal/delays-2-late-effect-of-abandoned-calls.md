@@ -12,5 +12,5 @@ Longer attempts for keyed calls alone would prevent the repeat, but not the late
 
 **Test.** `long_ordering_delay_lengthens_no_attempt`.
 
-**Cost.** Log writes of over about 1.25 s again order no attempt of 1 s. On links with 0.8 s of delay, attempts grow only once the client has measured its round trip. Its first calls then
+**Cost.** Log writes of over about 1.25 s again ordered no attempt of 1 s, until [another fix](ordering-7-slow-log.md#writes-of-over-125-s). On links with 0.8 s of delay, attempts grow only once the client has measured its round trip. Its first calls then
 took 11.6 s instead of the later 7.6 s, and the status reported an outage for 3.5 s. `cluster_with_slow_links_serves_without_an_outage` is therefore an expected failure.

@@ -11,7 +11,8 @@ waited for a view timeout that the slow votes had raised.
 further ahead than its new estimate. If the view timeout is over 2 s, voters abandon a term at once when its block is withdrawn or refused for its time. Shorter timeouts still run out,
 since they must raise the permitted age of a block.
 
-**Test.** `calls_are_accepted_directly_after_a_few_slow_log_writes` and `calls_are_accepted_within_one_slow_log_write_after_many`. In the simulator, calls failed for 4 to 40 s after 2 to 24
-writes of 8 s. They now fail for no time after up to 12 writes, and for 6.25 s after 20 to 23.
+**Test.** `calls_are_accepted_directly_after_a_few_slow_log_writes` and `calls_are_accepted_directly_after_many_slow_log_writes`. In the simulator, calls failed for 4 to 40 s after 2 to 24
+writes of 8 s. With that fix they failed for no time after up to 12 writes, and for 6.25 s after 20 to 23.
 
-**Still open.** If the last slow write is the leader's vote, no replica writes again before the block's time, so none learns of the recovery. Calls then fail for less than one slow write.
+**The remainder.** If the last slow write was the leader's vote, no replica wrote again before the block's time, so none learned of the recovery. Leaders now
+[date no block ahead](ordering-7-slow-log.md#writes-of-over-125-s), which removes the estimate and the withdrawal. No call fails after 20 to 23 writes either.

@@ -41,6 +41,21 @@ also follow failed terms, and so delay the report of a real outage.
 **Cost.** A call takes about ten log writes, and is signed several times. On such a cluster, an outage is reported later, [within a limit](delays-1-serving-during-a-hang.md).
 Until the delay has been measured, the status reports an outage.
 
-**Still open.** A block is dated two writes less 1.5 s ahead, so writes of over about 1.25 s put it past the deadline of every attempt of 1 s. Longer attempts let an abandoned
-call apply late. Voters that allowed older blocks would let a faulty leader do the same. `short_attempts_are_ordered_while_every_log_write_takes_seconds` is the expected failure.
-With writes of seconds, the status also shows single replicas as catching up or repairing. The simulator does not reproduce that with writes of 3 s, idle or under load, so it has no test.
+## Writes of over 1.25 s
+
+**Cause.** A block was dated two writes less 1.5 s ahead, which put it past the deadline of every attempt of 1 s.
+
+**Fix.** Leaders no longer date blocks ahead. A voter takes a block's age at the later of its arrival and the voter's entry into the term. The first fix had rejected
+this, but it gives a faulty leader nothing new: it could have had the vote at that moment, and withheld the certificate. Each of several bodies must arrive in time. A body that
+was sent before its term, or is proposed again in a later one, ages until that term begins. [K12](K12-backdated-block.md) is unchanged, since slow logs still raise the view timeout.
+
+A slow leader enters its term before the voters, because it counts its own vote before that is durable. It then lost every term. So on a slow cluster, its first
+block waits for the certificate that starts the term, and leaves with it.
+
+**Test.** `short_attempts_are_ordered_while_every_log_write_takes_seconds`, `block_that_arrived_long_before_its_term_gets_no_vote` and
+`leader_with_the_only_slow_log_of_a_quorum_gets_its_blocks_ordered`. On real processes with writes of 2.5 s on all four replicas, nine of nine deposits were accepted:
+the first after 50 s, while the view timeout adapted, and the others after 10 to 15 s.
+
+**Cost.** A block's time precedes its finalization by all of its log writes, where the lead used to hide a part.
+
+**Still open.** With writes of seconds, the status can show single replicas as catching up or repairing. The simulator does not reproduce that with writes of 3 s, idle or under load, so it has no test.

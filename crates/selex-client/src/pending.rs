@@ -27,6 +27,8 @@ pub(crate) struct Pending<S> {
     pub link_probe: LinkProbe,
     pub waiters: Vec<Waiter<S>>,
     pub submitted_at: Instant,
+    /// The latest time at which the request was known not to be ordered.
+    pub unordered_at: Option<Instant>,
     /// The outbox's offset at `submitted_at`. No frame for the request precedes it.
     pub outbox_offset: u64,
     /// The congestion window in which the request still counts.
@@ -84,6 +86,7 @@ impl<S: ResultSender> Pending<S> {
     ) -> Self {
         Self {
             flow: request.get_flow(),
+            unordered_at: (!request.was_sent()).then_some(now),
             reuse_guard: request.allow_reuse(),
             congested: ReplicaSet::EMPTY,
             request,
@@ -297,6 +300,9 @@ impl<S: ResultSender> Pending<S> {
     pub fn convert_answer(&self, answer: Answer, quorums: Quorums, now: Instant) -> CallResult {
         if matches!(answer, Answer::Ordered { .. }) {
             self.request.set_key_accepted(true);
+            if let Some(time) = self.unordered_at {
+                self.request.record_ordering(time);
+            }
         }
         match answer {
             Answer::Ordered { sequence, result: Ok(reply) }

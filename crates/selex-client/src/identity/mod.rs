@@ -47,13 +47,21 @@ struct Sessions {
 }
 
 impl Sessions {
+    /// Returns whether a retired session awaits its last request, and gives it the next number if so.
+    fn select_drained_session(&mut self, now: Instant) -> bool {
+        let is_drained =
+            |session: &Arc<Session>| !session.has_held_numbers() && session.is_open(now);
+        let index = self.retired.iter().position(is_drained);
+        index.inspect(|&index| self.retired.rotate_left(index)).is_some()
+    }
+
     fn allocate_number(
         &mut self,
         signer: &Arc<Signer>,
         now: Instant,
     ) -> (Arc<Session>, RequestNumber) {
         // One last request acknowledges a retired session's replies, which frees their quota.
-        if let Some(session) = self.retired.pop_front().filter(|session| session.is_open(now)) {
+        if let Some(session) = self.retired.pop_front() {
             if session.has_held_numbers() {
                 self.retired.push_back(session);
             } else if let Some(number) = session.allocate_number(now) {

@@ -45,6 +45,8 @@ struct Prepared {
     was_sent: AtomicBool,
     /// Whether it also stands for a later call with its idempotency key.
     is_reused: AtomicBool,
+    /// Whether it must move to a retired session, to acknowledge that session's replies.
+    is_move_requested: AtomicBool,
     first_called_at: OnceLock<Instant>,
     /// The cluster's time at the first attempt.
     first_signed_at: OnceLock<Timestamp>,
@@ -172,7 +174,7 @@ impl PreparedRequest {
 
     /// Returns whether a new attempt would acknowledge more replies than `attempt`.
     pub(crate) fn can_acknowledge_more(&self, attempt: &Attempt) -> bool {
-        let contents = self.0.contents.as_ref();
+        let contents = self.0.contents.as_ref().filter(|_| self.get_successor().is_none());
         contents.is_some_and(|contents| attempt.acknowledged < contents.session.get_acknowledged())
     }
 
@@ -247,8 +249,33 @@ impl PreparedRequest {
     /// Records that f + 1 replicas have refused the request for the reply quota.
     pub(crate) fn record_quota_refusal(&self, now: Instant) {
         if let Some(contents) = &self.0.contents {
+            contents.session.record_use(now);
             contents.session.record_quota_refusal(now);
         }
+    }
+
+    /// Records that the request was ordered at `time` or later.
+    pub(crate) fn record_ordering(&self, time: Instant) {
+        if let Some(contents) = &self.0.contents {
+            contents.session.record_use(time);
+        }
+    }
+
+    /// Returns whether the identity's next request would acknowledge the replies of a retired session.
+    pub(crate) fn select_drained_session(&self, now: Instant) -> bool {
+        let contents = self.0.contents.as_ref();
+        contents
+            .is_some_and(|contents| contents.identity.sessions.lock().select_drained_session(now))
+    }
+
+    /// Makes the request leave its session once its latest attempt is proven to have expired.
+    pub(crate) fn request_move(&self) {
+        self.0.is_move_requested.store(!self.is_restored(), Ordering::Relaxed);
+    }
+
+    /// Returns whether the request gets no further attempt in its session.
+    pub(crate) fn must_move(&self) -> bool {
+        self.0.is_move_requested.load(Ordering::Relaxed) || self.is_session_exhausted()
     }
 
     /// Returns whether only another session can get the request ordered.
@@ -259,7 +286,7 @@ impl PreparedRequest {
     /// Returns whether a call may sign a further attempt.
     pub(crate) fn is_renewable(&self) -> bool {
         !self.is_restored()
-            && !self.is_session_exhausted()
+            && !self.must_move()
             && !self.is_key_expired()
             && self.get_successor().is_none()
     }
@@ -314,6 +341,10 @@ impl PreparedRequest {
         let is_expired = latest.as_ref().map(|attempt| attempt.deadline) <= deadline;
         if is_expired {
             self.create_successor(Identity::clone, now);
+            // Its caller keeps it until the successor ends, which may need this session's quota.
+            if let Some(contents) = &self.0.contents {
+                contents.session.release_number(contents.number);
+            }
         }
         is_expired
     }

@@ -53,8 +53,6 @@ pub(super) struct Session {
     /// Chosen with the first signature, because it needs the cluster's time.
     id: OnceLock<SessionId>,
     numbers: Mutex<Numbers>,
-    /// It was blocked when the reply quota refused one of its requests.
-    is_exhausted: AtomicBool,
 }
 
 /// See [`PreparedRequest::start_call`](crate::PreparedRequest::start_call).
@@ -77,6 +75,8 @@ struct Numbers {
     held: BTreeMap<u64, u32>,
     /// The lowest held number, and when it was first seen without a call.
     blocker: Option<(u64, Instant)>,
+    /// The number that blocked the session when the reply quota refused one of its requests.
+    exhausting_number: Option<u64>,
     last_used: Instant,
     is_expired: bool,
 }
@@ -96,6 +96,10 @@ impl Numbers {
         self.blocker.is_some_and(|(_, since)| since + BLOCKING_TIMEOUT <= now)
     }
 
+    fn is_exhausted(&self) -> bool {
+        self.exhausting_number.is_some_and(|number| self.held.contains_key(&number))
+    }
+
     fn is_open(&self, now: Instant) -> bool {
         !self.is_expired && now < self.last_used + MAX_SESSION_IDLE_TIME
     }
@@ -109,24 +113,21 @@ impl Session {
             next: first_number,
             held: BTreeMap::new(),
             blocker: None,
+            exhausting_number: None,
             last_used: now,
             is_expired: false,
         };
-        let (id, is_exhausted) = Default::default();
-        Arc::new(Self { signer, id, numbers: Mutex::new(numbers), is_exhausted })
+        Arc::new(Self { signer, id: OnceLock::new(), numbers: Mutex::new(numbers) })
     }
 
     /// Returns the next number, unless a new session is needed.
     pub fn allocate_number(&self, now: Instant) -> Option<RequestNumber> {
         let numbers = &mut *self.numbers.lock();
-        if numbers.held.is_empty() {
-            self.is_exhausted.store(false, Ordering::Relaxed);
-        }
         let unacknowledged_count = numbers.next - numbers.get_lowest_held();
         let released_count = unacknowledged_count - numbers.held.len() as u64;
         let is_usable = numbers.is_open(now)
             && unacknowledged_count < SESSION_WINDOW
-            && !self.is_exhausted()
+            && !numbers.is_exhausted()
             && (!numbers.check_blocked(now) || released_count < MAX_RELEASED_COUNT);
         is_usable.then(|| {
             let number = numbers.next;
@@ -147,17 +148,29 @@ impl Session {
     }
 
     pub fn start_call(self: &Arc<Self>, number: RequestNumber) -> CallGuard {
-        *self.numbers.lock().held.get_mut(&number.0).expect("a request holds its number") += 1;
+        // A request that has moved to another session has released its number.
+        if let Some(call_count) = self.numbers.lock().held.get_mut(&number.0) {
+            *call_count += 1;
+        }
         CallGuard { session: self.clone(), number }
     }
 
     /// In a blocked session, waiting for the quota would not help.
     pub fn record_quota_refusal(&self, now: Instant) {
-        self.is_exhausted.fetch_or(self.numbers.lock().check_blocked(now), Ordering::Relaxed);
+        let numbers = &mut *self.numbers.lock();
+        if numbers.check_blocked(now) {
+            numbers.exhausting_number = Some(numbers.get_lowest_held());
+        }
+    }
+
+    /// Records that a block has had one of the session's requests at `time` or later.
+    pub fn record_use(&self, time: Instant) {
+        let numbers = &mut *self.numbers.lock();
+        numbers.last_used = numbers.last_used.max(time);
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.is_exhausted.load(Ordering::Relaxed)
+        self.numbers.lock().is_exhausted()
     }
 
     /// Returns the lowest number whose reply is still needed.

@@ -181,6 +181,8 @@ impl<S: ResultSender> Tracker<S> {
     /// Ends the calls unless one of them has time for a new attempt.
     fn end_expired_calls(&self, pending: &mut Pending<S>, now: Instant) {
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
+        // Another thread may end the session's exhaustion after `order_by` has been read.
+        let must_move = pending.request.must_move();
         let order_by = pending.get_order_by(self.quorums);
         if order_by.is_some_and(|order_by| order_by > now + MIN_DEADLINE_EXTENSION) {
             return;
@@ -189,7 +191,7 @@ impl<S: ResultSender> Tracker<S> {
         let cause = pending.describe_expiry(self.quorums);
         if is_unauthorized {
             pending.request.set_key_accepted(false);
-        } else if pending.request.is_session_exhausted()
+        } else if (must_move || pending.request.must_move())
             && !pending.request.try_renumber_after(Some(pending.attempt.deadline), now)
         {
             return;

@@ -365,6 +365,9 @@ impl<S: ResultSender> Tracker<S> {
         let refused_flow = pending.flow.take_if(|_| is_refused);
         let is_over_quota = reason == Refusal::ReplyQuotaExceeded
             && pending.over_quota.len() >= self.quorums.weak();
+        if pending.overloaded.union(pending.over_quota).len() >= self.quorums.weak() {
+            pending.unordered_at = Some(now);
+        }
         let is_shed = matches!(reason, Refusal::Overloaded | Refusal::Throttled);
         // The other replicas may have queued the request, so it is likely to be ordered anyway.
         let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };

@@ -3,6 +3,7 @@
 //! A reply is acknowledged only with all earlier ones. Any other order would fill the quota
 //! with replies to later requests, and leave only the oldest request, which is exempt, to proceed.
 
+use std::collections::btree_set::Range;
 use std::time::Instant;
 
 use selex_types::{Digest, RequestId, RequestNumber};
@@ -24,6 +25,18 @@ impl<S: ResultSender> Tracker<S> {
                 pending.retry_due_at = pending.retry_due_at.min(Some(now + MIN_RETRY_DELAY));
             }
         });
+        self.acknowledge_drained_session(digest, now);
+    }
+
+    /// Only a request in a retired session frees that session's quota, and no further call may start.
+    /// So the last queued request of the refused one's session moves there.
+    fn acknowledge_drained_session(&mut self, refused_digest: Digest, now: Instant) {
+        if let Some(refused) = self.pending.get(&refused_digest)
+            && refused.request.select_drained_session(now)
+            && let Some(&(_, digest)) = self.get_queued_range(refused.attempt.id).next_back()
+        {
+            self.modify_request(digest, now, |_, pending| pending.request.request_move());
+        }
     }
 
     /// Queues a first submission or a due retry if an earlier request of its session is queued, and returns whether it did.
@@ -57,8 +70,13 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Searches the session of `id`.
     fn find_oldest_queued(&self, id: RequestId) -> Option<(RequestId, Digest)> {
+        self.get_queued_range(id).next().copied()
+    }
+
+    /// Returns the queued requests of the session of `id`.
+    fn get_queued_range(&self, id: RequestId) -> Range<'_, (RequestId, Digest)> {
         let start = (RequestId { number: RequestNumber(0), ..id }, Digest::ZERO);
-        let oldest = self.quota_queue.range(start..).next().copied();
-        oldest.filter(|(oldest, _)| (oldest.client, oldest.session) == (id.client, id.session))
+        let end = (RequestId { number: RequestNumber(u64::MAX), ..id }, Digest([u8::MAX; 32]));
+        self.quota_queue.range(start..=end)
     }
 }

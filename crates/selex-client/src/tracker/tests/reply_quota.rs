@@ -1,0 +1,93 @@
+//! Recovery of a client whose reply quota is filled by several sessions.
+
+use selex_types::limits::SESSION_WINDOW;
+use selex_types::{Command, RequestOptions};
+
+use super::*;
+use crate::identity::Attempt;
+
+impl Fixture {
+    fn prepare_request(&self) -> PreparedRequest {
+        let command = Command::Service(Bytes::new());
+        self.identity.prepare_command(command, RequestOptions::default(), self.now)
+    }
+
+    fn deliver_quota_refusal(&mut self, digest: Digest) {
+        self.deliver_refusals(0..4, digest, Refusal::ReplyQuotaExceeded);
+    }
+
+    /// Returns a kept request, and a later one of its session that the quota refuses.
+    fn exhaust_session(&mut self) -> (PreparedRequest, PreparedRequest, Digest) {
+        let [kept, refused] = [(); 2].map(|()| self.prepare_request());
+        let digest = self.send_request(&refused, Duration::MAX);
+        self.deliver_quota_refusal(digest);
+        self.advance_clock(600);
+        self.deliver_quota_refusal(digest);
+        assert!(!refused.is_renewable());
+        (kept, refused, digest)
+    }
+
+    fn fill_session_window(&self) {
+        (1..SESSION_WINDOW).for_each(|_| drop(self.prepare_request()));
+    }
+}
+
+fn sign_attempt(request: &PreparedRequest) -> Attempt {
+    request.sign_attempt(Timestamp(0), SECOND);
+    request.get_encoded_attempt().unwrap()
+}
+
+#[track_caller]
+fn assert_acknowledges_session(request: &PreparedRequest, earlier: RequestId) {
+    let Attempt { id, acknowledged, .. } = sign_attempt(request);
+    assert_eq!((id.session, acknowledged), (earlier.session, id.number));
+}
+
+#[test]
+fn session_recovers_once_its_kept_request_is_dropped() {
+    let mut fixture = Fixture::new();
+    let (kept, refused, _) = fixture.exhaust_session();
+    drop(kept);
+    assert!(refused.is_renewable());
+}
+
+#[test]
+fn moved_request_does_not_hold_back_the_acknowledgement_of_its_old_session() {
+    let mut fixture = Fixture::new();
+    let (kept, refused, digest) = fixture.exhaust_session();
+    fixture.deliver_expiry(0..2, digest, 20 * SECOND);
+    assert!(refused.get_successor().is_some());
+    drop(kept);
+    assert_acknowledges_session(&fixture.prepare_request(), sign_attempt(&refused).id);
+}
+
+#[test]
+fn retired_session_is_acknowledged_after_a_long_backlog() {
+    let mut fixture = Fixture::new();
+    let digest = fixture.send_request(&fixture.prepare_request(), Duration::MAX);
+    let id = fixture.tracker.pending[&digest].attempt.id;
+    fixture.fill_session_window();
+    for _ in 0..40 {
+        assert_ne!(sign_attempt(&fixture.prepare_request()).id.session, id.session);
+        fixture.advance_clock(1000);
+        fixture.deliver_refusals(0..4, digest, Refusal::Throttled);
+    }
+    (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+    assert_acknowledges_session(&fixture.prepare_request(), id);
+}
+
+#[test]
+fn waiting_request_acknowledges_a_retired_session_if_no_call_starts() {
+    let mut fixture = Fixture::new();
+    let digest = fixture.send_request(&fixture.prepare_request(), Duration::MAX);
+    let id = fixture.tracker.pending[&digest].attempt.id;
+    fixture.fill_session_window();
+    let waiting = [(); 2].map(|()| fixture.prepare_request());
+    let digests = waiting.each_ref().map(|request| fixture.send_request(request, Duration::MAX));
+    (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+    digests.into_iter().rev().for_each(|digest| fixture.deliver_quota_refusal(digest));
+    assert!(waiting[1].get_successor().is_none(), "it moved without a proof of its expiry");
+    digests.into_iter().for_each(|digest| fixture.deliver_expiry(0..2, digest, 20 * SECOND));
+    assert!(waiting[0].get_successor().is_none());
+    assert_acknowledges_session(waiting[1].get_current(), id);
+}

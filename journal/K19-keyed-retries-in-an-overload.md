@@ -28,9 +28,31 @@ So the overload ends wherever the cluster has spare capacity. Without any, a ten
 **Cause.** A request is ordered, but answered after its timeout. Admission's estimate misses a coordinator without CPU time, and pools held up to 2,000 requests at 300/s. Where metrics were sampled, few blocks
 became final during the gaps. The gap of 16 s had no samples, and did not recur in three runs with them.
 
-**Fix.** None. Halving the window did not help, and calls for one blocked object would then limit all calls of their identity. It was not kept.
+Halving the window did not help, and calls for one blocked object would then limit all calls of their identity. It was not kept.
 
-The next thing to try is to let a gateway wait for its unresolved request with the same key, instead of sending a new one.
+**Fix.** A call with the key, payload and priority of its identity's unresolved request reuses that request (`identity/reuse.rs`). Replicas order it at most once, and answer it again from its session.
+After its last call has ended without an outcome, the client keeps its number for 2 s, and sends nothing for it (`tracker/abandoned.rs`).
 
-**Test.** `repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered` in crates/selex-sim/tests/scenarios/overload.rs, expected to fail. It shows the cause for one call, but not the share of repeats:
-the simulator charges no CPU time for coordinators. Pausing all replicas for 0.9 s of each second gave only 0 to 8 repeats for 400 keys, with six seeds.
+| Case | Behavior | Reason |
+|---|---|---|
+| 2f + 1 replicas refuse the request, or it has expired | It is not kept | A request that was sent before passes the congestion window |
+| The reply quota refuses a request, or 8,192 are kept | All, or the oldest, are released | They hold back acknowledgements |
+| A reused request was refused for the key quota | The call sends a new request | Another gateway may have used the key since |
+| A slow link lengthens attempts | Only up to the age of a call that still waits | A caller knows only its own call's age |
+
+Waiting for a late answer without keeping the number was not built: once the number is acknowledged, no replica can say whether the request was ordered.
+
+Ten replicas on one core got 13,500 keyed deposits through a gateway in 30 s, with the pause and the timeouts above. Each row is one run, at load averages of 60 to 100. In those that ended, the balances rose by exactly 13,500.
+
+| A call ends by | Build | Ordered requests | Longest wait |
+|---|---|---|---|
+| `Request-Timeout` | Before | 38,172 | 108 s |
+| | Before, on another core | Not finished after 280 s | |
+| | With the fix | 14,390 | 61 s |
+| A disconnect | With the fix | 14,025 | 44 s |
+
+**Cost.** A session's acknowledgement can lag by 2 s more. A read with a key that the cluster ignores can now get the reply of an unresolved call with that key, as other keyed reads do.
+A repeat through another process, with another payload, or over 2 s later is still a new request.
+
+**Tests.** `repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered` in crates/selex-sim/tests/scenarios/overload.rs was expected to fail. It now repeats one payload, since the simulator makes each new one unique.
+`crates/selex-client/src/tracker/tests/reuse.rs` has the other cases.

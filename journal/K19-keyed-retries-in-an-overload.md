@@ -47,7 +47,7 @@ Ten replicas on one core got 13,500 keyed deposits through a gateway in 30 s, wi
 | A call ends by | Build | Ordered requests | Longest wait |
 |---|---|---|---|
 | `Request-Timeout` | Before | 38,172 | 108 s |
-| | Before, on another core | Not finished after 280 s | |
+| | Before, on another core | Not finished after 280 s. The load script was not ruled out as the cause | |
 | | With the fix | 14,390 | 61 s |
 | A disconnect | With the fix | 14,025 | 44 s |
 

@@ -166,7 +166,11 @@ fn title_with_a_scale_or_another_currency_is_refused() {
     }
     let titles = "USD 10^6|Amounts in USD 10³|USD ×10⁶|Collateral (×10³)|Collateral (1e6)|x10 ** 3|\
                   1.0E+06|Collateral (MMs)|単位:百万|金額 百万|단위: 백만|MARGIN MN|Exposure tn|\
-                  Myriads of USD|USD report in tis.|USD report (tis.)|USD report, k|T-USD|m/USD";
+                  Myriads of USD|USD report in tis.|USD report (tis.)|USD report, k|T-USD|m/USD|\
+                  USD/000|Collateral ($/000)|Collateral/1,000|Collateral-000s|Collateral ×100|\
+                  Collateral * 100|Collateral x1k|Collateral report - MM|USD balances, ths.|\
+                  Beträge in Tausenden|Cifras en millones|Amounts with 2 implied decimals|\
+                  USD - collateral report, tis.";
     for title in titles.split('|') {
         let expected = format!("the title {title:?} may state the unit");
         assert_error(import_title(title, " (USD)"), &expected);
@@ -210,6 +214,29 @@ fn title_with_a_scale_or_another_currency_is_refused() {
     ] {
         assert_eq!(import_title(title, " (USD)"), import_title("", " (USD)"), "{title}");
     }
+}
+
+#[test]
+fn unit_over_an_empty_column_is_checked_like_a_title() {
+    let import_note = |note: &str| {
+        let text = format!("portfolio,owner,collateral,{note}\n7,GSI,2500,\n9,NTC,1800,\n");
+        import_file("portfolios.csv", &text)
+    };
+    for note in ["All amounts in thousands", "(USD millions)", "'000"] {
+        assert_error(import_note(note), "may state the unit");
+    }
+    assert_error(import_note("All amounts in EUR"), "may state the currency");
+    for name in ["haircut_percent", "notional_eur", "desk"] {
+        import_note(name).unwrap();
+    }
+}
+
+/// Shows the open part of journal/interfaces-2-further-scales.md.
+#[test]
+#[should_panic(expected = "the title was skipped")]
+fn title_with_a_scale_in_any_language_is_refused() {
+    let text = format!("Summat tuhansina\n{PORTFOLIOS}");
+    assert!(import_file("portfolios.csv", &text).is_err(), "the title was skipped");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use csv::ByteRecord;
 use super::chunk::{create_reader, read_record};
 use super::number::is_number;
 use super::shape::has_several_rows;
-use super::title::{find_scale_word, find_unknown_word, list_currencies};
+use super::title::{find_scale_word, find_unknown_word, is_unit_note, list_currencies};
 use super::unit::Unit;
 use crate::schema::{Column, Schema};
 
@@ -96,6 +96,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                         return Err("the header or a row above it has an unclosed quote".into());
                     }
                     titles.iter().try_for_each(|title| header.check_title(schema, title))?;
+                    header.check_unit_notes()?;
                     return Ok(header);
                 }
                 fewest_missing = std::cmp::min_by_key(fewest_missing, missing, Vec::len);
@@ -180,12 +181,27 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 "a row above the header exceeds {MAX_TITLE_BYTES} bytes; remove it"
             ));
         }
-        let text = Arc::<str>::from(text);
+        self.check_title_units(&words, text.into())
+    }
+
+    /// A spreadsheet may have its title in the header row, over an empty column.
+    fn check_unit_notes(&mut self) -> Result<(), String> {
+        for index in self.unknown_indexes.clone() {
+            let name = Arc::<str>::from(String::from_utf8_lossy(&self.names[index]));
+            if name.len() <= MAX_TITLE_BYTES && is_unit_note(&name) {
+                self.check_title_units(&name, name.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `text` is the title for error messages.
+    fn check_title_units(&mut self, words: &str, text: Arc<str>) -> Result<(), String> {
         let add_title = |word| (word, text.clone());
-        self.title_currencies.extend(list_currencies(&words).into_iter().map(add_title));
+        self.title_currencies.extend(list_currencies(words).into_iter().map(add_title));
         self.unknown_title_word =
-            self.unknown_title_word.take().or(find_unknown_word(&words).map(add_title));
-        match find_scale_word(&words) {
+            self.unknown_title_word.take().or(find_unknown_word(words).map(add_title));
+        match find_scale_word(words) {
             Some(word) => Err(format!(
                 "the title {text:?} may state the unit {word}; write the numbers in full, and \
                  remove the title"

@@ -5,12 +5,15 @@ use super::unit::Unit;
 
 /// Each may also end with `s`.
 #[rustfmt::skip]
-const SCALE_WORDS: [&str; 31] = [
-    "hundred", "thousand", "million", "billion", "trillion", "lakh", "crore", "tausend", "millier",
-    "millionen", "tsd", "thou", "mio", "mil", "mln", "mrd", "bln", "cent", "penny", "pence",
-    "percent", "gbx", "mill", "milliard", "bil", "lac", "mn", "bn", "tn",
+const SCALE_WORDS: [&str; 26] = [
+    "hundred", "lakh", "crore", "millier", "tsd", "ths", "thsd", "thou", "mio", "mil", "mln", "mrd",
+    "bln", "cent", "penny", "pence", "percent", "gbx", "mill", "bil", "lac", "mn", "bn", "tn",
     "scale", "scaled",
 ];
+/// These count with any ending.
+const SCALE_STEMS: &str = "\
+    thousand tausend duizend tusen tusind migliai tysiąc million millon millón milion miljo milhõ \
+    milliard miliard miljard billion trillion decimal";
 /// These are also initials, so they count only where a unit is expected. Each may also end with `s`.
 const SCALE_ABBREVIATIONS: [&str; 10] = ["k", "t", "m", "b", "c", "mm", "mn", "bn", "tn", "cr"];
 /// In upper case these are also US states, and count only as abbreviations.
@@ -20,6 +23,7 @@ const SCALE_NUMERALS: [char; 7] = ['百', '千', '万', '萬', '億', '亿', '�
 const UNIT_WORDS: [&str; 5] = ["unit", "単位", "单位", "單位", "단위"];
 /// Only these words may stand where a scale could, each also with an `s`.
 const PLAIN_WORDS: &str = "\
+    created exported generated prepared printed \
     a account all and are as at base book by cash ccy clearing close currency daily data date day \
     deposit end eod equity exposure file firm for from in is limit margin member of on page portfolio \
     position report reporting requirement settlement shown statement summary the time to total trade \
@@ -70,6 +74,7 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
     let title = &normalize_dollars(title);
     let tokens = split_tokens(title);
     let has_unit = (0..tokens.len()).any(|index| is_unit(&tokens, index));
+    let has_amount_word = tokens.iter().copied().any(is_amount_word);
     let is_scale = |&index: &usize| {
         let token = tokens[index];
         let previous = index.checked_sub(1).map_or("", |previous| tokens[previous]);
@@ -77,12 +82,14 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
         let (before, after) = split_around(title, token);
         let has_context = previous.eq_ignore_ascii_case("in")
             || [previous, next].into_iter().any(is_currency)
-            || AMOUNT_WORDS.iter().any(|word| is_form_of(previous, word))
+            || is_amount_word(previous)
+            || before.strip_suffix('1').is_some_and(ends_with_operator)
             || before.ends_with(['(', '[']) && after.starts_with([')', ']'])
-            || next.is_empty() && has_unit
+            || next.is_empty() && (has_unit || has_amount_word && is_plain(previous))
             || STATE_CODES.contains(&token) && (previous.is_empty() || is_plain(previous));
         SCALE_WORDS.iter().any(|word| is_form_of(token, word)) && !STATE_CODES.contains(&token)
             || SCALE_ABBREVIATIONS.iter().any(|word| is_form_of(token, word)) && has_context
+            || SCALE_STEMS.split(' ').any(|stem| token.to_lowercase().starts_with(stem))
             || token.ends_with(SCALE_NUMERALS)
             || is_scaled_currency(token)
     };
@@ -91,15 +98,16 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
 }
 
 /// Returns an unknown word that stands where a scale could, if `title` names a unit: beside that unit,
-/// after `in`, or first in brackets. No list has every way to write a scale.
+/// later in lower case, after `in`, or first in brackets. No list has every way to write a scale.
 pub(super) fn find_unknown_word(title: &str) -> Option<String> {
     let title = normalize_dollars(title);
     let tokens = split_tokens(&title);
-    (0..tokens.len()).find(|&index| is_unit(&tokens, index))?;
+    let unit_index = (0..tokens.len()).find(|&index| is_unit(&tokens, index))?;
     let is_word =
         |index: usize, word| tokens.get(index).is_some_and(|token| is_form_of(token, word));
     let may_be_scale = |&index: &usize| {
         is_unit(&tokens, index + 1)
+            || index > unit_index && tokens[index].starts_with(char::is_lowercase)
             || is_word(index + 1, "of") && is_unit(&tokens, index + 2)
             || index > 0 && (is_unit(&tokens, index - 1) || is_word(index - 1, "in"))
             || split_around(&title, tokens[index]).0.ends_with(['(', '['])
@@ -116,6 +124,22 @@ fn is_unit(tokens: &[&str], index: usize) -> bool {
     let Some(token) = tokens.get(index) else { return false };
     let is_department = index > 0 && is_listed("business trading", tokens[index - 1]);
     is_currency(token) || UNIT_WORDS.iter().any(|word| is_form_of(token, word)) && !is_department
+}
+
+/// Returns whether the name of an unknown column only states a unit, as a title may.
+pub(super) fn is_unit_note(name: &str) -> bool {
+    let (tokens, scale_word) = (split_tokens(name), find_scale_word(name));
+    tokens.iter().all(|&token| is_plain(token) || scale_word.as_deref() == Some(token))
+        && (scale_word.is_some() || tokens.iter().any(|token| token.eq_ignore_ascii_case("in")))
+}
+
+fn is_amount_word(token: &str) -> bool {
+    AMOUNT_WORDS.iter().any(|word| is_form_of(token, word))
+}
+
+/// Returns whether `text` ends with a multiplication sign.
+fn ends_with_operator(text: &str) -> bool {
+    text.trim_end().ends_with(['x', 'X', '×', '*'])
 }
 
 fn is_plain(token: &str) -> bool {
@@ -140,17 +164,18 @@ fn find_power(title: &str) -> Option<&str> {
     })
 }
 
-/// Finds `000` or `1,000` anywhere, and any power of ten after `in` or `x`.
+/// Finds `000` or `1,000` anywhere, and any power of ten after `in` or a multiplication sign.
 fn find_factor(title: &str) -> Option<&str> {
     let is_numeric = |character: char| character.is_ascii_digit() || ",.:/-".contains(character);
     let numbers = title.split(|character| !is_numeric(character));
-    numbers.map(|number| number.trim_matches([',', '.', ':'])).find(|number| {
+    numbers.map(|number| number.trim_matches([',', '.', ':', '/', '-'])).find(|number| {
         let digits = number.replace([',', '.'], "");
         let has_prefix = |prefix| title.to_lowercase().contains(&format!("{prefix}{number}"));
         matches!(&digits[..], "000" | "1000" | "000000" | "1000000")
             || digits.len() > 1
                 && digits.trim_end_matches('0') == "1"
-                && ["in ", "x ", "x", "units of "].into_iter().any(has_prefix)
+                && (["in ", "units of "].into_iter().any(has_prefix)
+                    || ends_with_operator(split_around(title, number).0))
     })
 }
 
@@ -169,7 +194,7 @@ pub(super) fn list_currencies(title: &str) -> Vec<String> {
         let is_unit_statement = match &previous[..] {
             "in" => {
                 subject.is_empty()
-                    || AMOUNT_WORDS.iter().any(|word| is_form_of(&subject, word))
+                    || is_amount_word(&subject)
                     || title.contains(&format!("(in {token}"))
             }
             "currency" | "ccy" => title.contains(&format!(": {token}")),

@@ -25,9 +25,12 @@ pub enum TaskMode {
     /// Of the outputs of this trusted outcome, produce only the key index node, without a call of the
     /// service. It needs no other input than that node's previous version.
     RebuildKeyIndex(Box<Outcome>),
-    /// Of the outputs of this trusted outcome, whose failure [`Failure::is_imposed`], produce those
-    /// whose previous versions exist. Inputs that were lost after the outcome do not change it.
+    /// Of the outputs of this trusted outcome, which is a failure, produce those whose previous
+    /// versions exist. Inputs that were lost after the outcome do not change it.
     RebuildFailure(Box<Outcome>),
+    /// Like `RebuildFailure`, for a success. It calls the service, which has returned from the same call
+    /// on a correct replica, unless another input than the key index is lost.
+    RebuildSuccess(Box<Outcome>),
 }
 
 impl TaskMode {
@@ -137,7 +140,8 @@ impl AttemptHistory {
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::RebuildKeyIndex(_)
-            | TaskMode::RebuildFailure(_) => false,
+            | TaskMode::RebuildFailure(_)
+            | TaskMode::RebuildSuccess(_) => false,
         }
     }
 
@@ -151,7 +155,8 @@ impl AttemptHistory {
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::RebuildKeyIndex(_)
-            | TaskMode::RebuildFailure(_) => false,
+            | TaskMode::RebuildFailure(_)
+            | TaskMode::RebuildSuccess(_) => false,
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),

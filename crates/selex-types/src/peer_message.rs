@@ -32,7 +32,11 @@ pub enum PeerMessage {
     EpochCheckpointRequest {
         epoch: u64,
     },
-    /// Answers that request, or follows a [`Self::HistoryResponse`] whose records it certifies.
+    /// Asks for the first stored checkpoint that covers a record after `after`.
+    PeriodicCheckpointRequest {
+        after: Sequence,
+    },
+    /// Answers either request, or follows a [`Self::HistoryResponse`] whose records it certifies.
     HistoryCheckpoint(Box<CheckpointHeader>),
     /// Asks for the history up to the record `last`: one chunk, or as many as fit in `max_bytes`.
     HistoryRequest {

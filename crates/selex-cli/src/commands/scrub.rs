@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use selex_client::Client;
-use selex_types::{LocalTime, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus};
+use selex_types::limits::MAX_OBJECT_BYTES;
+use selex_types::{
+    LocalTime, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus, Sequence, SizeClass,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::AdministratorArguments;
@@ -18,6 +21,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The last f replicas get this many times as long as the others took, or as `--timeout`.
 const STRAGGLER_TIMEOUT_FACTOR: u32 = 10;
+/// The rate of a worker's background pass. A requested pass of a working replica is faster.
+const MIN_SCRUB_BYTES_PER_SECOND: u64 = 2_000_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,7 +53,11 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
             let text = result.unwrap_or_else(|error| format!("not verified: {error:#}"));
             progress.suspend_bar(|| print_line(format_args!("replica {replica}: {text}")))
         };
-        let start_scrub = |replica| scrub_replica(&client, replica, timeout);
+        let expiry =
+            wait_for_time_limit(timeout, || estimate_stored_bytes(&administrator, &client))
+                .shared();
+        let start_scrub =
+            |replica| limit_scrub(scrub_replica(&client, replica, timeout), expiry.clone());
         run_scrubs(replicas, quorums.max_faults(), timeout, start_scrub, print_result).await?;
         ensure!(
             failed_count == 0,
@@ -85,12 +94,60 @@ async fn run_scrubs<Scrub: Future<Output = anyhow::Result<String>>>(
     }
     pending.iter().try_for_each(|replica| {
         let error = anyhow!(
-            "it has not finished in {:.0?}, unlike the others; `--replica {replica}` waits for as \
-             long as it reports progress",
+            "it has not finished in {:.0?}, unlike the others; `--replica {replica}` allows more time",
             started_at.elapsed()
         );
         handle_result(replica, Err(error))
     })
+}
+
+/// Ends `scrub` at `expiry`. With `--replica`, no other replica's result limits a faulty one.
+async fn limit_scrub(
+    scrub: impl Future<Output = anyhow::Result<String>>,
+    expiry: impl Future<Output = String>,
+) -> anyhow::Result<String> {
+    tokio::select! {
+        result = scrub => result,
+        cause = expiry => bail!("{cause}; a larger `--timeout` allows more time"),
+    }
+}
+
+/// Waits for ten timeouts, and then for as long as a slow pass over all of the cluster's data takes.
+/// Returns the error message. A scrub that ends within those timeouts needs no call of `estimate_bytes`.
+async fn wait_for_time_limit<Estimate: Future<Output = anyhow::Result<u64>>>(
+    timeout: Duration,
+    estimate_bytes: impl FnOnce() -> Estimate,
+) -> String {
+    let started_at = Instant::now();
+    tokio::time::sleep(timeout * STRAGGLER_TIMEOUT_FACTOR).await;
+    let size = match estimate_bytes().await {
+        Ok(byte_count) => {
+            tokio::time::sleep(Duration::from_secs(byte_count / MIN_SCRUB_BYTES_PER_SECOND)).await;
+            format!("about {byte_count} bytes")
+        }
+        Err(error) => format!("unknown: {error:#}"),
+    };
+    format!("it has not finished in {:.0?}, and the cluster's size is {size}", started_at.elapsed())
+}
+
+/// Returns the size of all objects and of one history. No f replicas can raise it.
+async fn estimate_stored_bytes(
+    administrator: &AdministratorArguments,
+    client: &Client,
+) -> anyhow::Result<u64> {
+    let checkpoint = administrator.connect()?.fetch_checkpoint(Sequence(0)).await?;
+    let object_sizes = checkpoint.snapshot.iter_objects().map(|entry| match entry.size_class {
+        SizeClass::UNKNOWN if entry.object.is_ordinary() => MAX_OBJECT_BYTES as u64,
+        class => class.get_byte_count(),
+    });
+    let quorums = client.watch_membership().borrow().quorums();
+    let queries =
+        quorums.all().iter().map(|replica| client.get_replica_status(replica, QUERY_TIMEOUT));
+    let statuses = futures::future::join_all(queries).await.into_iter().flatten();
+    let mut history_sizes: Vec<_> = statuses.map(|status| status.history.byte_count).collect();
+    history_sizes.sort_unstable();
+    let history_bytes = history_sizes.into_iter().nth_back(quorums.max_faults()).unwrap_or(0);
+    Ok(history_bytes.saturating_add(object_sizes.sum()))
 }
 
 /// Returns the text of a success. Fails if the scrub or the recovery makes no progress for `timeout`.
@@ -168,6 +225,19 @@ fn describe_repairs(initial: &ReplicaStatus, latest: &ReplicaStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn only_selected_replica_fails_if_it_never_finishes() {
+        let (timeout, started_at) = (Duration::from_millis(1), Instant::now());
+        let expiry = wait_for_time_limit(timeout, async || Ok(MIN_SCRUB_BYTES_PER_SECOND)).shared();
+        let start_scrub = |_| limit_scrub(std::future::pending(), expiry.clone());
+        let replicas = ReplicaSet::single(ReplicaId(0));
+        let scrubs = run_scrubs(replicas, 1, timeout, start_scrub, |_, result| result.map(drop));
+        let error =
+            tokio::time::timeout(Duration::from_secs(60), scrubs).await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("about 2000000 bytes"), "{error}");
+        assert!(started_at.elapsed() >= Duration::from_secs(1));
+    }
 
     #[tokio::test]
     async fn replica_that_never_finishes_fails_after_the_results_of_the_others() {

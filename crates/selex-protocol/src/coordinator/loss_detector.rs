@@ -23,8 +23,10 @@ use super::tracker::StoredRequest;
 use super::{Context, Outbox, RequestLog};
 use crate::PeerError;
 
-/// A version is searched for once it has been unavailable, under one stable checkpoint, this long.
+/// A version is searched for once it has been unavailable this long.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
+/// How long a version's first report counts. A longer unavailability starts the delay again.
+const REPORT_TTL: Duration = Duration::from_secs(60);
 /// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// The versions that one replica may search for at a time.
@@ -77,6 +79,11 @@ impl LostVersions {
         lost.min_by_key(|&(_, last_applied)| last_applied)
     }
 
+    /// Returns whether an input of `stored` is lost that is no node of the key index.
+    pub fn lacks_service_input(&self, stored: &StoredRequest) -> bool {
+        stored.iter_inputs().any(|input| !input.object.is_key_index_node() && self.contains(input))
+    }
+
     fn find_last_applied(&self, key: ObjectVersion) -> Option<Sequence> {
         self.0.get(&key.object)?.get(&key.version).copied()
     }
@@ -87,9 +94,8 @@ impl LostVersions {
 
     /// Returns whether a task for `producer` gives its version of `object`.
     fn is_rebuildable(&self, producer: &StoredRequest, object: ObjectId) -> bool {
-        let result = producer.tally.get_trusted().map(|outcome| &outcome.result);
         let follows_from_predecessor = object.is_key_index_node()
-            || matches!(result, Some(Err(failure)) if failure.is_imposed());
+            || producer.find_rebuild_mode(self.lacks_service_input(producer)).is_some();
         let mut needed = producer
             .iter_inputs()
             .filter(|input| !follows_from_predecessor || input.object == object);
@@ -118,6 +124,9 @@ pub(super) struct LossDetector {
     stable_height: Height,
     round: Round,
     lost: LostVersions,
+    /// When a worker first reported each version as unavailable. It outlasts `round`, since checkpoints
+    /// continue if only a repair needs the version.
+    first_reports: BTreeMap<ObjectVersion, LocalTime>,
     /// The last request that [`Self::follow_failed_writes`] has checked.
     checked_sequence: Sequence,
     /// The outputs of requests with a lost input. Each is searched for once it has a trusted digest.
@@ -155,7 +164,12 @@ impl LossDetector {
     /// Handles a worker's report that no source delivered `key`.
     pub fn handle_unavailable(&mut self, context: &Context, log: &RequestLog, key: ObjectVersion) {
         self.drop_stale_round(context);
-        self.open_search(context, log, key, SEARCH_DELAY);
+        if self.first_reports.len() < MAX_SEARCH_COUNT && !self.lost.contains(key) {
+            self.first_reports.entry(key).or_insert(context.now);
+        }
+        let reported_at = self.first_reports.get(&key).copied().unwrap_or(context.now);
+        let delay = SEARCH_DELAY.saturating_sub(context.now.duration_since(reported_at));
+        self.open_search(context, log, key, delay);
     }
 
     /// Starts a search for an administrator, and returns whether `key` is known to be lost.
@@ -383,6 +397,9 @@ impl LossDetector {
         let stable_height = context.state.base.position().height;
         if std::mem::replace(&mut self.stable_height, stable_height) != stable_height {
             self.round = Round::default();
+            self.first_reports.retain(|&key, &mut reported_at| {
+                context.now < reported_at + REPORT_TTL && !self.lost.contains(key)
+            });
             self.lost.0.retain(|&object, versions| {
                 let Some(entry) = context.state.base.find_object(object) else { return true };
                 *versions = versions.split_off(&entry.version);

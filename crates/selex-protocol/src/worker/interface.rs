@@ -6,8 +6,8 @@ use selex_service::{
 };
 use selex_types::{
     BucketId, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectPatch,
-    ObjectVersion, Outcome, Sequence, SizeClass, SizeClasses, Task, TaskMode, WorkerAddress,
-    WorkerCommand, WorkerEvent,
+    ObjectVersion, Outcome, Revision, Sequence, SizeClass, SizeClasses, Task, TaskMode,
+    WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 #[derive(Clone, Debug)]
@@ -196,6 +196,10 @@ impl Execution {
                 Failure::ObjectLost(_) if !self.lost_inputs.is_empty() => {
                     find_loss_failure(&context, lost_objects)
                 }
+                // A lost table may have the key's first outcome, which an abort must not contradict.
+                Failure::Aborted if self.may_lack_key(service, &context) => {
+                    find_loss_failure(&context, lost_objects)
+                }
                 _ => Some(Failure::clone(failure)),
             },
             &TaskMode::FailOrLose(object) => {
@@ -204,8 +208,8 @@ impl Execution {
             TaskMode::RebuildKeyIndex(outcome) => {
                 return self.rebuild_key_index(service, &context, Outcome::clone(outcome));
             }
-            TaskMode::RebuildFailure(outcome) => {
-                return self.rebuild_failure(service, &context, Outcome::clone(outcome));
+            TaskMode::RebuildFailure(outcome) | TaskMode::RebuildSuccess(outcome) => {
+                return self.rebuild_outputs(service, &context, Outcome::clone(outcome));
             }
             _ => self.task.rejection.as_deref().cloned(),
         };
@@ -230,6 +234,19 @@ impl Execution {
             omitted_objects: Vec::new(),
             is_imposed: false,
         }
+    }
+
+    /// Returns whether a key table is lost, and no other one has the reply to the request's key.
+    fn may_lack_key(&self, service: &dyn Service, context: &Context) -> bool {
+        if context.revision < Revision::R3
+            || !self.lost_inputs.iter().any(|(lost, _)| lost.is_key_table())
+        {
+            return false;
+        }
+        let Task { payload, plan, .. } = &self.task;
+        let (outcome, _) =
+            abort_request(service, context, payload, plan, &self.inputs, Failure::Aborted);
+        !matches!(outcome.result, Err(Failure::Repeated { .. }))
     }
 
     /// Companions and tables are of no use without their parents, so they do not count.
@@ -261,16 +278,21 @@ impl Execution {
     }
 
     /// An output with another digest contradicts `outcome`, as a wrong execution would.
-    fn rebuild_failure(
+    fn rebuild_outputs(
         &self,
         service: &dyn Service,
         context: &Context,
         mut outcome: Outcome,
     ) -> ExecutionOutput {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
-        let failure = outcome.result.clone().expect_err("RebuildFailure has a failure");
-        let (_, mut outputs) =
-            abort_request(service, context, payload, plan, &self.inputs, failure);
+        let (_, mut outputs) = match outcome.result.clone() {
+            Err(failure) => abort_request(service, context, payload, plan, &self.inputs, failure),
+            // The key of a success was new, as it is in an empty index.
+            Ok(_) if self.lost_inputs.iter().all(|(lost, _)| lost.is_key_index_node()) => {
+                run_request(service, context, payload, plan, &self.inputs)
+            }
+            Ok(_) => return self.create_imposed_output(outcome, Vec::new()),
+        };
         if let Some((index, node)) =
             rebuild_key_index(service, context, payload, plan, &self.inputs, &outcome)
         {

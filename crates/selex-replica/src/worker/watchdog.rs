@@ -54,7 +54,8 @@ impl ExecutionGuard {
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::RebuildKeyIndex(_)
-            | TaskMode::RebuildFailure(_) => {
+            | TaskMode::RebuildFailure(_)
+            | TaskMode::RebuildSuccess(_) => {
                 return run();
             }
             TaskMode::Execute => true,

@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use selex_service::add_key_tables;
-use selex_sim::Operation;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
+use selex_sim::{Operation, RequestHandle};
 use selex_types::{
-    AccessMode, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, Plan, RequestOptions,
-    Revision,
+    AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, Plan,
+    RequestOptions, Revision, Sequence,
 };
 
+use crate::stalls::{expire_watchdogs, set_stalling};
 use crate::*;
 
 const OTHER_OBJECT: ObjectId = ObjectId(8);
@@ -427,4 +428,91 @@ fn repeat_has_an_unknown_outcome_after_the_loss_of_all_receipts() {
 #[should_panic(expected = "contradiction about")]
 fn accepted_write_of_an_intact_object_is_not_rejected_if_an_executor_denies_its_result() {
     assert_ne!(repeat_after_loss_of_receipts(true, true), Err(Failure::ObjectLost(OBJECT)));
+}
+
+/// Returns the repeat of a keyed write, which has stalled on all replicas and has the sequence number
+/// that is returned with it. The stable checkpoint covers the first use, and not the repeat.
+fn stall_repeat(cluster: &mut Cluster, write: Operation) -> (RequestHandle, Sequence) {
+    let first = cluster.submit_with_key(CLIENT, write.clone(), "key");
+    assert!(cluster.wait_for_answer(first).get_result().is_ok());
+    cluster.wait_for_checkpoint();
+    let replicas = cluster.get_replicas();
+    set_stalling(cluster, replicas, true);
+    let repeat = cluster.submit_with_key(CLIENT, write, "key");
+    expire_watchdogs(cluster, replicas);
+    set_stalling(cluster, replicas, false);
+    (repeat, cluster.get_stable_snapshot().position().sequence.next())
+}
+
+#[test]
+fn aborted_repeat_keeps_its_certified_reply_after_the_loss_of_its_key_table() {
+    for is_index_lost in [false, true] {
+        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+        let (repeat, sequence) = stall_repeat(&mut cluster, Operation::write(OBJECT));
+        cluster.submit_admin(ADMINISTRATOR, AdminCommand::AbortRequest { sequence });
+        let result = cluster.wait_for_answer(repeat).get_result();
+        assert!(matches!(result, Err(Failure::Repeated { .. })), "{result:?}");
+        cluster.run_for(SECOND);
+        let table = ObjectId::table(OBJECT, Digest::ZERO).get_root_node();
+        cluster.lose_object(if is_index_lost { index_node } else { table });
+        restart_in_two_halves(&mut cluster);
+        assert!(cluster.get_stable_snapshot().position().sequence < sequence);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn aborted_repeat_is_not_rejected_if_its_key_table_is_lost() {
+    for object in [selex_sim::SHARED_OBJECT, OBJECT] {
+        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+        let (repeat, sequence) = stall_repeat(&mut cluster, Operation::write(object));
+        let table = match object.is_shared() {
+            true => index_node,
+            false => ObjectId::table(OBJECT, Digest::ZERO).get_root_node(),
+        };
+        cluster.lose_object(table);
+        cut_power(&mut cluster);
+        cluster.submit_admin(ADMINISTRATOR, AdminCommand::AbortRequest { sequence });
+        assert_eq!(*cluster.wait_for_answer(repeat).get_result(), Err(Failure::ObjectLost(table)));
+        cluster.wait_for_checkpoint();
+    }
+}
+
+/// Sends a write of each of `objects` with one key, of which the first is accepted. Then the key's index
+/// node is lost.
+fn lose_key_index_after_writes(objects: &[ObjectId]) -> Cluster {
+    let (mut cluster, index_node) = start_cluster_with_key_index("key");
+    for (index, &object) in objects.iter().enumerate() {
+        let handle = cluster.submit_with_key(CLIENT, Operation::write(object), "key");
+        assert_eq!(cluster.wait_for_answer(handle).get_result().is_ok(), index == 0);
+    }
+    cluster.run_for(SECOND);
+    cluster.lose_object(index_node);
+    cluster
+}
+
+#[test]
+fn objects_of_certified_requests_survive_the_loss_of_their_key_index() {
+    let mut cluster = lose_key_index_after_writes(&[OBJECT, OBJECT, OTHER_OBJECT]);
+    // The coordinators keep the receipts.
+    for replica in cluster.get_replicas().iter() {
+        cluster.crash_worker(replica, cluster.get_workers(replica)[0]);
+        cluster.resume_replica(replica);
+    }
+    cluster.wait_for_checkpoint();
+    let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+    cluster.call_operation(CLIENT, transfer).unwrap();
+    cluster.wait_for_checkpoint();
+}
+
+/// Shows the open part of journal/objects-2-lost-key-index.md.
+#[test]
+#[should_panic(expected = "the intact object gives Err(ObjectLost")]
+fn object_survives_the_loss_of_a_key_index_and_of_all_receipts() {
+    let mut cluster = lose_key_index_after_writes(&[OBJECT]);
+    cut_power(&mut cluster);
+    cluster.wait_for_checkpoint();
+    let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
+    assert!(result.is_ok(), "the intact object gives {result:?}");
 }

@@ -188,3 +188,22 @@ fn buckets_of_an_absent_replica_are_not_copied_to_a_nearly_full_disk() {
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..3));
 }
+
+#[test]
+fn lost_object_that_no_request_names_is_listed_and_ends_the_repair() {
+    for checkpoint_interval_ms in [200, 1000] {
+        let mut cluster = Cluster::start(Options { checkpoint_interval_ms, ..Options::new(1) });
+        cluster.wait_until_settled();
+        cluster.lose_object(OBJECT);
+        // Its repair makes the other replicas read their copies.
+        let wiped = get_ranked(&cluster, 0..1);
+        restart_replicas(&mut cluster, wiped, DataLoss::Wipe);
+        cluster.run_for(30 * SECOND);
+        for replica in cluster.get_maintainers(OBJECT).iter() {
+            assert_eq!(cluster.get_status(replica).lost_objects, [OBJECT]);
+        }
+        for replica in cluster.get_replicas().iter() {
+            assert_eq!(cluster.get_status(replica).repairing, ReplicaSet::EMPTY);
+        }
+    }
+}

@@ -20,6 +20,7 @@ mod metadata;
 mod reading;
 mod refilling;
 mod releasing;
+mod replacing;
 mod retrying;
 mod serving;
 mod shares;
@@ -50,6 +51,7 @@ use index::HistoryIndex;
 use inventories::PeerInventories;
 pub use reading::{HistoryRead, HistoryReadOutput};
 use releasing::Releases;
+use replacing::CheckpointReplacer;
 use retrying::ReadRetries;
 use serving::ReadLimits;
 use shares::ClientShares;
@@ -114,6 +116,7 @@ pub(super) struct History {
     queued_fetched_bytes: usize,
     fetched_bytes_since_checkpoint: usize,
     certificates: CertificateFetcher,
+    replacer: CheckpointReplacer,
     has_unwritten_epoch: bool,
     metadata: HistoryMetadata,
     /// The last metadata that was read from the store or queued for it.
@@ -178,6 +181,7 @@ impl History {
             queued_fetched_bytes: 0,
             fetched_bytes_since_checkpoint: 0,
             certificates: CertificateFetcher::new(config.cluster, quorums, peers),
+            replacer: CheckpointReplacer::default(),
             has_unwritten_epoch: false,
             metadata,
             queued_metadata: metadata,
@@ -320,6 +324,7 @@ impl History {
                 .items
                 .push(HistoryItem::Archived(self.index.get_archived_sequence())),
             HistorySummary::Metadata(_) => self.rewrite_metadata(),
+            HistorySummary::Checkpoint(last) => self.replacer.add_damaged(last),
             _ => {}
         }
     }

@@ -24,6 +24,7 @@ impl History {
         let Some(certified) = &self.certified else { return false };
         self.find_gap().is_none_or(|gap| gap.end.sequence <= self.backfill.get_absent_sequence())
             && self.certificates.is_complete(&self.index, certified.membership().epoch)
+            && self.replacer.is_complete()
             && self.inventories.has_reached_quorum()
     }
 
@@ -64,8 +65,7 @@ impl History {
         header: Box<CheckpointHeader>,
     ) {
         let Some(latest) = &self.certified else { return };
-        // Peers store their checkpoints at different positions, so the full interval would skip many.
-        let is_due = self.fetched_bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES / 2;
+        let is_due = self.is_fetched_checkpoint_due() || self.replacer.is_nearer(&header);
         self.certificates.handle_checkpoint(
             outbox,
             (&self.index, latest),
@@ -85,7 +85,9 @@ impl History {
             outbox.reject_input(fetched.sender, PeerError::InvalidCertificate);
         } else if fetched.is_for_epoch {
             self.queue_epoch_checkpoint(fetched.header);
-        } else {
+        } else if self.replacer.is_nearer(&fetched.header) {
+            self.replacer.set_candidate(fetched.header);
+        } else if self.is_fetched_checkpoint_due() {
             self.fetched_bytes_since_checkpoint = 0;
             self.next_write.fetched_items.push(HistoryItem::Checkpoint(fetched.header));
         }
@@ -118,6 +120,12 @@ impl History {
         }
         self.backfill.review_gap(&self.inventories, self.find_gap(), now);
         self.request_chunks(outbox, now);
+        if let Some(latest) = &self.certified
+            && let Some(header) = self.replacer.advance_replacement(outbox, latest, now)
+        {
+            self.next_write.fetched_items.push(HistoryItem::Checkpoint(header));
+            self.start_write(outbox);
+        }
         if !self.has_unwritten_epoch {
             let has_kept_certificates = self.has_kept_certificates();
             self.certificates.request_checkpoint(
@@ -143,6 +151,11 @@ impl History {
             self.read_retries.find_recoverable_base().map_or(absent, |base| base.min(absent));
         let discarded = self.index.get_released_sequence().max(lost);
         origin.map_or(discarded, |(base, _)| base.sequence)
+    }
+
+    fn is_fetched_checkpoint_due(&self) -> bool {
+        // Peers store their checkpoints at different positions, so the full interval would skip many.
+        self.fetched_bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES / 2
     }
 
     fn request_chunks(&mut self, outbox: &mut Outbox, now: LocalTime) {

@@ -136,6 +136,19 @@ impl History {
         self.start_peer_read(outbox, peer, entries, reader, now).map(drop)
     }
 
+    /// Sends `peer` the first stored checkpoint that covers a record after `after`.
+    pub fn serve_periodic_checkpoint(
+        &mut self,
+        outbox: &mut Outbox,
+        peer: ReplicaId,
+        after: Sequence,
+        now: LocalTime,
+    ) -> Result<(), PeerError> {
+        let entries = self.index.find_checkpoint_after(after).into_iter().collect();
+        let reader = Reader::Backfill { peer, last: None };
+        self.start_peer_read(outbox, peer, entries, reader, now).map(drop)
+    }
+
     /// Sends `peer` the receipts for the oldest of `sequences`. It asks again for the others.
     pub fn serve_receipts(
         &mut self,

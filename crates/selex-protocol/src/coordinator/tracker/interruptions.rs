@@ -131,14 +131,17 @@ impl RequestTracker {
         context: &Context,
         sequence: Sequence,
     ) -> Option<TaskMode> {
+        if let Some(mode) = self.find_rebuild_mode(sequence) {
+            return Some(mode);
+        }
         let stored = &self.log[sequence];
         let trusted = stored.tally.get_trusted();
         let imposed_mode = match trusted.map(|outcome| &outcome.result) {
-            Some(Err(failure)) if failure.is_imposed() => {
+            // Under an idempotency key, an abort yields to the key's earlier outcome.
+            Some(Err(failure)) if failure.is_imposed() || self.aborts.is_ordered(sequence) => {
                 trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
             }
-            // Under an idempotency key, an abort yields to the key's earlier outcome.
-            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => {
+            None if self.aborts.is_ordered(sequence) => {
                 Some(TaskMode::Fail(Box::new(Failure::Aborted)))
             }
             _ if self.vote_state.has_valid_vote(sequence) => return None,

@@ -20,6 +20,21 @@ pub(super) struct LostInput {
     object: ObjectId,
     /// Every replica lacked the input before it had the request.
     precedes_request: bool,
+    /// See [`LostVersions::lacks_service_input`].
+    lacks_service_input: bool,
+}
+
+impl StoredRequest {
+    /// Returns the mode that gives each output of the trusted outcome whose previous version exists,
+    /// although inputs are lost. There is none if the service has used a lost input.
+    pub fn find_rebuild_mode(&self, lacks_service_input: bool) -> Option<TaskMode> {
+        let outcome = self.tally.get_trusted()?;
+        match outcome.result {
+            Ok(_) | Err(Failure::Service(_)) if lacks_service_input => None,
+            Ok(_) => Some(TaskMode::RebuildSuccess(Box::new(outcome.clone()))),
+            Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome.clone()))),
+        }
+    }
 }
 
 impl RequestTracker {
@@ -41,7 +56,8 @@ impl RequestTracker {
         let find_lost_input = |stored: &StoredRequest| {
             let (object, last_applied) = lost.find_lost_input(stored)?;
             let precedes_request = last_applied < stored.sequence && self.is_new(stored.sequence);
-            Some((stored.sequence, LostInput { object, precedes_request }))
+            let lacks_service_input = lost.lacks_service_input(stored);
+            Some((stored.sequence, LostInput { object, precedes_request, lacks_service_input }))
         };
         let affected: Vec<_> = if has_new_losses {
             self.log.iter().filter_map(find_lost_input).collect()
@@ -90,9 +106,14 @@ impl RequestTracker {
         }
     }
 
+    /// See [`StoredRequest::find_rebuild_mode`]. Returns `None` if no input is known to be lost.
+    pub(super) fn find_rebuild_mode(&self, sequence: Sequence) -> Option<TaskMode> {
+        self.log[sequence].find_rebuild_mode(self.lost_inputs.get(&sequence)?.lacks_service_input)
+    }
+
     /// Returns how a request with a lost input fails, once that is decided.
     pub(super) fn find_loss_mode(&self, context: &Context, sequence: Sequence) -> Option<TaskMode> {
-        let &LostInput { object, precedes_request } = self.lost_inputs.get(&sequence)?;
+        let &LostInput { object, precedes_request, .. } = self.lost_inputs.get(&sequence)?;
         let find_senders = |causes| self.statements.find_senders(sequence, causes);
         let tally = &self.log[sequence].tally;
         let failed = tally.find_senders(|outcome| {

@@ -32,6 +32,7 @@ pub enum Behavior {
 pub struct Peer {
     pub behavior: Behavior,
     pub inventory: HistoryInventory,
+    pub periodic_checkpoint: Option<CheckpointHeader>,
 }
 
 pub struct Fixture {
@@ -86,7 +87,10 @@ impl Fixture {
         let mut fixture = Self {
             history,
             outbox: Outbox::new(context.get_peer_ids()),
-            peers: vec![Peer { behavior: Behavior::Correct, inventory }; 9],
+            peers: vec![
+                Peer { behavior: Behavior::Correct, inventory, periodic_checkpoint: None };
+                9
+            ],
             chunks: chunks.take(chunk_count).collect(),
             stored_items: BTreeMap::new(),
             removed_segments: Vec::new(),
@@ -166,7 +170,7 @@ impl Fixture {
     }
 
     /// Each epoch replaces one more replica. `key_set` 0 has the real members' keys.
-    fn create_header(&self, epoch: u64, key_set: u8, times: [Duration; 2]) -> CheckpointHeader {
+    pub fn create_header(&self, epoch: u64, key_set: u8, times: [Duration; 2]) -> CheckpointHeader {
         let [time, running_time] = times.map(|duration| Timestamp(0) + duration);
         let create_key = |index: u8| {
             SecretKey::from_seed(
@@ -260,7 +264,7 @@ impl Fixture {
     }
 
     fn answer_request(&mut self, sender: ReplicaId, request: &PeerMessage) {
-        let Peer { behavior, inventory } = &self.peers[sender.index() - 1];
+        let Peer { behavior, inventory, periodic_checkpoint } = &self.peers[sender.index() - 1];
         let is_corrupting = *behavior == Behavior::Corrupting;
         match *request {
             _ if matches!(behavior, Behavior::Silent | Behavior::Withholding) => {}
@@ -275,6 +279,11 @@ impl Fixture {
                     false => chunk.clone(),
                 });
                 self.history.handle_response(&mut self.outbox, sender, (last, chunks.collect()));
+            }
+            PeerMessage::PeriodicCheckpointRequest { .. } => {
+                if let Some(header) = periodic_checkpoint.clone() {
+                    self.history.handle_checkpoint(&mut self.outbox, sender, header.into());
+                }
             }
             PeerMessage::EpochCheckpointRequest { epoch } => {
                 let key_set = u8::from(*behavior != Behavior::Correct);

@@ -1,5 +1,6 @@
 use selex_types::{
-    HistoryInventory, HistoryItem, QueryResponse, SecretKey, Sequence, decode, encode,
+    HistoryInventory, HistoryItem, HistorySummary, QueryResponse, SecretKey, Sequence, decode,
+    encode,
 };
 
 use super::create_chunk;
@@ -241,4 +242,34 @@ fn records_that_no_replica_can_read_are_not_reported_as_discarded() {
     fixture.run_for(2 * SECOND);
     assert_eq!(fixture.get_first_sequence(), 1);
     assert_eq!(oldest_retained, Sequence(1), "the unreadable records are reported as discarded");
+}
+
+#[test]
+fn damaged_periodic_checkpoint_is_replaced_by_the_nearest_valid_one() {
+    let create_header = |chunk_count, key_set| {
+        Fixture::new(chunk_count, 1, 0).create_header(0, key_set, Default::default())
+    };
+    let list_checkpoints = |fixture: &Fixture| {
+        let entries = fixture.history.list_entries().into_iter();
+        Vec::from_iter(
+            entries.filter(|entry| matches!(entry.summary, HistorySummary::Checkpoint(_))),
+        )
+    };
+    for (offers, expected_last) in [(&[(4, 0), (2, 1), (1, 0), (3, 0), (3, 0)][..], 30), (&[], 50)]
+    {
+        let mut fixture = Fixture::new(5, 1, 0);
+        fixture.history.next_write.items.push(HistoryItem::Checkpoint(create_header(2, 0).into()));
+        fixture.run_until_complete();
+        for (peer, &(chunk_count, key_set)) in fixture.peers.iter_mut().zip(offers) {
+            peer.periodic_checkpoint = Some(create_header(chunk_count, key_set));
+        }
+        let damaged = list_checkpoints(&fixture)[0];
+        fixture.unreadable_segments.push(damaged.location.segment);
+        fixture.history.remove_damaged_entry(&mut fixture.outbox, damaged);
+        assert!(!fixture.history.is_complete());
+        fixture.run_until_complete();
+        let summaries =
+            Vec::from_iter(list_checkpoints(&fixture).iter().map(|entry| entry.summary));
+        assert_eq!(summaries, [HistorySummary::Checkpoint(Sequence(expected_last))]);
+    }
 }

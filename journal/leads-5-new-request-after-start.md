@@ -18,7 +18,20 @@ After a restart, each failed write in a chain took about 0.45 s. Its version is 
 
 **Cost.** A lost object already takes more than f faults. If a further replica denies its result, an accepted request [can be rejected](keys-1-denied-result-of-a-lost-object.md).
 
-**What remains.** While no write of the object has failed yet, a request still gets `OutcomeLost` if over f replicas end within about a second of its block. The disks are then the same as after its acceptance, with the
-object in the executors' caches. Only a sync between each execution and its reply could tell the two apart, for every request of a cluster without any fault. That was not built; a restore with the archive brings the intact object back.
+**Before the first failure.** Two prototypes ran in the simulator, with a power loss at a delay after the request was sent. The table counts the seeds, of ten, that lost the intact object:
+
+| Record | 5 ms | 10 ms | 20 to 900 ms | Latency without faults, median and p99 |
+|---|---|---|---|---|
+| A listing after 1 s | 9 | 10 | 10 | 7.3 and 21 ms |
+| Also when a worker reports an input as damaged or unavailable | 9 | 7 | 0 | 7.3 and 21 ms |
+| All future requests are listed, and each result waits for a sync | 0 | 0 | 0 | 14.1 and 40 ms |
+
+The second is in the product: `request_loses_nothing_else_across_a_power_loss_once_its_input_is_unavailable`. If the input arrives after all, that replica's results wait for up to two writes, at most once per second.
+
+The third gave a wrong answer. A transfer was accepted, its object was lost, the power failed, and one replica came back with its previous `abort-votes`. That file still called the transfer unanswered, so it
+became a rejection. The other two give `OutcomeLost` there. Old disks are one of the ways to lose an object, and a restore undoes a loss but no rejection.
+
+**What remains.** A stop between a request's block and that listing still gives `OutcomeLost`. The disks are then the same as after its acceptance, with the
+object in the executors' caches. A restore with the archive brings the intact object back.
 
 **Expected to fail:** `request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss`.

@@ -17,7 +17,7 @@ fn request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss()
     let (mut cluster, intact) = (start_cluster_after_checkpoint(10_000), ObjectId(8));
     cluster.lose_object(OBJECT);
     cluster.submit_operation(CLIENT, Operation::new(AccessMode::Write, [intact, OBJECT]));
-    cluster.run_for(200 * MILLISECOND);
+    cluster.run_for(10 * MILLISECOND);
     cut_power(&mut cluster);
     cluster.wait_for_checkpoint();
     let result = cluster.call_operation(CLIENT, Operation::write(intact));

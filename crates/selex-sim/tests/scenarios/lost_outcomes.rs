@@ -516,3 +516,19 @@ fn object_survives_the_loss_of_a_key_index_and_of_all_receipts() {
     let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
     assert!(result.is_ok(), "the intact object gives {result:?}");
 }
+
+#[test]
+fn request_loses_nothing_else_across_a_power_loss_once_its_input_is_unavailable() {
+    for (seed, delay_ms) in (1..=10).flat_map(|seed| [50, 200, 900].map(|delay| (seed, delay))) {
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.wait_for_checkpoint();
+        cluster.lose_object(OBJECT);
+        cluster.submit_operation(CLIENT, Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]));
+        cluster.run_for(delay_ms * MILLISECOND);
+        cut_power(&mut cluster);
+        cluster.wait_for_checkpoint();
+        let result = cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT));
+        assert!(result.is_ok(), "after {delay_ms} ms, the intact object gives {result:?}");
+    }
+}

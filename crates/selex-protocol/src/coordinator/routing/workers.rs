@@ -93,6 +93,9 @@ impl TrackingHalf {
                 tracker.handle_declined(context, outbox, id, sequence)
             }
             WorkerEvent::Unavailable(key) => {
+                if tracker.get_log().get(key.version).is_none() {
+                    tracker.list_blocked_requests(context, outbox, key.object);
+                }
                 self.loss_detector.handle_unavailable(context, tracker.get_log(), key);
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
@@ -121,6 +124,7 @@ impl TrackingHalf {
             ),
             WorkerEvent::ScrubAdvanced => self.scrubs.record_progress(),
             WorkerEvent::Damaged(object) => {
+                tracker.list_blocked_requests(context, outbox, object);
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));
                 self.recovery.restart_recovery(context);

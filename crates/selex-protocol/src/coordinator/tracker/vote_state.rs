@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    AbortVoteState, LocalTime, ObjectEntry, Sequence, Timestamp, WorkerEvent, WorkerId,
+    AbortVoteState, LocalTime, ObjectEntry, ObjectId, Sequence, Timestamp, WorkerEvent, WorkerId,
 };
 
 use super::{RequestTracker, StoredRequest};
@@ -225,6 +225,29 @@ impl RequestTracker {
             state.current.unanswered.extend(overdue.iter().map(|stored| stored.sequence));
             state.next_listing_at = context.now + LISTING_DELAY;
         }
+    }
+
+    /// Lists the unanswered requests that need `object`, whose stored version is damaged or unavailable.
+    /// It may be lost, and a restart before the listing would then lose all that they write.
+    pub fn list_blocked_requests(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        object: ObjectId,
+    ) {
+        if context.now < self.vote_state.next_listing_at
+            || !self.vote_state.deferred_results.is_empty()
+        {
+            return;
+        }
+        let open = self.log.iter_open().take(MAX_UNANSWERED_COUNT);
+        let blocked =
+            open.filter(|stored| stored.iter_inputs().any(|input| input.object == object));
+        let sequences = blocked.map(|stored| stored.sequence);
+        let unanswered: Vec<_> =
+            sequences.filter(|&sequence| self.is_unanswered(sequence)).collect();
+        self.vote_state.current.unanswered.extend(unanswered);
+        self.vote_state.start_save(outbox);
     }
 
     /// Prepares for the drop of the log, whose requests will be stored again without their results.

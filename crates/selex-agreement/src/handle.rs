@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{ActivityRecorder, Height, Membership, ReplicaId, ReplicaSet};
+use selex_types::{ActivityRecorder, Height, Membership, ReplicaId, ReplicaSet, Timestamp};
 use tokio::sync::watch;
 
 use crate::mailbox::Mailbox;
@@ -41,6 +41,8 @@ pub struct Status {
     pub view_timeout: Duration,
     /// The time from a proposal to its delivery, as the logs and links of a quorum currently permit.
     pub ordering_delay: Duration,
+    /// The links to a quorum hold no frame that this replica sent before this block time.
+    pub acknowledged_time: Timestamp,
     /// Views that this replica timed out since it started.
     pub timeout_count: u64,
     /// Durable writes of the log since this replica started.

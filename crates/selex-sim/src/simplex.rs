@@ -31,6 +31,7 @@ pub(crate) struct Simplex {
     step_at: Option<Timestamp>,
     is_voting: bool,
     ordering_delay: Duration,
+    acknowledged_time: Timestamp,
     is_equivocating: bool,
 }
 
@@ -63,6 +64,7 @@ impl Cluster {
             step_at: None,
             is_voting: false,
             ordering_delay: Duration::ZERO,
+            acknowledged_time: Timestamp(0),
             is_equivocating: false,
         }));
         self.schedule_simplex_step(node, Duration::ZERO);
@@ -152,7 +154,8 @@ impl Cluster {
         let simplex = self.get_simplex(node);
         let actions: Vec<_> = simplex.node.process_inputs().expect("the chain is valid").collect();
         let delay = simplex.node.get_deadline() - now;
-        let Status { is_voting, ordering_delay, .. } = simplex.node.get_status();
+        let Status { is_voting, ordering_delay, acknowledged_time, .. } = simplex.node.get_status();
+        let previous_time = std::mem::replace(&mut simplex.acknowledged_time, acknowledged_time);
         let previous_delay = std::mem::replace(&mut simplex.ordering_delay, ordering_delay);
         let was_voting = std::mem::replace(&mut simplex.is_voting, is_voting);
         if std::mem::replace(&mut simplex.is_equivocating, is_equivocating) != is_equivocating {
@@ -165,6 +168,9 @@ impl Cluster {
         }
         if ordering_delay != previous_delay {
             self.handle_ordering_input(node, OrderingInput::OrderingDelay(ordering_delay));
+        }
+        if acknowledged_time != previous_time {
+            self.handle_ordering_input(node, OrderingInput::AcknowledgedTime(acknowledged_time));
         }
         for action in actions {
             // A replaced replica halts at the block that removes it.

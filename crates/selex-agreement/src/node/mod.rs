@@ -362,6 +362,7 @@ impl Node {
             rejected_frame_count: self.rejected_frame_count,
             view_timeout: self.pacemaker.get_timeout(),
             ordering_delay: self.pacemaker.get_ordering_delay(),
+            acknowledged_time: self.block_clock.get_acknowledged_time(),
             timeout_count: self.pacemaker.get_timeout_count(),
             sync_count: self.log.get_durable_write(),
             written_bytes: self.log.get_written_bytes(),

@@ -121,9 +121,10 @@ impl OrderingDriver {
     }
 
     fn handle_tick(&mut self) {
-        let selex_agreement::Status { is_voting, ordering_delay, .. } =
+        let selex_agreement::Status { is_voting, ordering_delay, acknowledged_time, .. } =
             self.agreement.slot.get_status();
         self.handle_input(OrderingInput::OrderingDelay(ordering_delay));
+        self.handle_input(OrderingInput::AcknowledgedTime(acknowledged_time));
         if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
             self.handle_input(OrderingInput::Voting(is_voting));
         }

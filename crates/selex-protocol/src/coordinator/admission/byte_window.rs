@@ -6,6 +6,9 @@
 //!
 //! A delay that persists at the least limit, as with slow log writes, is not caused by the limit. It is
 //! the base delay, and only the excess over it counts as queueing.
+//!
+//! Acknowledgements wait for no log write, so they tell slow logs from slow links. The least limit
+//! applies only to unacknowledged blocks, and shrinks while acknowledgements wait in a link's queue.
 
 use std::time::Duration;
 
@@ -14,23 +17,33 @@ use selex_types::LocalTime;
 /// The limit is the sum of the final blocks' sizes, each of which decays with this time constant from its
 /// proposal on. On a saturated link, blocks then become final after about 0.6 of this time.
 const DECAY_TIME: Duration = Duration::from_secs(1);
-/// The least limit directly after a final block.
+/// The least limit directly after a final block, unless a link has had a queue.
 const INITIAL_BYTES: usize = 64 << 10;
 const MIN_BYTES: usize = 8 << 10;
 /// A block can raise the base delay only if neither its size nor the limit at its proposal exceeds this.
 const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
 /// Keeps the old blocks that a replica applies after an outage from counting as timely.
 const MAX_BASE_DELAY: Duration = Duration::from_secs(3);
+/// A round trip that exceeds the base round trip by this much halves the least limit.
+const MAX_LINK_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// What any other round trip restores of the least limit. There are at least four per second.
+const RECOVERY_STEP_BYTES: usize = 256;
+/// How far each round trip can raise the base round trip, so that a longer route is no lasting queue.
+const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct ByteWindow {
     /// The limit at `updated_at`.
     byte_count: usize,
     updated_at: LocalTime,
-    /// The delay that last held the limit at `INITIAL_BYTES`, and at most twice each later delay.
+    /// The delay that last held the limit at its least, and at most twice each later delay.
     base_delay: Duration,
     /// Until then, the limit exceeds `MAX_SAMPLE_BYTES`.
     large_until: LocalTime,
+    /// The round trip of a quorum without a queue.
+    base_round_trip: Option<Duration>,
+    /// How far the least limit is below `INITIAL_BYTES`.
+    reduction_bytes: usize,
 }
 
 impl ByteWindow {
@@ -39,7 +52,7 @@ impl ByteWindow {
         let queueing_delay = delay.saturating_sub(self.base_delay);
         let sum = self.get_limit_bytes(now) + apply_decay(byte_count, queueing_delay, DECAY_TIME);
         let is_sample = byte_count <= MAX_SAMPLE_BYTES && self.large_until + delay <= now;
-        let prevents_growth = sum <= INITIAL_BYTES && queueing_delay > DECAY_TIME / 2;
+        let prevents_growth = sum <= self.get_least_bytes() && queueing_delay > DECAY_TIME / 2;
         // A vote waits for one or two log writes, so delays without queueing vary by that factor.
         self.base_delay = self.base_delay.min(delay * 2);
         if is_sample && prevents_growth {
@@ -49,12 +62,38 @@ impl ByteWindow {
             let ratio = sum as f64 / MAX_SAMPLE_BYTES as f64;
             self.large_until = now + self.get_decay_time().mul_f64(ratio.ln());
         }
-        self.byte_count = sum.max(INITIAL_BYTES);
+        self.byte_count = sum.max(self.get_least_bytes());
         self.updated_at = now;
     }
 
-    /// Returns the size of the unapplied blocks from which a proposer adds no request.
-    pub fn get_limit_bytes(&self, now: LocalTime) -> usize {
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        let base = self.base_round_trip.get_or_insert(round_trip);
+        *base = round_trip.min(*base + BASE_ROUND_TRIP_STEP);
+        self.reduction_bytes = if round_trip > *base + MAX_LINK_QUEUE_DELAY {
+            INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES)
+        } else {
+            self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES)
+        };
+    }
+
+    fn get_least_bytes(&self) -> usize {
+        INITIAL_BYTES - self.reduction_bytes
+    }
+
+    /// Returns the size from which a proposer adds no request to its block.
+    pub fn get_open_bytes(
+        &self,
+        unapplied_bytes: usize,
+        unacknowledged_bytes: usize,
+        now: LocalTime,
+    ) -> usize {
+        let limit_bytes = self.get_limit_bytes(now);
+        let open_link_bytes =
+            limit_bytes.min(self.get_least_bytes()).saturating_sub(unacknowledged_bytes);
+        limit_bytes.saturating_sub(unapplied_bytes).max(open_link_bytes)
+    }
+
+    fn get_limit_bytes(&self, now: LocalTime) -> usize {
         let age = now.duration_since(self.updated_at);
         apply_decay(self.byte_count, age, self.get_decay_time()).max(MIN_BYTES)
     }

@@ -140,9 +140,14 @@ impl Admission {
         let max_cost_us = self.get_max_proposed_cost_us(context);
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let are_heavy_clients_limited = context.now < self.heavy_clients_limited_until;
-        let unapplied_bytes = self.unapplied_blocks.iter().map(|block| block.payload.len()).sum();
+        let sum_bytes_since = |time| {
+            let blocks = self.unapplied_blocks.iter().filter(|block| block.time >= time);
+            blocks.map(|block| block.payload.len()).sum()
+        };
+        let [unapplied_bytes, unacknowledged_bytes] =
+            [Timestamp(0), context.acknowledged_time].map(sum_bytes_since);
         let open_bytes =
-            self.byte_window.get_limit_bytes(context.now).saturating_sub(unapplied_bytes);
+            self.byte_window.get_open_bytes(unapplied_bytes, unacknowledged_bytes, context.now);
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
         self.pool.visit_requests(|pooled| {
@@ -230,6 +235,11 @@ impl Admission {
             Visit::Withdraw
         });
         requests
+    }
+
+    /// Records how long a quorum took to acknowledge this replica's frames.
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.byte_window.record_round_trip(round_trip);
     }
 
     /// Every replica calls this for each final block, so that a new leader keeps the limit.

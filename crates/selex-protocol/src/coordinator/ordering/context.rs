@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// See [`OrderingInput::OrderingDelay`](super::OrderingInput::OrderingDelay).
     pub ordering_delay: Duration,
+    /// See [`OrderingInput::AcknowledgedTime`](super::OrderingInput::AcknowledgedTime).
+    pub acknowledged_time: Timestamp,
     /// The last applied block was recent.
     pub is_caught_up: bool,
     /// No earlier release proposed a block with a start nonce, so none of its blocks follows one.
@@ -48,6 +50,7 @@ impl Context {
             has_state: true,
             is_voting: false,
             ordering_delay: Duration::ZERO,
+            acknowledged_time: Timestamp(0),
             is_caught_up: false,
             has_applied_start_nonce: false,
             state,

@@ -31,6 +31,8 @@ pub enum OrderingInput {
     Voting(bool),
     /// Agreement's estimate of the time from a proposal until it is final.
     OrderingDelay(Duration),
+    /// The blocks that this replica proposed before this time have left its links to a quorum.
+    AcknowledgedTime(Timestamp),
     /// The requests that [`BlockVerdict::Valid`] listed for the block with this digest are signed.
     SignaturesVerified(Digest),
     Tracking(TrackingEvents),

@@ -96,6 +96,11 @@ impl OrderingHalf {
                 outbox.send_to_tracking(OrderingEvent::Voting(is_voting));
             }
             OrderingInput::OrderingDelay(delay) => context.ordering_delay = delay,
+            OrderingInput::AcknowledgedTime(time) => {
+                if std::mem::replace(&mut context.acknowledged_time, time) < time {
+                    admission.record_round_trip(context.block_clock.duration_since(time));
+                }
+            }
             OrderingInput::SignaturesVerified(digest) => self.speculator.record_verified(digest),
             OrderingInput::Tracking(events) => {
                 events.0.into_iter().for_each(|event| self.handle_tracking_event(event))

@@ -38,7 +38,14 @@ shares were accepted from second 10 to 50 on a busy machine: 51% by release 0.3 
 
 **Cost.** The first seconds after the disks slow down still lose calls, until the view timeout has adapted.
 
-**Still open.** A call takes about 3 s, and at times over 5 s. With timeouts of 5 s, five of eight seeds of that test lose 4 to 24% of the calls. A floor on the view timeout of six
+## The least limit
+
+**Symptom.** A call takes about 3 s, and at times over 5 s. With timeouts of 5 s, five of eight seeds of that test lost 4 to 24% of the calls. A floor on the view timeout of six
 rounds of votes changed none of those counts. The cause is the byte window, which starts at 64 KiB and needs several rounds of seconds to grow. With a least limit of 4 MiB, six seeds
-lost 0 to 2 of 6,000 calls instead of 18 to 1,461. That undoes the fix of [leads-13](leads-13-burst-on-limited-links.md), so it was discarded. A least limit in proportion to the replica's own write
-duration is untried; it would be too large where both logs and links are slow. `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` is the expected failure.
+lost 0 to 2 of 6,000 calls instead of 18 to 1,461. That undoes the fix of [leads-13](leads-13-burst-on-limited-links.md), so it was discarded.
+
+**Fix.** Partial. The least limit counts only blocks that a quorum has not [acknowledged](order2-1-overload-of-slow-replica-links.md), so blocks that wait for log writes leave it open.
+Six seeds now lose 0 to 138 of 6,000 calls instead of 42 to 1,257. This was measured only in the simulator.
+
+**Still open.** With 4 MiB always open, those seeds lose no call, so the window still causes the rest. An acknowledgement of each block, instead of one per 250 ms, is untried.
+`every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` is the expected failure. If links of 1 Mbit/s are overloaded as well, all calls of up to 11 s fail in a row (before: 14 s).

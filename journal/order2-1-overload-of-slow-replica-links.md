@@ -4,9 +4,14 @@
 
 **Symptom.** With links of 1 Mbit/s and 1,000 calls per second, 4,444 calls in a row failed. With 400 per second, no block was ordered for over 2 s at a time.
 
-**Cause.** Probably the least [byte window](liars-2-byte-window-with-slow-logs.md): 64 KiB for each of three peers take 1.5 s on such a link, so blocks are nearly too old for a vote when they arrive.
+**Cause.** The least [byte window](liars-2-byte-window-with-slow-logs.md): 64 KiB for each of three peers take 1.5 s on such a link, so blocks are nearly too old for a vote when they arrive.
 
 **Attempt.** A limit that restarts at 8 KiB raised the accepted calls of 20 s from 1,761 to 2,170 at 400 per second, and from 1,106 to 2,425 at 1,000. Whole seconds still passed without one. It would also
 slow the growth that liars-2 already lacks, so it was discarded.
 
-**Test.** `results_continue_while_links_of_1_mbit_are_overloaded` is expected to fail.
+**Fix.** A quorum's responses to the clock requests acknowledge all earlier frames, and wait for no log write. A round trip of 0.5 s over the base round trip halves the least limit, down to 8 KiB.
+Each other one restores 256 bytes. With six seeds, at most 1,918 to 2,190 calls failed in a row instead of 4,717 to 14,347, and about 3,500 were accepted instead of 964 to 1,729. The status showed no outage.
+
+**Test.** `results_continue_while_links_of_1_mbit_are_overloaded`.
+
+**Cost.** A pause also looks like a queue, so a burst in the minute after it starts with smaller blocks. Each leader learns of its own link separately.

@@ -73,15 +73,3 @@ fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
     let failure_count = count_errors(send_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND).0);
     assert!(failure_count == 0, "{failure_count} of 6000 calls failed");
 }
-
-/// See journal/order2-1-overload-of-slow-replica-links.md.
-#[test]
-#[should_panic(expected = "calls in a row failed")]
-fn results_continue_while_links_of_1_mbit_are_overloaded() {
-    let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
-    let mut cluster = start_cluster_with_short_attempts(hardware);
-    let (calls, _) = send_calls(&mut cluster, 30_000, MILLISECOND, 5 * SECOND);
-    let failure_runs = calls.split(|call| call.accepted.is_some());
-    let failure_count = failure_runs.map(<[_]>::len).max().unwrap();
-    assert!(failure_count < 3000, "{failure_count} calls in a row failed, at 1,000 per second");
-}

@@ -198,3 +198,27 @@ fn most_calls_meet_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
     let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
     assert!(failure_count < 120, "{failure_count} of 6000 calls failed");
 }
+
+#[test]
+fn results_continue_while_links_of_1_mbit_are_overloaded() {
+    let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    let (calls, _) = send_calls(&mut cluster, 30_000, MILLISECOND, 5 * SECOND);
+    let failure_runs = calls.split(|call| call.accepted.is_some());
+    let failure_count = failure_runs.map(<[_]>::len).max().unwrap();
+    assert!(failure_count < 3000, "{failure_count} calls in a row failed, at 1,000 per second");
+}
+
+#[test]
+fn blocks_that_wait_for_log_writes_leave_the_byte_window_open() {
+    for seed in 2..=4 {
+        let agreement = AgreementKind::Simplex;
+        let mut cluster =
+            Cluster::start(Options { seed, agreement, object_count: 1000, ..Options::new(1) });
+        cluster.run_for(3 * SECOND);
+        cluster.shorten_attempts(CLIENT);
+        delay_log_writes(&mut cluster, 400 * MILLISECOND);
+        let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
+        assert!(failure_count < 300, "{failure_count} of 6000 calls failed");
+    }
+}

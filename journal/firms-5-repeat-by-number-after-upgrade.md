@@ -12,6 +12,9 @@
 The portfolio has its name, which would give the first reply. But a task beyond the key quota, or with a lost portfolio, has only the tables.
 Its outcome would then differ from that of a restore, which executes it again with the portfolio. **Expected to fail:** `repeat_of_release_0_3_by_number_gets_its_first_reply`.
 
+**Attempt.** A prototype read the name from the portfolio, and passed that test. With the portfolio lost, the same repeat got `IdempotencyKeyUnresolved` instead of `Repeated`.
+A restore and the fingerprints both treat such a difference as a contradiction, so it was not kept. Making them accept it has not been tried. A repeat beyond the key quota would stay unknown.
+
 **Test.** `keyed_repeat_may_name_its_portfolio_by_its_object`.
 
 **Cost.** For 24 hours after the upgrade, real reuse of such a key by such an operation is unknown too. It has no effect.

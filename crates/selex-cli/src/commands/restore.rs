@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use selex_operations::{LaterCommands, OmittedObject, RestoredClients, restore_cluster};
 use selex_replica::StagingDirectory;
-use selex_types::{FeedPosition, Sequence};
+use selex_types::{AdminCommand, FeedPosition, Sequence};
 
 use super::recovery::{RecoveryArguments, describe_outcomes};
 use crate::Application;
@@ -108,7 +108,10 @@ pub fn run_command<A: Application>(
 fn print_later_commands(later: &LaterCommands, kept_sequences: &[Sequence]) -> anyhow::Result<()> {
     for (sequence, command) in &later.commands {
         let action = match kept_sequences.binary_search(sequence) {
-            Ok(_) => "Kept the revocation, key or roles of",
+            Ok(_) if matches!(command, AdminCommand::UpdateClient { .. }) => {
+                "Kept only the roles of"
+            }
+            Ok(_) => "Kept",
             Err(_) => "Omitted",
         };
         let command = serde_json::to_string(command)?;

@@ -58,12 +58,12 @@ pub enum WatchError {
     /// The position names no cluster, and both this cluster and the one from which it was restored
     /// may have numbered the request before it.
     #[error(
-        "this cluster was restored, and gave the numbers after {restored_sequence} to new requests; \
-         if yours is from before the restore, undo the changes after that request and resume at the \
-         position that it printed, or else at position {position}"
+        "this cluster was restored, so a number after {restored_sequence} may denote several \
+         requests; if yours is from this cluster, resume at position {position}; otherwise undo the \
+         changes after the position that the next restore printed, and resume there"
     )]
     AmbiguousSequence {
-        /// The last request that the restore kept.
+        /// The last request that a restore kept. After several, it need not be that of the latest.
         restored_sequence: Sequence,
         /// The requested position, if it is from this cluster.
         position: FeedPosition,

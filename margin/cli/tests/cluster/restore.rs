@@ -37,6 +37,7 @@ fn restore_to_an_earlier_request_keeps_later_revocations_keys_and_roles() {
     let [output, warnings] =
         [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     assert!(output.contains(r#"Omitted the later request 8: {"command":"add_client""#), "{output}");
+    assert!(output.contains("Kept only the roles of the later request 6"), "{output}");
     assert!(warnings.contains("4.history is invalid"), "{warnings}");
     for replica in 0..4 {
         workspace.run_command(&format!("load --replica {replica} {SOURCES}"));

@@ -148,6 +148,7 @@ fn restored_cluster_refuses_a_position_of_its_source() {
     assert_refused("sequence", &(lost_sequence + 1).to_string(), "this cluster was restored");
     assert_eq!(make_deposit(&workspace, 0), lost_sequence);
     assert_refused("sequence", &(lost_sequence + 1).to_string(), "this cluster was restored");
+    assert_refused("sequence", &(lost_sequence + 1).to_string(), "that the next restore printed");
     assert_refused("position", &old_position, "not from this cluster");
     assert_eq!(read_next_change(&workspace, find_position(&output)).0, lost_sequence);
     for query in ["from_position=1@2", "from_position=1&from_sequence=1"] {

@@ -538,5 +538,6 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     assert!((TIMEOUT * 3 / 4..=TIMEOUT * 49 / 50).contains(&lifetime), "{lifetime:?}");
 }
 
+mod backlog;
 mod reply_quota;
 mod reuse;

@@ -29,4 +29,28 @@ The simulator had not shown it: 12,000 to 120,000 writes reached the quota, but 
 **Tests.** One for each cause in `crates/selex-client/src/tracker/tests/reply_quota.rs`. Each failed before the fix. The fixes were measured only together.
 
 **Open.** Retries in random order fill the quota with replies that cannot be acknowledged. Recovery then starts at one request per session and round trip, and took up to 13 s to reach 100/s.
-Not tried: retries in the order of their numbers before the quota is reached, and a priority in the retry queue for a session's oldest request.
+
+`throttled_backlog_beyond_the_reply_quota_keeps_its_rate` in `tracker/tests/backlog.rs` shows it, and is expected to fail. It runs the tracker against a model of a cluster
+that queues up to 0.5 s of requests, refuses others with `Throttled`, and retains 10,000 replies. One client has 49,152 calls in three sessions.
+The test uses 2,000 requests/s and an ordering delay of 0.5 s, and allows 4 s below 100 answers/s.
+
+**Attempts**, in that model only. Each cell has the longest time below 100 answers/s, and the time until 1,000 calls are left, in seconds. Columns give the rate and the ordering delay.
+
+| Variant | 2,000/s, 0.5 s | 1,000/s, 0.5 s | 500/s, 0.5 s | 2,000/s, 0.1 s | 1,000/s, 0.1 s | 500/s, 0.1 s |
+|---|---|---|---|---|---|---|
+| Unchanged | 23, 95 | 32, 143 | 31, 213 | 6, 55 | 5, 86 | 5, 142 |
+| A: the retry queue sends the lowest request identifier first | 12, 60 | 18, 100 | 22, 185 | 2, 42 | 3, 71 | 4, 130 |
+| B: a session's oldest request bypasses the retry queue | 28, 110 | 30, 153 | 21, 201 | 5, 54 | 5, 84 | 9, 146 |
+| A and B | 7, 59 | 11, 93 | 9, 165 | 3, 41 | 2, 72 | 3, 133 |
+| A and B, with first retries in the queue too | 7, 60 | 8, 90 | 9, 180 | 2, 40 | 3, 68 | 3, 135 |
+| C: a shed request enters the quota queue, and defers its session's later ones | 3, 29 | 3, 53 | 3, 100 | 0, 25 | 0, 49 | 0, 97 |
+
+None was kept:
+
+- A and B still reach the quota, because the jittered backoff reorders retries before they are queued. As written, A also prefers lower client identifiers,
+  and B fails `paced_requests_resume_when_the_backlog_is_gone`.
+- C never reaches the quota. But `Throttled` concerns one object, and C defers the session's calls on all other objects too. It fails
+  `refusal_by_a_weak_quorum_halves_the_open_requests` and `retries_exceed_the_budgets_rate_only_if_the_cluster_accepts_them`. Its retries also leave in bursts:
+  against an earlier model without a queue, which admitted 10 requests every 10 ms and ordered them after 0.5 s, it stayed below 100 answers/s for all 300 s, and the unchanged client for 45 s.
+
+Not tried: C with a separate queue in which shed requests defer only other shed requests. One hot object would still delay the retries for another, since the refusal names no object.

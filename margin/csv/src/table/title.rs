@@ -5,15 +5,15 @@ use super::unit::Unit;
 
 /// Each may also end with `s`.
 #[rustfmt::skip]
-const SCALE_WORDS: [&str; 26] = [
-    "hundred", "lakh", "crore", "millier", "tsd", "ths", "thsd", "thou", "mio", "mil", "mln", "mrd",
+const SCALE_WORDS: [&str; 24] = [
+    "hundred", "lakh", "crore", "millier", "tsd", "thou", "mio", "mil", "mln", "mrd",
     "bln", "cent", "penny", "pence", "percent", "gbx", "mill", "bil", "lac", "mn", "bn", "tn",
     "scale", "scaled",
 ];
-/// These count with any ending.
+/// These count with an ending of up to three bytes.
 const SCALE_STEMS: &str = "\
     thousand tausend duizend tusen tusind migliai tysiąc million millon millón milion miljo milhõ \
-    milliard miliard miljard billion trillion decimal";
+    milliard miliard miljard billion trillion ths";
 /// These are also initials, so they count only where a unit is expected. Each may also end with `s`.
 const SCALE_ABBREVIATIONS: [&str; 10] = ["k", "t", "m", "b", "c", "mm", "mn", "bn", "tn", "cr"];
 /// In upper case these are also US states, and count only as abbreviations.
@@ -85,11 +85,15 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
             || is_amount_word(previous)
             || before.strip_suffix('1').is_some_and(ends_with_operator)
             || before.ends_with(['(', '[']) && after.starts_with([')', ']'])
-            || next.is_empty() && (has_unit || has_amount_word && is_plain(previous))
+            || next.is_empty()
+                && (has_unit || has_amount_word && token.len() > 1 && is_plain(previous))
             || STATE_CODES.contains(&token) && (previous.is_empty() || is_plain(previous));
         SCALE_WORDS.iter().any(|word| is_form_of(token, word)) && !STATE_CODES.contains(&token)
             || SCALE_ABBREVIATIONS.iter().any(|word| is_form_of(token, word)) && has_context
-            || SCALE_STEMS.split(' ').any(|stem| token.to_lowercase().starts_with(stem))
+            || SCALE_STEMS.split(' ').any(|stem| {
+                token.to_lowercase().strip_prefix(stem).is_some_and(|ending| ending.len() <= 3)
+            })
+            || is_form_of(token, "decimal") && is_listed("implied assumed", previous)
             || token.ends_with(SCALE_NUMERALS)
             || is_scaled_currency(token)
     };
@@ -98,16 +102,15 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
 }
 
 /// Returns an unknown word that stands where a scale could, if `title` names a unit: beside that unit,
-/// later in lower case, after `in`, or first in brackets. No list has every way to write a scale.
+/// after `in`, or first in brackets. No list has every way to write a scale.
 pub(super) fn find_unknown_word(title: &str) -> Option<String> {
     let title = normalize_dollars(title);
     let tokens = split_tokens(&title);
-    let unit_index = (0..tokens.len()).find(|&index| is_unit(&tokens, index))?;
+    (0..tokens.len()).find(|&index| is_unit(&tokens, index))?;
     let is_word =
         |index: usize, word| tokens.get(index).is_some_and(|token| is_form_of(token, word));
     let may_be_scale = |&index: &usize| {
         is_unit(&tokens, index + 1)
-            || index > unit_index && tokens[index].starts_with(char::is_lowercase)
             || is_word(index + 1, "of") && is_unit(&tokens, index + 2)
             || index > 0 && (is_unit(&tokens, index - 1) || is_word(index - 1, "in"))
             || split_around(&title, tokens[index]).0.ends_with(['(', '['])
@@ -171,11 +174,14 @@ fn find_factor(title: &str) -> Option<&str> {
     numbers.map(|number| number.trim_matches([',', '.', ':', '/', '-'])).find(|number| {
         let digits = number.replace([',', '.'], "");
         let has_prefix = |prefix| title.to_lowercase().contains(&format!("{prefix}{number}"));
-        matches!(&digits[..], "000" | "1000" | "000000" | "1000000")
+        let before = split_around(title, number).0;
+        let is_identifier = before.strip_suffix('-').is_some_and(|name| {
+            name.ends_with(char::is_alphabetic) && !split_tokens(name).pop().is_none_or(is_plain)
+        });
+        matches!(&digits[..], "000" | "1000" | "000000" | "1000000") && !is_identifier
             || digits.len() > 1
                 && digits.trim_end_matches('0') == "1"
-                && (["in ", "units of "].into_iter().any(has_prefix)
-                    || ends_with_operator(split_around(title, number).0))
+                && (["in ", "units of "].into_iter().any(has_prefix) || ends_with_operator(before))
     })
 }
 

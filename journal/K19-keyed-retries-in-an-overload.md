@@ -51,7 +51,7 @@ Ten replicas on one core got 13,500 keyed deposits through a gateway in 30 s, wi
 | | With the fix | 14,390 | 61 s |
 | A disconnect | With the fix | 14,025 | 44 s |
 
-**Cost.** A session's acknowledgement can lag by 2 s more. A read with a key that the cluster ignores can now get the reply of an unresolved call with that key, as other keyed reads do.
+**Cost.** A session's acknowledgement can lag by 2 s more. [Reads are not reused](repeats-1-stale-keyed-read.md).
 A repeat through another process, with another payload, or over 2 s later is still a new request.
 
 **Tests.** `repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered` in crates/selex-sim/tests/scenarios/overload.rs was expected to fail. It now repeats one payload, since the simulator makes each new one unique.

@@ -62,6 +62,12 @@ impl Codec {
         Ok(Self::Program(Box::new(Mutex::new(program))))
     }
 
+    /// Returns whether `payload` is certainly a write.
+    pub fn is_write(&self, payload: &[u8]) -> bool {
+        matches!(self, Self::Margin(_))
+            && Operation::decode(payload).is_ok_and(|operation| !operation.is_read())
+    }
+
     pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, CodecError> {
         match self {
             Self::Margin(directory) => {

@@ -74,7 +74,10 @@ impl Connection {
         self.use_session(|Session { identity, codec, .. }| {
             let payload = bytes::Bytes::from(codec.encode_operation(operation)?);
             let options = RequestOptions { idempotency_key, ..Default::default() };
-            let prepared = identity.prepare_request_with(payload.clone(), options);
+            let prepared = match codec.is_write(&payload) {
+                true => identity.prepare_write(payload.clone(), options, std::time::Instant::now()),
+                false => identity.prepare_request_with(payload.clone(), options),
+            };
             Ok(Request { prepared, payload, codec: codec.clone() })
         })?
     }

@@ -28,6 +28,12 @@ pub trait Api: 'static {
     /// idempotency key stands for one payload.
     fn encode_operation(operation: &Self::Operation) -> Bytes;
 
+    /// Returns whether `operation` is certainly a write. A gateway then lets its repeat with an
+    /// idempotency key reuse the unresolved request.
+    fn is_write(_operation: &Self::Operation) -> bool {
+        false
+    }
+
     /// The inverse of [`Self::encode_operation`].
     fn decode_operation(payload: &[u8]) -> Result<Self::Operation, String>;
 

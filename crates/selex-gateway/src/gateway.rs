@@ -117,7 +117,10 @@ impl Gateway {
             return Ok(response);
         }
         let options = RequestOptions { idempotency_key, ..Default::default() };
-        let request = self.identity.prepare_request_with(payload.clone(), options);
+        let request = match A::is_write(&operation) {
+            true => self.identity.prepare_write(payload.clone(), options, Instant::now()),
+            false => self.identity.prepare_request_with(payload.clone(), options),
+        };
         let result = self.client.send_request_with(&request, context).await;
         Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
     }

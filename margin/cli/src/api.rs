@@ -16,6 +16,10 @@ impl Api for Margin {
     type Operation = Operation;
     type Reply = Reply;
 
+    fn is_write(operation: &Operation) -> bool {
+        !operation.is_read()
+    }
+
     fn encode_operation(operation: &Operation) -> Bytes {
         operation.encode()
     }

@@ -162,11 +162,23 @@ impl Identity {
     }
 
     /// Numbers a request for the service that has an idempotency key or a low priority.
-    ///
-    /// If a request with the same key, payload and priority is in progress, or its call has ended
-    /// without an outcome in the last 2 s, it may return that request instead.
     pub fn prepare_request_with(&self, payload: Bytes, options: RequestOptions) -> PreparedRequest {
         self.prepare_command(Command::Service(payload), options, Instant::now())
+    }
+
+    /// Does what [`Self::prepare_command`] does, but may return a request with the same idempotency key,
+    /// payload and priority that is in progress, or whose call ended without an outcome in the last 2 s.
+    ///
+    /// `payload` must be a write. The cluster may ignore a read's key, so a reused read could be stale.
+    pub fn prepare_write(
+        &self,
+        payload: Bytes,
+        options: RequestOptions,
+        now: Instant,
+    ) -> PreparedRequest {
+        let command = Command::Service(payload);
+        (self.reuse_index.reuse_request(&command, options))
+            .unwrap_or_else(|| self.prepare_command(command, options, now))
     }
 
     /// Numbers an administrative command.
@@ -177,18 +189,6 @@ impl Identity {
 
     /// Numbers any command, on the caller's own clock.
     pub fn prepare_command(
-        &self,
-        command: Command,
-        options: RequestOptions,
-        now: Instant,
-    ) -> PreparedRequest {
-        if let Some(request) = self.reuse_index.reuse_request(&command, options) {
-            return request;
-        }
-        self.number_command(command, options, now)
-    }
-
-    fn number_command(
         &self,
         command: Command,
         options: RequestOptions,

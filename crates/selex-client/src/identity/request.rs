@@ -359,7 +359,7 @@ impl PreparedRequest {
         if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
             self.0.successor.get_or_init(|| {
                 let successor =
-                    get_identity(identity).number_command(command.clone(), *options, now);
+                    get_identity(identity).prepare_command(command.clone(), *options, now);
                 if let Some(&expiry) = self.0.key_expiry.get() {
                     successor.0.key_expiry.get_or_init(|| expiry);
                 }

@@ -13,6 +13,7 @@ use rand::Rng;
 use selex_client::{
     CallError, CallResult, Identity, PreparedRequest, ResultSender, Tracker, Waiter,
 };
+use selex_service::Service;
 use selex_types::{
     AdminCommand, Answer, ClientId, Command, Digest, IdempotencyKey, Quorums, Refusal, ReplicaId,
     ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey, Sequence,
@@ -21,6 +22,7 @@ use selex_types::{
 
 pub(crate) use self::links::{ClientEvent, Submitted};
 use crate::genesis::{CLUSTER, create_client_key};
+use crate::service::DigestService;
 use crate::{Cluster, Operation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -193,7 +195,16 @@ impl Cluster {
         if !self.clients.identities.contains_key(&client) {
             self.open_session(client, create_client_key(client));
         }
-        self.clients.identities[&client].prepare_command(command, options, self.get_instant())
+        let (identity, now) = (&self.clients.identities[&client], self.get_instant());
+        let is_write = |payload: &[u8]| {
+            DigestService.plan(payload).is_ok_and(|plan| plan.iter_writes().next().is_some())
+        };
+        match command {
+            Command::Service(payload) if is_write(&payload) => {
+                identity.prepare_write(payload, options, now)
+            }
+            command => identity.prepare_command(command, options, now),
+        }
     }
 
     /// Signs the next request of the client's session without sending it.

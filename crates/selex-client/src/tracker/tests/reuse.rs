@@ -1,6 +1,6 @@
 //! Repeats of keyed calls.
 
-use selex_types::{Command, Failure, IdempotencyKey, RequestOptions};
+use selex_types::{Failure, IdempotencyKey, RequestOptions};
 
 use super::*;
 
@@ -8,7 +8,7 @@ impl Fixture {
     fn prepare_keyed_request(&self, payload: &'static str) -> PreparedRequest {
         let idempotency_key = Some(IdempotencyKey::from_text("key"));
         let options = RequestOptions { idempotency_key, ..Default::default() };
-        self.identity.prepare_command(Command::Service(payload.into()), options, self.now)
+        self.identity.prepare_write(payload.into(), options, self.now)
     }
 
     fn send_keyed_call(&mut self, payload: &'static str, timeout: Duration) -> Digest {
@@ -50,6 +50,16 @@ fn request_is_reused_until_a_caller_has_its_outcome() {
 fn other_operation_with_the_key_is_a_new_request() {
     let (mut fixture, digest) = start_with_timed_out_call();
     assert_ne!(fixture.send_keyed_call("withdrawal", SECOND), digest);
+}
+
+#[test]
+fn request_that_may_be_a_read_is_never_reused() {
+    let (mut fixture, digest) = start_with_timed_out_call();
+    let idempotency_key = Some(IdempotencyKey::from_text("key"));
+    let options = RequestOptions { idempotency_key, ..Default::default() };
+    let request = fixture.identity.prepare_request_with("deposit".into(), options);
+    request.sign_attempt(fixture.tracker.get_cluster_time(fixture.now).unwrap(), SECOND / 2);
+    assert_ne!(fixture.send_request(&request, SECOND), digest);
 }
 
 #[test]

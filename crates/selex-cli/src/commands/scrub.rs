@@ -116,18 +116,22 @@ async fn limit_scrub(
 /// Returns the error message. A scrub that ends within those timeouts needs no call of `estimate_bytes`.
 async fn wait_for_time_limit<Estimate: Future<Output = anyhow::Result<u64>>>(
     timeout: Duration,
-    estimate_bytes: impl FnOnce() -> Estimate,
+    mut estimate_bytes: impl FnMut() -> Estimate,
 ) -> String {
     let started_at = Instant::now();
     tokio::time::sleep(timeout * STRAGGLER_TIMEOUT_FACTOR).await;
-    let size = match estimate_bytes().await {
-        Ok(byte_count) => {
-            tokio::time::sleep(Duration::from_secs(byte_count / MIN_SCRUB_BYTES_PER_SECOND)).await;
-            format!("about {byte_count} bytes")
+    // A failed estimate says nothing about the replicas that scrub.
+    let byte_count = loop {
+        match estimate_bytes().await {
+            Ok(byte_count) => break byte_count,
+            Err(_) => tokio::time::sleep(timeout).await,
         }
-        Err(error) => format!("unknown: {error:#}"),
     };
-    format!("it has not finished in {:.0?}, and the cluster's size is {size}", started_at.elapsed())
+    tokio::time::sleep(Duration::from_secs(byte_count / MIN_SCRUB_BYTES_PER_SECOND)).await;
+    format!(
+        "it has not finished in {:.0?}, and the cluster has about {byte_count} bytes",
+        started_at.elapsed()
+    )
 }
 
 /// Returns the size of all objects and of one history. No f replicas can raise it.
@@ -225,6 +229,14 @@ fn describe_repairs(initial: &ReplicaStatus, latest: &ReplicaStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn failed_estimate_is_repeated() {
+        let mut results = [Err(anyhow!("timed out")), Ok(7)].into_iter();
+        let estimate_bytes = || std::future::ready(results.next().unwrap());
+        let message = wait_for_time_limit(Duration::from_millis(1), estimate_bytes).await;
+        assert!(message.contains("about 7 bytes"), "{message}");
+    }
 
     #[tokio::test]
     async fn only_selected_replica_fails_if_it_never_finishes() {

@@ -106,7 +106,7 @@ pub enum ReplicaState {
     CatchingUp,
     /// Its votes do not reach f + 1 replicas that order blocks.
     NotVoting,
-    /// Its coordinator runs, but no worker is connected to it.
+    /// Its coordinator runs, but no worker is connected to it, or one lacks the logic version in force.
     NoWorker,
     /// It votes, but maintains no objects.
     Demoted,
@@ -328,7 +328,9 @@ impl Reports<'_> {
             Ok(_) if self.count_missed_voters(replica) >= self.quorums.weak() => {
                 ReplicaState::NotVoting
             }
-            Ok(own) if own.worker_count == 0 => ReplicaState::NoWorker,
+            Ok(own) if own.worker_count == 0 || own.max_logic_version < own.logic_version => {
+                ReplicaState::NoWorker
+            }
             Ok(_) if is_repairing && !has_lied => ReplicaState::Repairing,
             Ok(_) if demotion.is_some() => ReplicaState::Demoted,
             Ok(_) if self.is_confirmed(|other| other.suspected.contains(replica)) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, LogicVersion, ReplicaStatus};
+use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::output::print_line;
@@ -50,11 +50,25 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
                 let command = AdminCommand::SetLogicVersion { version };
                 let sequence = connection.client.call_admin(&identity, command).await?.sequence;
-                println!("Logic version {version} is in force after sequence {sequence}.");
+                println!("{}", describe_activation(&status, version, sequence));
                 Ok(())
             }
         }
     })
+}
+
+/// `status` is from before the command, which was ordered at `sequence`.
+fn describe_activation(
+    status: &ClusterStatus,
+    version: LogicVersion,
+    sequence: Sequence,
+) -> String {
+    let statuses = status.replicas.iter().filter_map(|report| report.status.as_ref());
+    if statuses.filter(|status| status.logic_version == version).count() > status.max_fault_count {
+        format!("Logic version {version} was already in force.")
+    } else {
+        format!("Logic version {version} is in force after sequence {sequence}.")
+    }
 }
 
 fn print_versions(status: &ClusterStatus) -> anyhow::Result<()> {
@@ -106,6 +120,22 @@ fn find_obstacle(status: Option<&ReplicaStatus>, version: LogicVersion) -> Optio
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeated_activation_names_no_sequence() {
+        let describe_after = |versions: [u32; 4]| {
+            let reports = versions.map(|version| {
+                Ok(ReplicaStatus { logic_version: LogicVersion(version), ..Default::default() })
+            });
+            describe_activation(
+                &ClusterStatus::compare_reports(reports.into()),
+                LogicVersion(2),
+                Sequence(9),
+            )
+        };
+        assert!(describe_after([2, 1, 1, 1]).contains("after sequence 9"));
+        assert!(describe_after([2, 2, 2, 1]).contains("already in force"));
+    }
 
     #[test]
     fn refusal_names_the_cause_for_each_replica() {

@@ -50,6 +50,18 @@ async fn one_faulty_replica_changes_only_its_own_row() {
 }
 
 #[test]
+fn replica_without_the_logic_version_in_force_has_no_worker() {
+    let reports = [2, 2, 3, 1].map(|version| {
+        let (logic_version, max_logic_version) = (LogicVersion(2), LogicVersion(version));
+        Ok(ReplicaStatus { logic_version, max_logic_version, ..create_status() })
+    });
+    let status = ClusterStatus::compare_reports(reports.into());
+    let states: Vec<_> = status.replicas.iter().map(|report| report.state).collect();
+    assert_eq!(states, [Healthy, Healthy, Healthy, NoWorker]);
+    assert_eq!(status.tolerated_fault_count, Some(0));
+}
+
+#[test]
 fn health_is_unknown_without_the_voting_replicas_that_a_call_needs() {
     let unreachable = Err(QueryError::Timeout { replica: ReplicaId(3), timeout: LONG_TIMEOUT });
     let fetching = ReplicaStatus { is_voting: false, ..create_status() };

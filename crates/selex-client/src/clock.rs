@@ -33,6 +33,11 @@ pub(crate) fn is_short_timeout(timeout: Duration) -> bool {
     get_answer_margin(timeout) < MAX_TIME_LEAD
 }
 
+/// Returns the age of a report at which the possible slew equals the margin of `timeout`.
+fn get_max_report_age(timeout: Duration) -> Duration {
+    get_answer_margin(timeout) * BLOCK_CLOCK_SLEW_DIVISOR
+}
+
 /// The cluster's time at one instant of the monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimeSample {
@@ -65,9 +70,8 @@ impl TimeSample {
 
     /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
-        let max_age = get_answer_margin(timeout) * BLOCK_CLOCK_SLEW_DIVISOR;
-        is_short_timeout(timeout)
-            && now.saturating_duration_since(self.refreshed_at) > max_age.max(MIN_REFRESH_INTERVAL)
+        let max_age = get_max_report_age(timeout).max(MIN_REFRESH_INTERVAL);
+        is_short_timeout(timeout) && now.saturating_duration_since(self.refreshed_at) > max_age
     }
 }
 
@@ -83,6 +87,7 @@ pub(crate) struct ClusterClock {
     /// The highest that f + 1 of them reach.
     ordering_delay: Duration,
     requested_at: Instant,
+    refresh_interval: Duration,
     is_doubtful: bool,
 }
 
@@ -98,6 +103,7 @@ impl ClusterClock {
             ordering_delays: vec![Duration::ZERO; quorums.replica_count],
             ordering_delay: Duration::ZERO,
             requested_at: now,
+            refresh_interval: REFRESH_INTERVAL,
             is_doubtful: false,
         }
     }
@@ -149,9 +155,15 @@ impl ClusterClock {
         self.is_doubtful = true;
     }
 
+    /// Keeps the reports recent enough for calls with `timeout` from now on, however rare they are.
+    pub fn limit_refresh_interval(&mut self, timeout: Duration) {
+        self.refresh_interval =
+            (get_max_report_age(timeout) / 2).clamp(MIN_REFRESH_INTERVAL, self.refresh_interval);
+    }
+
     pub fn get_refresh_time(&self) -> Instant {
         let is_urgent = self.is_doubtful || self.median.is_none();
-        self.requested_at + if is_urgent { MIN_REFRESH_INTERVAL } else { REFRESH_INTERVAL }
+        self.requested_at + if is_urgent { MIN_REFRESH_INTERVAL } else { self.refresh_interval }
     }
 
     /// Returns whether to ask the replicas for their times now.

@@ -10,7 +10,6 @@ use selex_types::{Digest, ReplicaId, Timestamp};
 
 use super::congestion::refuse_call;
 use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
-use crate::clock::is_short_timeout;
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
@@ -55,19 +54,20 @@ impl<S: ResultSender> Tracker<S> {
         self.unsigned.insert((waiter.ends_at, self.arrival_count), (request, waiter));
     }
 
-    /// Returns whether the reports of the time are too old for a new call. It asks for new ones at half
-    /// that age, so that steady calls never wait.
+    /// Returns whether the reports of the time are too old for a new call. From now on they are
+    /// refreshed at half that age, so that later calls with its timeout do not wait.
     pub(super) fn needs_time_report(
         &mut self,
         request: &PreparedRequest,
         waiter: &Waiter<S>,
         now: Instant,
     ) -> bool {
-        let Some(sample) = self.clock.get_median() else { return false };
-        if sample.is_too_old(waiter.timeout / 2, now) && is_short_timeout(waiter.timeout) {
-            self.clock.mark_doubtful();
+        if waiter.order_by <= Some(now) {
+            return false;
         }
-        sample.is_too_old(waiter.timeout, now) && waiter.order_by > Some(now) && !request.was_sent()
+        self.clock.limit_refresh_interval(waiter.timeout);
+        self.clock.get_median().is_some_and(|sample| sample.is_too_old(waiter.timeout, now))
+            && !request.was_sent()
     }
 
     pub(super) fn handle_time(

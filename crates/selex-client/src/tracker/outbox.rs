@@ -125,7 +125,7 @@ impl Outbox {
         }
     }
 
-    fn push_marker(&mut self, now: Instant) {
+    pub fn push_marker(&mut self, now: Instant) {
         let newest = self.markers.back().map(|marker| marker.offset);
         if newest != Some(self.sent_bytes) && self.markers.len() < MAX_MARKER_COUNT {
             self.markers.push_back(Marker {

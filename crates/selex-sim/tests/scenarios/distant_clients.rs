@@ -74,3 +74,34 @@ fn steady_calls_succeed_if_the_round_trip_is_near_the_lifetime_of_an_attempt() {
         assert_eq!(count_failures(&mut cluster, &handles), 0, "{round_trip_ms} ms");
     }
 }
+
+#[test]
+fn occasional_short_calls_succeed_after_the_first() {
+    for (round_trip_ms, timeout_ms, interval_ms) in [(40, 100, 1700), (80, 200, 2800)] {
+        let mut cluster = start_distant_cluster(1, round_trip_ms);
+        let (interval, timeout) = (interval_ms * MILLISECOND, timeout_ms * MILLISECOND);
+        let handles = send_reads(&mut cluster, 10, interval, timeout);
+        assert_eq!(count_failures(&mut cluster, &handles[1..]), 0, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn attempts_are_short_again_after_an_idle_link_has_become_fast() {
+    let mut cluster = start_distant_cluster(1, 1400);
+    for _ in 0..2 {
+        let handles = send_reads(&mut cluster, 80, Duration::ZERO, 30 * SECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0);
+    }
+    cluster.set_client_link_delay(Duration::ZERO);
+    cluster.run_for(6 * SECOND);
+    cluster.get_replicas().iter().for_each(|replica| cluster.pause_replica(replica));
+    let handle = send_reads(&mut cluster, 1, Duration::ZERO, 30 * SECOND)[0];
+    for _ in 0..90 {
+        cluster.run_for(100 * MILLISECOND);
+        let deadline = cluster.get_submission(handle).request.body.get_deadline().unwrap();
+        let lifetime = deadline.duration_since(cluster.now());
+        assert!(lifetime <= 1100 * MILLISECOND, "the attempt lasts {lifetime:?}");
+    }
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
+    assert_eq!(count_failures(&mut cluster, &[handle]), 0);
+}

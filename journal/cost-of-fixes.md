@@ -11,6 +11,7 @@ checked without a violation. Each cell lists the runs in order.
 | | p50 / p99 in ms | 49/266, 49/303, 33/311 | 29/286, 49/276, 26/52 |
 | `peak`, seed 9102; 500ee50 | p50 / p99 in ms | 28/91, 29/72, 89/3,224 | 31/92, 111/316, 1,263/19,308 |
 | `peak` at a load of 0.95, 15 s, seed 9103; b8af123 | Accepted per second | 1,553, 831, 1,549 | 1,525, 1,607, 1,648 |
+| `many_objects`, seed 9201, with 1/16 of the replies checked; ae77b5c | p50 / p99 in ms | 62/118, 39/161, 47/272 | 56/126, 52/249, 41/78 |
 | `three_liars`, seed 9102; 500ee50 | p50 / p99 in ms | 22/45, 22/54, 22/53 | 22/57, 22/38, 22/47 |
 
 With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](K1-key-reused-for-another-object.md). After 30 s its nodes

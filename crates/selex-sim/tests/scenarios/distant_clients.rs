@@ -85,15 +85,39 @@ fn occasional_short_calls_succeed_after_the_first() {
     }
 }
 
+/// Shows the open part of journal/interfaces-1-occasional-short-calls.md.
+#[test]
+#[should_panic(expected = "the first call failed")]
+fn first_short_call_of_an_idle_client_succeeds() {
+    for idle_s in 1..=5 {
+        let mut cluster = start_distant_cluster(1, 40);
+        cluster.run_for(idle_s * SECOND);
+        let handles = send_reads(&mut cluster, 1, SECOND, 100 * MILLISECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "the first call failed");
+    }
+}
+
 #[test]
 fn attempts_are_short_again_after_an_idle_link_has_become_fast() {
+    assert_short_attempts_after(6 * SECOND);
+}
+
+/// Shows the open part of journal/interfaces-3-outdated-round-trip.md.
+#[test]
+#[should_panic(expected = "the attempt lasts")]
+fn attempts_are_short_as_soon_as_a_link_has_become_fast() {
+    assert_short_attempts_after(Duration::ZERO);
+}
+
+/// An outage begins `fast_period` after a slow link has become fast.
+fn assert_short_attempts_after(fast_period: Duration) {
     let mut cluster = start_distant_cluster(1, 1400);
     for _ in 0..2 {
         let handles = send_reads(&mut cluster, 80, Duration::ZERO, 30 * SECOND);
         assert_eq!(count_failures(&mut cluster, &handles), 0);
     }
     cluster.set_client_link_delay(Duration::ZERO);
-    cluster.run_for(6 * SECOND);
+    cluster.run_for(fast_period);
     cluster.get_replicas().iter().for_each(|replica| cluster.pause_replica(replica));
     let handle = send_reads(&mut cluster, 1, Duration::ZERO, 30 * SECOND)[0];
     for _ in 0..90 {

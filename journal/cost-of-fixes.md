@@ -10,6 +10,7 @@ checked without a violation. Each cell lists the runs in order.
 | | Disk bytes per request | 14,463, 14,459, 14,579 | 15,715, 15,573, 15,737 |
 | | p50 / p99 in ms | 49/266, 49/303, 33/311 | 29/286, 49/276, 26/52 |
 | `peak`, seed 9102; 500ee50 | p50 / p99 in ms | 28/91, 29/72, 89/3,224 | 31/92, 111/316, 1,263/19,308 |
+| `peak`, seed 9202; 152c2e4 | p50 / p99 in ms | 29/50, 30/50, 27/48 | 29/49, 31/87, 31/58 |
 | `peak` at a load of 0.95, 15 s, seed 9103; b8af123 | Accepted per second | 1,553, 831, 1,549 | 1,525, 1,607, 1,648 |
 | `many_objects`, seed 9201, with 1/16 of the replies checked; ae77b5c | p50 / p99 in ms | 62/118, 39/161, 47/272 | 56/126, 52/249, 41/78 |
 | `three_liars`, seed 9102; 500ee50 | p50 / p99 in ms | 22/45, 22/54, 22/53 | 22/57, 22/38, 22/47 |
@@ -17,5 +18,5 @@ checked without a violation. Each cell lists the runs in order.
 With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](K1-key-reused-for-another-object.md). After 30 s its nodes
 are nearly empty. A day's nodes have up to 64 KiB, so fetching them will cost more; that is not measured.
 
-The waits of `peak` are inconclusive. Only its first pair ran on a quiet host. In the others, the virtual cores waited 85 to 126 s for the host, against 5 and 9 s, and the workload runs near capacity.
+With seed 9202 the host was quiet, and `peak` had a higher p99 with the fixes in two of three pairs. Its waits with seed 9102 are inconclusive. Only its first pair ran on a quiet host. In the others, the virtual cores waited 85 to 126 s for the host, against 5 and 9 s, and the workload runs near capacity.
 The fixes were slower in both of those pairs, so a regression under scarce CPU time is not excluded. The runs at saturation show no loss of capacity.

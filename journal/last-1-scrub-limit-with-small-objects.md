@@ -1,0 +1,9 @@
+# last-1: the scrub's time limit fails a working replica with small objects
+
+**Found by** a model tester of recent fixes, as a regression of objects-4.
+
+**Symptom.** With 20,000 portfolios of 1 KB and reads of 1.5 ms, `scrub --replica 0 --timeout 1` failed after 19 s. The scrub needs 28 s.
+
+**Cause.** The limit sums the objects' sizes, but the background pass charges each at least 16 KiB.
+
+**Not fixed**, and without a test. Untried: count the same minimum.

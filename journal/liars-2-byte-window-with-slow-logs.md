@@ -49,3 +49,4 @@ Six seeds now lose 0 to 138 of 6,000 calls instead of 42 to 1,257. This was meas
 
 **Still open.** With 4 MiB always open, those seeds lose no call, so the window still causes the rest. An acknowledgement of each block, instead of one per 250 ms, is untried.
 `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` is the expected failure. If links of 1 Mbit/s are overloaded as well, all calls of up to 11 s fail in a row (before: 14 s).
+`results_continue_while_logs_are_slow_and_links_are_overloaded` is the expected failure for that.

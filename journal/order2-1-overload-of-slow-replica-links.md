@@ -15,3 +15,7 @@ Each other one restores 256 bytes. With six seeds, at most 1,918 to 2,190 calls 
 **Test.** `results_continue_while_links_of_1_mbit_are_overloaded`.
 
 **Cost.** A pause also looks like a queue, so a burst in the minute after it starts with smaller blocks. Each leader learns of its own link separately.
+
+**Order and false acknowledgements.** This follows from the source, and was not tested. All agreement frames share one FIFO lane of the transport and one mailbox queue per peer.
+Both drop only their oldest frames, so a response proves that earlier frames are no longer queued, but not that they arrived. The acknowledged time is the 2f-th latest of 3f peers' times.
+If the correct peers answer, f faulty ones therefore cannot move it outside their range. They can make it follow the f-th fastest correct link, or the slowest.

@@ -58,4 +58,9 @@ the first after 50 s, while the view timeout adapted, and the others after 10 to
 
 **Cost.** A block's time precedes its finalization by all of its log writes, where the lead used to hide a part.
 
-**Still open.** With writes of seconds, the status can show single replicas as catching up or repairing. The simulator does not reproduce that with writes of 3 s, idle or under load, so it has no test.
+**Still open.** With writes of seconds, the status can show single replicas as catching up or repairing. On real processes with writes of 1 to 2.5 s, three idle runs never did.
+Four runs with about one call per second all did, in 23 to 85 of 528 sampled states, and three of them also showed a demoted replica. No fix was tried.
+
+The likely cause is not confirmed. A finalization takes effect only once the replica's own vote is durable, so its peers can make a checkpoint of those blocks stable first.
+They then lack its checkpoint vote, and report it as repairing. If it installs their checkpoint, it is not ready until its next block, which takes seconds.
+The simulator does not reproduce it with writes of 3 s, or of 1 to 1.5 s under load, so it has no test.

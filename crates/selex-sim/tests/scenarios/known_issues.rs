@@ -5,7 +5,8 @@ use selex_types::{AccessMode, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
 use crate::slow_ordering::{
-    count_errors, delay_log_writes, send_calls, start_cluster_with_short_attempts,
+    assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
+    start_cluster_with_short_attempts,
 };
 use crate::stalls::expire_watchdogs;
 use crate::*;
@@ -72,4 +73,11 @@ fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
     delay_log_writes(&mut cluster, 400 * MILLISECOND);
     let failure_count = count_errors(send_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND).0);
     assert!(failure_count == 0, "{failure_count} of 6000 calls failed");
+}
+
+/// See journal/liars-2-byte-window-with-slow-logs.md.
+#[test]
+#[should_panic(expected = "calls in a row failed")]
+fn results_continue_while_logs_are_slow_and_links_are_overloaded() {
+    assert_results_continue_on_overloaded_links(400 * MILLISECOND);
 }

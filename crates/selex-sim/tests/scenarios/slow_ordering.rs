@@ -201,8 +201,13 @@ fn most_calls_meet_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
 
 #[test]
 fn results_continue_while_links_of_1_mbit_are_overloaded() {
+    assert_results_continue_on_overloaded_links(Duration::ZERO);
+}
+
+pub(crate) fn assert_results_continue_on_overloaded_links(log_write_delay: Duration) {
     let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
     let mut cluster = start_cluster_with_short_attempts(hardware);
+    delay_log_writes(&mut cluster, log_write_delay);
     let (calls, _) = send_calls(&mut cluster, 30_000, MILLISECOND, 5 * SECOND);
     let failure_runs = calls.split(|call| call.accepted.is_some());
     let failure_count = failure_runs.map(<[_]>::len).max().unwrap();

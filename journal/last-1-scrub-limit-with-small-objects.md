@@ -6,4 +6,8 @@
 
 **Cause.** The limit sums the objects' sizes, but the background pass charges each at least 16 KiB.
 
-**Not fixed**, and without a test. Untried: count the same minimum.
+**Fix.** The limit and the background pass share that minimum.
+
+**Test.** `time_limit_allows_a_random_read_for_each_small_object`. The tester's case failed after 19 s before the fix, and is verified after 28 s with it.
+
+**Cost.** A faulty replica can hold `scrub --replica` for 8 ms per object: 4.5 hours with 2 million small ones.

@@ -27,6 +27,8 @@ pub const MAX_COMPANION_COUNT: u8 = 16;
 pub const TABLE_NODE_BYTES: usize = 1 << 20;
 /// The same for a node of a client's key index, which executors usually have to fetch.
 pub const KEY_INDEX_NODE_BYTES: usize = 64 << 10;
+/// The least that a read counts for in a scrub: about the cost of a random one.
+pub const MIN_SCRUB_BYTES: u64 = 16 << 10;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 

@@ -6,9 +6,10 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use selex_client::Client;
-use selex_types::limits::MAX_OBJECT_BYTES;
+use selex_types::limits::{MAX_OBJECT_BYTES, MIN_SCRUB_BYTES};
 use selex_types::{
-    LocalTime, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus, Sequence, SizeClass,
+    LocalTime, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus, Sequence,
+    SizeClass,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -129,7 +130,7 @@ async fn wait_for_time_limit<Estimate: Future<Output = anyhow::Result<u64>>>(
     };
     tokio::time::sleep(Duration::from_secs(byte_count / MIN_SCRUB_BYTES_PER_SECOND)).await;
     format!(
-        "it has not finished in {:.0?}, and the cluster has about {byte_count} bytes",
+        "it has not finished in {:.0?}, and a pass over the cluster's data counts as about {byte_count} bytes",
         started_at.elapsed()
     )
 }
@@ -140,10 +141,8 @@ async fn estimate_stored_bytes(
     client: &Client,
 ) -> anyhow::Result<u64> {
     let checkpoint = administrator.connect()?.fetch_checkpoint(Sequence(0)).await?;
-    let object_sizes = checkpoint.snapshot.iter_objects().map(|entry| match entry.size_class {
-        SizeClass::UNKNOWN if entry.object.is_ordinary() => MAX_OBJECT_BYTES as u64,
-        class => class.get_byte_count(),
-    });
+    let objects = checkpoint.snapshot.iter_objects();
+    let object_sizes = objects.map(|entry| estimate_read_bytes(entry.object, entry.size_class));
     let quorums = client.watch_membership().borrow().quorums();
     let queries =
         quorums.all().iter().map(|replica| client.get_replica_status(replica, QUERY_TIMEOUT));
@@ -152,6 +151,14 @@ async fn estimate_stored_bytes(
     history_sizes.sort_unstable();
     let history_bytes = history_sizes.into_iter().nth_back(quorums.max_faults()).unwrap_or(0);
     Ok(history_bytes.saturating_add(object_sizes.sum()))
+}
+
+/// Returns what the read of an object counts for in a worker's background pass.
+fn estimate_read_bytes(object: ObjectId, size_class: SizeClass) -> u64 {
+    match size_class {
+        SizeClass::UNKNOWN if object.is_ordinary() => MAX_OBJECT_BYTES as u64,
+        class => class.get_byte_count().max(MIN_SCRUB_BYTES),
+    }
 }
 
 /// Returns the text of a success. Fails if the scrub or the recovery makes no progress for `timeout`.
@@ -229,6 +236,13 @@ fn describe_repairs(initial: &ReplicaStatus, latest: &ReplicaStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_limit_allows_a_random_read_for_each_small_object() {
+        let byte_count = estimate_read_bytes(ObjectId(1), SizeClass::from_byte_count(1000));
+        let read_time = Duration::from_secs(byte_count) / MIN_SCRUB_BYTES_PER_SECOND as u32;
+        assert!(read_time >= Duration::from_millis(8), "{read_time:?}");
+    }
 
     #[tokio::test]
     async fn failed_estimate_is_repeated() {

@@ -1,13 +1,11 @@
 //! Verifies what the next start would read: the pages and the journal, on the device and by path.
 
+use selex_types::limits::MIN_SCRUB_BYTES;
 use selex_types::{ObjectId, ObjectVersion};
 
 use super::{Loaded, ObjectStore};
 use crate::error::Result;
 use crate::journal::FrameRange;
-
-/// The least that a read counts for against a scrub's budget: about the cost of a random one.
-const MIN_SCRUB_BYTES: u64 = 16 << 10;
 
 /// A pass through the frames that the journal had at the pass's first step.
 #[derive(Debug, Default)]

@@ -6,6 +6,7 @@ mod application;
 mod chain;
 mod clocks;
 mod cluster;
+mod delayed_votes;
 mod dependencies;
 pub mod disk;
 mod leaders;

@@ -1,7 +1,7 @@
 //! Open bugs. Each test asserts the correct behavior, and expects that assertion to fail.
 
 use selex_sim::{Damage, Hardware, Operation};
-use selex_types::{AccessMode, Failure};
+use selex_types::{AccessMode, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
 use crate::slow_ordering::{
@@ -18,7 +18,12 @@ fn request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss()
     let (mut cluster, intact) = (start_cluster_after_checkpoint(10_000), ObjectId(8));
     cluster.lose_object(OBJECT);
     cluster.submit_operation(CLIENT, Operation::new(AccessMode::Write, [intact, OBJECT]));
-    cluster.run_for(10 * MILLISECOND);
+    // The seed decides how long the ordering takes.
+    let has_request =
+        |block: &Block| !BlockPayload::decode(&block.payload).unwrap().requests.is_empty();
+    while !cluster.get_final_blocks().iter().any(has_request) {
+        cluster.run_for(MILLISECOND / 10);
+    }
     cut_power(&mut cluster);
     cluster.wait_for_checkpoint();
     let result = cluster.call_operation(CLIENT, Operation::write(intact));

@@ -30,6 +30,8 @@ pub enum Ending {
     Reply,
     Error,
     Panic,
+    /// A reply after each written object is set to zeros, so that it can get an earlier digest again.
+    ReplyAfterReset,
 }
 
 impl Operation {
@@ -115,10 +117,15 @@ impl Service for DigestService {
                     if has_tail { last_offset } else { offset % (last_offset + 1) },
                     &digest,
                 );
+                if let Ending::ReplyAfterReset = operation.ending {
+                    object.write_at(0, &vec![0; object.len()]);
+                }
             }
         }
         match operation.ending {
-            Ending::Reply => Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len())),
+            Ending::Reply | Ending::ReplyAfterReset => {
+                Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len()))
+            }
             Ending::Error => Err(format!("error {}", digest[0])),
             // Unlike `panic!`, this prints nothing.
             Ending::Panic => std::panic::resume_unwind(Box::new(())),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use selex_service::add_key_tables;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
-use selex_sim::{Operation, RequestHandle};
+use selex_sim::{Ending, Operation, RequestHandle};
 use selex_types::{
     AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, Plan,
     RequestOptions, Revision, Sequence,
@@ -123,10 +123,12 @@ fn lost_version_does_not_return_through_an_older_one_with_its_digest() {
         let is_neighbor =
             |&object: &ObjectId| object != OBJECT && cluster.get_maintainers(object) == maintainers;
         let neighbor = (0..40).map(ObjectId).find(is_neighbor).unwrap();
+        let reset = Operation { ending: Ending::ReplyAfterReset, ..Operation::write(neighbor) };
+        cluster.call_operation(CLIENT, reset.clone()).unwrap();
+        cluster.wait_for_checkpoint();
         let transfer = Operation::new(AccessMode::Write, [OBJECT, neighbor]);
-        cluster
-            .call_operation(CLIENT, Operation { ending: selex_sim::Ending::Error, ..transfer })
-            .unwrap_err();
+        cluster.call_operation(CLIENT, transfer).unwrap();
+        cluster.call_operation(CLIENT, reset).unwrap();
         cluster.run_for(SECOND);
         cluster.lose_object(OBJECT);
         restart_replicas(&mut cluster, maintainers, DataLoss::None);
@@ -199,7 +201,7 @@ fn false_missing_statements_are_not_amplified() {
 #[test]
 fn lost_outcome_does_not_spread_through_the_key_index() {
     let mut cluster = start_cluster_after_checkpoint(1);
-    let rejected = Operation { ending: selex_sim::Ending::Error, ..Operation::write(OBJECT) };
+    let rejected = Operation { ending: Ending::Error, ..Operation::write(OBJECT) };
     let operations = [
         Operation::write(OBJECT),
         rejected,
@@ -254,7 +256,7 @@ fn key_index_is_rebuilt_for_each_kind_of_certified_result() {
         let mut cluster = Cluster::start(Options { worker_count, ..options });
         cluster.wait_for_checkpoint();
         let write = Operation::write(OBJECT);
-        let rejected = Operation { ending: selex_sim::Ending::Error, ..write.clone() };
+        let rejected = Operation { ending: Ending::Error, ..write.clone() };
         let operations = [write, rejected, Operation::read(OBJECT)];
         // The second round repeats each key, and the third reuses it for another operation.
         for offset in [0, 0, 1] {
@@ -492,14 +494,53 @@ fn lose_key_index_after_writes(objects: &[ObjectId]) -> Cluster {
     cluster
 }
 
+/// The coordinators keep the receipts.
+fn restart_all_workers(cluster: &mut Cluster) {
+    for replica in cluster.get_replicas().iter() {
+        for worker in cluster.get_workers(replica) {
+            cluster.crash_worker(replica, worker);
+        }
+        cluster.resume_replica(replica);
+    }
+}
+
+/// Sends writes of [`OBJECT`] and [`OTHER_OBJECT`] that change nothing, between writes that change
+/// only the latter. Then [`OBJECT`] is lost.
+fn assert_unchanged_objects_survive(ending: Ending) {
+    for (max_faults, worker_count) in [(1, 1), (1, 2), (3, 1)] {
+        for is_keyed in [false, true] {
+            let options = Options { checkpoint_interval_ms: 10_000, ..Options::new(max_faults) };
+            let mut cluster = Cluster::start(Options { worker_count, ..options });
+            cluster.wait_for_checkpoint();
+            // The second round repeats each key.
+            for index in (0..4).cycle().take(8) {
+                let mut objects = [OBJECT, OTHER_OBJECT];
+                objects.rotate_left(index % 2);
+                let transfer = Operation { ending, ..Operation::new(AccessMode::Write, objects) };
+                let handle = match is_keyed {
+                    true => cluster.submit_with_key(CLIENT, transfer, &index.to_string()),
+                    false => cluster.submit_operation(CLIENT, transfer),
+                };
+                cluster.wait_for_answer(handle);
+                cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT)).unwrap();
+            }
+            cluster.run_for(SECOND);
+            cluster.lose_object(OBJECT);
+            restart_all_workers(&mut cluster);
+            assert_only_lost(&mut cluster, &[OBJECT]);
+        }
+    }
+}
+
+#[test]
+fn other_objects_of_a_certified_rejection_survive_the_loss_of_an_input() {
+    assert_unchanged_objects_survive(Ending::Error);
+}
+
 #[test]
 fn objects_of_certified_requests_survive_the_loss_of_their_key_index() {
     let mut cluster = lose_key_index_after_writes(&[OBJECT, OBJECT, OTHER_OBJECT]);
-    // The coordinators keep the receipts.
-    for replica in cluster.get_replicas().iter() {
-        cluster.crash_worker(replica, cluster.get_workers(replica)[0]);
-        cluster.resume_replica(replica);
-    }
+    restart_all_workers(&mut cluster);
     cluster.wait_for_checkpoint();
     let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
     cluster.call_operation(CLIENT, transfer).unwrap();

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use selex_config::ProcessId;
 use selex_replica::{Faults, allocate_ports, set_faults};
 use selex_types::{ObjectId, ObjectVersion, ReplicaId, Sequence};
 use serde_json::Value;
@@ -27,11 +28,16 @@ pub fn destroy_replicas(workspace: &Workspace) {
 
 /// Deletes every copy of `object` from four stopped replicas.
 pub fn delete_object(workspace: &Workspace, object: ObjectId) {
-    let key = ObjectVersion { object, version: Sequence(u64::MAX) };
-    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
-        store.prune_older_versions(&[key]).unwrap();
-        store.sync().unwrap();
+    for replica in (0..4).map(ReplicaId) {
+        delete_copy(workspace, ProcessId::coordinator(replica), object);
     }
+}
+
+/// Deletes every version of `object` from the store of the stopped `process`.
+pub fn delete_copy(workspace: &Workspace, process: ProcessId, object: ObjectId) {
+    let store = workspace.open_process_store(process);
+    store.prune_older_versions(&[ObjectVersion { object, version: Sequence(u64::MAX) }]).unwrap();
+    store.sync().unwrap();
 }
 
 pub fn write_host_list(workspace: &Workspace) {

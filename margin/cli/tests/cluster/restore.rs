@@ -2,10 +2,14 @@
 
 use std::fs;
 
+use selex_config::ProcessId;
 use selex_operations::Backup;
-use selex_types::Digest;
+use selex_replica::allocate_ports;
+use selex_types::{Digest, ReplicaId, WorkerId};
 
-use crate::backup::{complete_archive, delete_object, destroy_replicas, write_host_list};
+use crate::backup::{
+    complete_archive, delete_copy, delete_object, destroy_replicas, write_host_list,
+};
 use crate::common::Workspace;
 
 const SOURCES: &str = "--backup backup --archive archive --source-cluster source";
@@ -96,4 +100,63 @@ fn restore_names_omitted_objects_and_repeats_no_request_whose_key_they_had() {
     workspace.assert_error(keyed_deposit, "may have used the idempotency key");
     assert_eq!(workspace.call_operation("get_margin 51")["margin"], deposit["margin"]);
     workspace.call_operation("adjust_collateral 51 --amount 7 --idempotency-key second");
+}
+
+/// Sends `transfer`, which names the portfolios 50 and 51 and changes neither, and then loses every copy
+/// of portfolio 50. The coordinators keep the receipts, and usually no checkpoint covers the request.
+fn assert_other_portfolio_survives(transfer: impl Fn(&Workspace)) {
+    let workspace = Workspace::new();
+    let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\nworkers = ['127.0.0.1']\n".repeat(4);
+    let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(32).unwrap());
+    fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
+    workspace.run_command("init --hosts hosts.toml");
+    let mut config = workspace.get_directory().load_cluster().unwrap();
+    config.parameters.checkpoint_interval_ms = 5000;
+    workspace.get_directory().save_cluster(&config).unwrap();
+    for replica in 0..4 {
+        workspace.run_command(&format!("load --replica {replica}"));
+        workspace.run_command(&format!("load --replica {replica} --worker 1"));
+    }
+    let mut cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    let lost_margin = workspace.call_operation("get_margin 50")["margin"].clone();
+    // It returns just after a checkpoint.
+    workspace.run_command("backup --output backup");
+    transfer(&workspace);
+    let keyed_deposit = "adjust_collateral 51 --amount 7 --idempotency-key deposit";
+    let deposit = workspace.call_operation(keyed_deposit);
+
+    let workers = [0, 1, 2, 3].map(|replica| ProcessId::worker(ReplicaId(replica), WorkerId(1)));
+    let object = selex_margin::get_portfolio_object(&"50".parse().unwrap());
+    for worker in workers {
+        cluster.kill(worker).unwrap();
+        delete_copy(&workspace, worker, object);
+    }
+    workers.into_iter().for_each(|worker| cluster.restart(worker).unwrap());
+    let reply = workspace.call_operation("get_margin 51");
+    assert_eq!(reply["margin"], deposit["margin"]);
+    workspace.assert_error("call --timeout 60 get_margin 50", "lost");
+    workspace.assert_error("backup --output partial", &format!("lacks the objects {object},"));
+    let sequence = &reply["sequence"];
+    workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+    cluster.check_processes().unwrap();
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let output = workspace.run_command(&format!("audit {SOURCES}"));
+    assert!(output.contains("every outcome matches"), "{output}");
+    workspace.run_command(&format!("restore {SOURCES} --replicas 4"));
+    let _cluster = workspace.start_cluster();
+    transfer(&workspace);
+    workspace.call_operation(keyed_deposit);
+    assert_eq!(workspace.call_operation("get_margin 50")["margin"], lost_margin);
+    assert_eq!(workspace.call_operation("get_margin 51")["margin"], deposit["margin"]);
+}
+
+#[test]
+fn rejected_transfer_loses_no_intact_portfolio_and_a_restore_returns_the_lost_one() {
+    assert_other_portfolio_survives(|workspace| {
+        let transfer = "transfer_position 51 50 --instrument 999999 --quantity 1";
+        workspace.assert_error(&format!("call {transfer} --idempotency-key first"), "999999");
+    });
 }

@@ -75,8 +75,11 @@ impl Workspace {
 
     /// Opens the object store of a stopped replica that has no separate workers.
     pub fn open_object_store(&self, replica: u8) -> ObjectStore {
-        let (directory, process) =
-            (self.get_directory(), ProcessId::coordinator(ReplicaId(replica)));
+        self.open_process_store(ProcessId::coordinator(ReplicaId(replica)))
+    }
+
+    pub fn open_process_store(&self, process: ProcessId) -> ObjectStore {
+        let directory = self.get_directory();
         let path = directory.list_data_directories(process).unwrap().remove(0).join("objects");
         ObjectStore::open(&path, directory.load_cluster().unwrap().parameters.bucket_count).unwrap()
     }

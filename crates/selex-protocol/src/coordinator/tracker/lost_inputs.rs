@@ -7,7 +7,8 @@
 
 use selex_types::NoResultCause::{InputLost, LossCertified, ResultLost};
 use selex_types::{
-    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Sequence, TaskMode,
+    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Revision, Sequence,
+    TaskMode,
 };
 
 use super::log::{Execution, Purpose};
@@ -26,11 +27,16 @@ pub(super) struct LostInput {
 
 impl StoredRequest {
     /// Returns the mode that gives each output of the trusted outcome whose previous version exists,
-    /// although inputs are lost. There is none if the service has used a lost input.
+    /// although inputs are lost. There is none if only an execution gives an output.
     pub fn find_rebuild_mode(&self, lacks_service_input: bool) -> Option<TaskMode> {
         let outcome = self.tally.get_trusted()?;
+        let body = &self.request.request.body;
+        // Before this revision, only an execution inserts a rejection into a key table.
+        let needs_execution =
+            body.get_idempotency_key().is_some() && body.get_revision() < Revision::R2;
         match outcome.result {
-            Ok(_) | Err(Failure::Service(_)) if lacks_service_input => None,
+            Ok(_) if lacks_service_input => None,
+            Err(Failure::Service(_)) if lacks_service_input && needs_execution => None,
             Ok(_) => Some(TaskMode::RebuildSuccess(Box::new(outcome.clone()))),
             Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome.clone()))),
         }

@@ -32,6 +32,8 @@ pub enum Ending {
     Panic,
     /// A reply after each written object is set to zeros, so that it can get an earlier digest again.
     ReplyAfterReset,
+    /// A reply that leaves the declared writes unchanged.
+    ReplyWithoutWrites,
 }
 
 impl Operation {
@@ -107,7 +109,7 @@ impl Service for DigestService {
         let visible = (context.sequence, context.time, context.caller, payload, inputs);
         let digest = Digest::of_value("selex simulation", &visible).0;
         for (object, access) in objects.iter_mut().zip(&operation.accesses) {
-            if access.is_write() {
+            if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
                 let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
                 object.resize(byte_count.max(digest.len()));
                 let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
@@ -123,7 +125,7 @@ impl Service for DigestService {
             }
         }
         match operation.ending {
-            Ending::Reply | Ending::ReplyAfterReset => {
+            Ending::Reply | Ending::ReplyAfterReset | Ending::ReplyWithoutWrites => {
                 Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len()))
             }
             Ending::Error => Err(format!("error {}", digest[0])),

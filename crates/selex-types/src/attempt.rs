@@ -22,9 +22,9 @@ pub enum TaskMode {
     /// Like `Fail` with [`Failure::ObjectLost`], although up to f replicas may have had a result. It
     /// gives [`Failure::OutcomeLost`] instead if every object of the service that it writes is lost.
     FailOrLose(ObjectId),
-    /// Of the outputs of this trusted outcome, produce only the key index node, without a call of the
-    /// service. It needs no other input than that node's previous version.
-    RebuildKeyIndex(Box<Outcome>),
+    /// Of the outputs of this trusted outcome, produce only the key index node and those that have
+    /// the digests of their previous versions, without a call of the service.
+    RebuildUnchanged(Box<Outcome>),
     /// Of the outputs of this trusted outcome, which is a failure, produce those whose previous
     /// versions exist. Inputs that were lost after the outcome do not change it.
     RebuildFailure(Box<Outcome>),
@@ -139,7 +139,7 @@ impl AttemptHistory {
             TaskMode::Retry => self.is_abandoned,
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
-            | TaskMode::RebuildKeyIndex(_)
+            | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
             | TaskMode::RebuildSuccess(_) => false,
         }
@@ -154,7 +154,7 @@ impl AttemptHistory {
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
-            | TaskMode::RebuildKeyIndex(_)
+            | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
             | TaskMode::RebuildSuccess(_) => false,
         };

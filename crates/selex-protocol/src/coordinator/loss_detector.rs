@@ -92,9 +92,16 @@ impl LostVersions {
         self.find_last_applied(key).is_some()
     }
 
-    /// Returns whether a task for `producer` gives its version of `object`.
-    fn is_rebuildable(&self, producer: &StoredRequest, object: ObjectId) -> bool {
-        let follows_from_predecessor = object.is_key_index_node()
+    /// Returns whether a task for `producer` gives its version of `object`. `is_unchanged` says that
+    /// this version has the digest of its predecessor.
+    fn is_rebuildable(
+        &self,
+        producer: &StoredRequest,
+        object: ObjectId,
+        is_unchanged: bool,
+    ) -> bool {
+        let follows_from_predecessor = is_unchanged
+            || object.is_key_index_node()
             || producer.find_rebuild_mode(self.lacks_service_input(producer)).is_some();
         let mut needed = producer
             .iter_inputs()
@@ -359,7 +366,12 @@ impl LossDetector {
     ) {
         let Some(entry) = log.find_entry(context, key) else { return };
         let has_bytes = entry.digest != Digest::LOST;
-        let is_rebuildable = |producer| self.lost.is_rebuildable(producer, key.object);
+        let is_rebuildable = |producer| {
+            // A loss is final, so the search waits until the overwritten digest is known.
+            let overwritten = log.find_overwritten_digest(context, producer, key.object);
+            let is_unchanged = overwritten.is_none_or(|digest| digest == entry.digest);
+            self.lost.is_rebuildable(producer, key.object, is_unchanged)
+        };
         if self.lost.contains(key)
             || (has_bytes && log.get(key.version).is_some_and(is_rebuildable))
         {

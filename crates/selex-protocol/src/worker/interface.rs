@@ -205,10 +205,9 @@ impl Execution {
             &TaskMode::FailOrLose(object) => {
                 find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
             }
-            TaskMode::RebuildKeyIndex(outcome) => {
-                return self.rebuild_key_index(service, &context, Outcome::clone(outcome));
-            }
-            TaskMode::RebuildFailure(outcome) | TaskMode::RebuildSuccess(outcome) => {
+            TaskMode::RebuildUnchanged(outcome)
+            | TaskMode::RebuildFailure(outcome)
+            | TaskMode::RebuildSuccess(outcome) => {
                 return self.rebuild_outputs(service, &context, Outcome::clone(outcome));
             }
             _ => self.task.rejection.as_deref().cloned(),
@@ -257,26 +256,6 @@ impl Execution {
             && writes.all(|object| self.lost_inputs.iter().any(|&(lost, _)| lost == object))
     }
 
-    /// A node with another digest contradicts `outcome`, as a wrong execution would.
-    fn rebuild_key_index(
-        &self,
-        service: &dyn Service,
-        context: &Context,
-        mut outcome: Outcome,
-    ) -> ExecutionOutput {
-        let Task { sequence, ref payload, ref plan, .. } = self.task;
-        let mut versions = Vec::new();
-        if self.lost_inputs.is_empty()
-            && let Some((index, node)) =
-                rebuild_key_index(service, context, payload, plan, &self.inputs, &outcome)
-            && let Some(object) = plan.iter_writes().nth(index)
-        {
-            outcome.write_digests[index] = node.digest();
-            versions.push((ObjectVersion { object, version: sequence }, node));
-        }
-        self.create_imposed_output(outcome, versions)
-    }
-
     /// An output with another digest contradicts `outcome`, as a wrong execution would.
     fn rebuild_outputs(
         &self,
@@ -285,18 +264,25 @@ impl Execution {
         mut outcome: Outcome,
     ) -> ExecutionOutput {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
-        let (_, mut outputs) = match outcome.result.clone() {
-            Err(failure) => abort_request(service, context, payload, plan, &self.inputs, failure),
+        let execution = match outcome.result.clone() {
+            _ if matches!(self.task.mode, TaskMode::RebuildUnchanged(_)) => None,
+            Err(failure) => {
+                Some(abort_request(service, context, payload, plan, &self.inputs, failure))
+            }
             // The key of a success was new, as it is in an empty index.
             Ok(_) if self.lost_inputs.iter().all(|(lost, _)| lost.is_key_index_node()) => {
-                run_request(service, context, payload, plan, &self.inputs)
+                Some(run_request(service, context, payload, plan, &self.inputs))
             }
-            Ok(_) => return self.create_imposed_output(outcome, Vec::new()),
+            Ok(_) => None,
+        };
+        let mut outputs: Vec<_> = match execution {
+            Some((_, outputs)) => outputs.into_iter().map(Some).collect(),
+            None => plan.iter_writes().map(|_| None).collect(),
         };
         if let Some((index, node)) =
             rebuild_key_index(service, context, payload, plan, &self.inputs, &outcome)
         {
-            outputs[index] = node;
+            outputs[index] = Some(node);
         }
         let writes = plan.accesses.iter().zip(&self.inputs).filter(|(access, _)| access.is_write());
         let mut versions = Vec::new();
@@ -304,9 +290,12 @@ impl Execution {
             writes.zip(outputs).zip(&mut outcome.write_digests)
         {
             let object = access.object;
-            if *digest != Digest::LOST && self.lost_inputs.iter().all(|&(lost, _)| lost != object) {
-                // A table that is lost by now may have had the key, so that nothing was inserted.
-                let output = if input.digest() == *digest { input.clone() } else { output };
+            // A table that is lost by now may have had the key, so that nothing was inserted.
+            let output = if input.digest() == *digest { Some(input.clone()) } else { output };
+            if let Some(output) = output
+                && *digest != Digest::LOST
+                && self.lost_inputs.iter().all(|&(lost, _)| lost != object)
+            {
                 *digest = output.digest();
                 versions.push((ObjectVersion { object, version: sequence }, output));
             }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
     Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
-    TaskInput, TaskMode,
+    TaskInput,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -108,16 +108,6 @@ fn iter_input_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {
     })
 }
 
-fn omit_unused_inputs(task: &mut Task) {
-    if let TaskMode::RebuildKeyIndex(_) = task.mode {
-        for (access, input) in task.plan.accesses.iter().zip(&mut task.inputs) {
-            if !(access.is_write() && access.object.is_key_index_node()) {
-                *input = TaskInput::Absent;
-            }
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct Scheduler {
     thread_count: usize,
@@ -142,13 +132,12 @@ impl Scheduler {
         Self { thread_count: thread_count.max(1), ..Self::default() }
     }
 
-    pub fn add_task(&mut self, now: LocalTime, mut task: Task) {
+    pub fn add_task(&mut self, now: LocalTime, task: Task) {
         let sequence = task.sequence;
         assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
         if self.is_pending(sequence) {
             return;
         }
-        omit_unused_inputs(&mut task);
         let rank = Rank { yields_through: sequence, ..Rank::of_task(&task) };
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);

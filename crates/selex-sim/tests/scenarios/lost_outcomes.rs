@@ -527,7 +527,12 @@ fn assert_unchanged_objects_survive(ending: Ending) {
             cluster.run_for(SECOND);
             cluster.lose_object(OBJECT);
             restart_all_workers(&mut cluster);
-            assert_only_lost(&mut cluster, &[OBJECT]);
+            cluster.wait_for_checkpoint();
+            cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT)).unwrap();
+            // A keyed success has also changed the table of its first object, which is lost.
+            if !(is_keyed && matches!(ending, Ending::ReplyWithoutWrites)) {
+                assert_only_lost(&mut cluster, &[OBJECT]);
+            }
         }
     }
 }
@@ -535,6 +540,11 @@ fn assert_unchanged_objects_survive(ending: Ending) {
 #[test]
 fn other_objects_of_a_certified_rejection_survive_the_loss_of_an_input() {
     assert_unchanged_objects_survive(Ending::Error);
+}
+
+#[test]
+fn unchanged_objects_of_a_certified_success_survive_the_loss_of_an_input() {
+    assert_unchanged_objects_survive(Ending::ReplyWithoutWrites);
 }
 
 #[test]

@@ -160,3 +160,16 @@ fn rejected_transfer_loses_no_intact_portfolio_and_a_restore_returns_the_lost_on
         workspace.assert_error(&format!("call {transfer} --idempotency-key first"), "999999");
     });
 }
+
+#[test]
+fn declined_transfer_loses_no_intact_portfolio_and_a_restore_returns_the_lost_one() {
+    assert_other_portfolio_survives(|workspace| {
+        let transfer = "transfer_position 50 51 --instrument 0 --quantity 1000000000";
+        let arguments = format!("call {transfer} --idempotency-key first");
+        let output = workspace.create_command(&arguments).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains("insufficient_position"),
+            "{output:?}"
+        );
+    });
+}

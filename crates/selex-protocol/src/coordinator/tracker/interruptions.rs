@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use selex_types::{
     AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, Failure, LocalTime,
-    NoResultCause, ObjectId, PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+    NoResultCause, PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -154,9 +154,9 @@ impl RequestTracker {
             return imposed_mode;
         }
         match self.interruptions.get(&sequence) {
-            _ if self.lost_inputs.contains_key(&sequence) => trusted
-                .filter(|_| stored.request.plan.iter_writes().any(ObjectId::is_key_index_node))
-                .map(|outcome| TaskMode::RebuildKeyIndex(Box::new(outcome.clone()))),
+            _ if self.lost_inputs.contains_key(&sequence) => {
+                trusted.map(|outcome| TaskMode::RebuildUnchanged(Box::new(outcome.clone())))
+            }
             Some(interruption) => {
                 (interruption.phase == Phase::Retrying).then_some(TaskMode::Retry)
             }

@@ -12,7 +12,7 @@ use selex_types::{
 };
 
 use super::log::{Execution, Purpose};
-use super::{RequestTracker, StoredRequest};
+use super::{RequestLog, RequestTracker, StoredRequest};
 use crate::coordinator::loss_detector::LostVersions;
 use crate::coordinator::{Context, Outbox};
 
@@ -39,6 +39,21 @@ impl StoredRequest {
             Err(Failure::Service(_)) if lacks_service_input && needs_execution => None,
             Ok(_) => Some(TaskMode::RebuildSuccess(Box::new(outcome.clone()))),
             Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome.clone()))),
+        }
+    }
+}
+
+impl RequestLog {
+    /// Returns the digest of the version of `object` that `stored` overwrites, once it is trusted.
+    pub fn find_overwritten_digest(
+        &self,
+        context: &Context,
+        stored: &StoredRequest,
+        object: ObjectId,
+    ) -> Option<Digest> {
+        match stored.iter_inputs().find(|input| input.object == object) {
+            Some(input) => Some(self.find_entry(context, input)?.digest),
+            None => Some(Object::default().digest()),
         }
     }
 }
@@ -169,9 +184,8 @@ impl RequestTracker {
     /// Returns the write digests of an outcome that changes nothing. The inputs are certified.
     fn list_overwritten_digests(&self, context: &Context, stored: &StoredRequest) -> Vec<Digest> {
         let find_digest = |object| {
-            let input = stored.iter_inputs().find(|input| input.object == object);
-            let entry = input.and_then(|input| self.log.find_entry(context, input));
-            entry.map_or_else(|| Object::default().digest(), |entry| entry.digest)
+            let digest = self.log.find_overwritten_digest(context, stored, object);
+            digest.unwrap_or_else(|| Object::default().digest())
         };
         stored.request.plan.iter_writes().map(find_digest).collect()
     }

@@ -18,21 +18,36 @@ A restore with the archive brings the objects back.
 
 **Expected to fail:** `object_survives_the_loss_of_a_key_index_and_of_all_receipts`.
 
-## An attempt with fingerprints, which is not merged
+## An attempt with fingerprints, which failed
 
-It passed its tests only after the code freeze.
+**Design.** Each replica states its outcome fingerprint, a CRC-32 that omits the index. Once all replicas have made a statement and f + 1 fingerprints are equal, a further task mode executes the request
+with an empty node, and keeps the outcome only if it has that fingerprint. Otherwise the request gets `OutcomeLost`. The node gets `Digest::LOST`, and a restore adopts the recorded size classes of such an outcome.
 
-**Design.** Each replica states its outcome fingerprint, which omits the index. If f + 1 are equal, a further task mode executes the request with an empty node, and keeps
-the outcome only if it has that fingerprint. The node gets `Digest::LOST`, and a restore adopts the recorded size classes of such an outcome.
-
-**Result.** The test above passed, as did a new one with a repeat, a conflict, three power losses and a replica with false statements. So did all 279 scenarios of the simulator,
+**With a liar that tells everyone the same,** the test above passed, as did one with a repeat, a conflict and three power losses. So did all 279 scenarios of the simulator,
 whose oracle had to accept `Digest::LOST` for a lost node in any outcome, and `OutcomeLost` for a later use of a key.
 
-**Not tested:** real processes, a restore of such an outcome, and a replica that states its fingerprint to only some peers, after which replicas can disagree and exit.
+**With a liar that tells only some, correct replicas disagree.** The test has four replicas and an accepted keyed write. Its index node is lost, and all replicas restart. Some lose their
+fingerprints, which are not synced. The liar states its fingerprint to one correct replica, and `ResultLost` to the others. A run fails if one correct replica has the success and another `OutcomeLost`:
 
-**Limits.** The execution has no watchdog, although a request that its key had rejected never ran before. A key conflict still lost its object in a test, since no execution with an empty node gives
-that result. So would a request with at most f fingerprints, which are not synced, and some repeats of rejections.
+| Fingerprints needed | Correct replicas with one | Failed seeds, of 10 |
+|---|---|---|
+| f + 1 | 2 or 3 | 0 |
+| f + 1 | 1 | 10 |
+| f + 1 | 1, and the liar tells everyone | 0 |
+| 2f + 1 | 2 | 10 |
+| 3f + 1 | 3 | 10 |
 
-**A related open bug.** A certified rejection by the service loses its unchanged other objects if one input is lost. The attempt applied `TaskMode::RebuildFailure` to it, and a new test passed
-with and without a key. Keyed requests before revision 2 were excepted, since only an execution inserts their rejection into a key table.
-`lost_version_does_not_return_through_an_older_one_with_its_digest` relies on this loss, and needed a success that changes nothing instead.
+With the oracle's comparison switched off, a replica exited in each run of the second row, because it contradicted f + 1 receipts. No threshold helps: if the correct replicas have
+one fingerprint too few, the liar decides for each recipient whether it is reached. The two outcomes differ in whether the written objects exist.
+
+**It executes requests that never ran.** In a second test, a key conflict had been answered without a call of the service. After the restart, three replicas called the service for it, without a watchdog
+or a crash record. A hang or crash in that call would repeat at every start, and no abort applies to it. The result was then discarded and the object lost, since no execution with an empty node gives a conflict.
+
+**What a fix needs.** Neither part was built:
+
+- A block must decide between the two outcomes, from signed statements, as it [decides an abort](ordered-aborts.md). That would also fix [objects-7](objects-7-equivocal-statements-of-a-loss.md).
+- A fingerprint must say whether its outcome was a success. Only a success has returned from the service before, and a failure needs no execution.
+
+These change the blocks and the stored fingerprints of every cluster, for a loss that takes more than f faults and that a restore undoes. A request whose fingerprints were all lost would still lose its objects.
+
+A related loss is fixed: [objects-6](objects-6-rejection-with-a-lost-input.md).

@@ -583,3 +583,41 @@ fn request_loses_nothing_else_across_a_power_loss_once_its_input_is_unavailable(
         assert!(result.is_ok(), "after {delay_ms} ms, the intact object gives {result:?}");
     }
 }
+
+/// Tells these replicas that it may have had a result, and the others that it never had one.
+#[derive(Debug)]
+struct EquivocalStatements(ReplicaSet);
+
+impl Behavior for EquivocalStatements {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::NoResult(statements) = &mut message {
+            let stated_cause = match self.0.contains(recipient) {
+                true => NoResultCause::ResultLost,
+                false => NoResultCause::InputLost,
+            };
+            statements.iter_mut().for_each(|(_, cause)| *cause = stated_cause);
+        }
+        send_at_once(message)
+    }
+}
+
+/// Shows journal/objects-7-equivocal-statements-of-a-loss.md. The oracle compares the outcomes.
+#[test]
+#[should_panic(expected = "contradict")]
+fn request_for_a_lost_object_has_one_outcome_despite_equivocal_statements() {
+    for seed in 1..=10 {
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.wait_for_checkpoint();
+        let behavior = EquivocalStatements(get_ranked(&cluster, 2..4));
+        cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], behavior);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+    }
+}

@@ -59,6 +59,7 @@ pub enum Command {
     ScheduleMembership(Membership),
     SetBlockInterval(Duration),
     SetAvoidedLeaders(ReplicaSet),
+    SetQuorumDelay(Duration),
     SetEquivocating(bool),
     StartLogSegment,
 }
@@ -117,6 +118,12 @@ impl Handle {
     /// Asks that `replicas` be skipped as leaders, as they are once f + 1 replicas ask.
     pub fn set_avoided_leaders(&self, replicas: ReplicaSet) {
         self.mailbox.push_command(Command::SetAvoidedLeaders(replicas));
+    }
+
+    /// Reports the ordering delay of the slowest replica that a quorum needs. It only affects how long
+    /// a peer stays in [`Status::voters`].
+    pub fn set_quorum_delay(&self, delay: Duration) {
+        self.mailbox.push_command(Command::SetQuorumDelay(delay));
     }
 
     /// Fault injection: sends conflicting proposals and votes to different peers.

@@ -14,7 +14,8 @@ use serde::Serialize;
 use crate::QueryError;
 
 /// A replica whose stable checkpoint is older than the cluster's by this much, and which has not
-/// applied the cluster's, is catching up whatever it claims.
+/// applied the cluster's, is catching up whatever it claims. On a slow cluster, that is the age of the
+/// previous checkpoint, so f + 1 replicas must also have missed its votes.
 const MAX_CHECKPOINT_LAG: Duration = Duration::from_secs(5);
 
 /// What the replicas' reports establish. A figure is `None` if too few reports support one.
@@ -322,7 +323,7 @@ impl Reports<'_> {
             Ok(own) if !is_ordering(own) && (own.is_ready || !self.is_confirmed(is_ordering)) => {
                 ReplicaState::Stalled
             }
-            Ok(own) if !own.is_ready || !own.is_voting || self.is_lagging(own) => {
+            Ok(own) if !own.is_ready || !own.is_voting || self.is_lagging(replica, own) => {
                 ReplicaState::CatchingUp
             }
             Ok(_) if self.count_missed_voters(replica) >= self.quorums.weak() => {
@@ -368,9 +369,10 @@ impl Reports<'_> {
         })
     }
 
-    fn is_lagging(&self, own: &ReplicaStatus) -> bool {
+    fn is_lagging(&self, replica: ReplicaId, own: &ReplicaStatus) -> bool {
         let stable_time = self.get_confirmed_value(|status| status.stable_time);
         stable_time.is_some_and(|time| time.duration_since(own.stable_time) > MAX_CHECKPOINT_LAG)
             && Some(own.applied_height) < self.get_confirmed_value(|status| status.stable_height)
+            && self.is_confirmed(|other| other.repairing.contains(replica))
     }
 }

@@ -109,6 +109,11 @@ impl Cluster {
         self.handle_ordering_input(self.members[replica.index()], OrderingInput::Voting(true));
     }
 
+    /// Adds `delay` to each write of one replica's agreement log.
+    pub fn set_log_write_delay(&mut self, replica: ReplicaId, delay: Duration) {
+        self.get_node_mut(replica).log_write_delay = delay;
+    }
+
     pub fn pause_replica(&mut self, replica: ReplicaId) {
         if let Some(process) = &mut self.get_node_mut(replica).process {
             process.paused_events.get_or_insert_default();

@@ -9,7 +9,7 @@ use rand::Rng;
 use selex_agreement::state_machine::{Action, Command, Node, Write};
 use selex_agreement::{Config, Status, Timeouts, Verdict};
 use selex_protocol::coordinator::{AgreementCommand, OrderingInput};
-use selex_types::{Block, Membership, Position, ReplicaId, Timestamp, WallTime};
+use selex_types::{Block, Membership, Position, ReplicaId, ReplicaSet, Timestamp, WallTime};
 
 use crate::genesis::CLUSTER;
 use crate::node::{NodeEvent, NodeId};
@@ -77,6 +77,11 @@ impl Cluster {
         Some(reading.get_time(self.get_local_time().to_instant()))
     }
 
+    /// Returns the peers whose votes a running replica's production agreement has recently received.
+    pub fn get_recent_voters(&self, replica: ReplicaId) -> Option<ReplicaSet> {
+        Some(self.get_node(replica).process.as_ref()?.simplex.as_ref()?.node.get_status().voters)
+    }
+
     pub(crate) fn command_simplex(&mut self, node: NodeId, command: AgreementCommand) {
         if self.get_process(node).simplex.is_none() {
             if let AgreementCommand::SkipTo { position, memberships } = command {
@@ -92,6 +97,7 @@ impl Cluster {
             }
             AgreementCommand::SetBlockInterval(interval) => Command::SetBlockInterval(interval),
             AgreementCommand::AvoidLeaders(replicas) => Command::SetAvoidedLeaders(replicas),
+            AgreementCommand::SetQuorumDelay(delay) => Command::SetQuorumDelay(delay),
             AgreementCommand::Prune(height) => Command::Prune(height),
             AgreementCommand::SkipTo { position, memberships } => {
                 Command::SkipTo(position.into(), memberships)
@@ -188,6 +194,7 @@ impl Cluster {
             Action::Write(write) => {
                 self.get_simplex(node).write = Some(write);
                 let delay = self.conditions.log_write_delay
+                    + self.nodes[node].log_write_delay
                     + self.draw_delay(self.conditions.max_disk_delay);
                 self.schedule_on_node(
                     node,

@@ -79,6 +79,8 @@ pub struct Heartbeat {
     pub is_ready: bool,
     /// The mean cost of the tasks inside the sender's workers, over about the last second.
     pub load_us: u32,
+    /// The ordering delay that the sender has measured.
+    pub ordering_delay_ms: u32,
     pub recovery: crate::RecoveryStatus,
     /// The sender waits for a block that has this nonce.
     pub start_nonce: Option<crate::StartNonce>,

@@ -8,7 +8,7 @@ mod receiving;
 mod sending;
 mod voting;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -79,6 +79,7 @@ pub struct Node {
     fetches: Vec<Fetch>,
     /// Indexed by slot.
     peer_limits: Vec<PeerLimits>,
+    quorum_delay: Duration,
     rejected_frame_count: u64,
     /// The last header that all peers were sent, and when.
     announcement: (Header, Instant),
@@ -122,6 +123,7 @@ impl Node {
             fetcher: Fetcher::default(),
             fetches: Vec::new(),
             peer_limits: vec![PeerLimits::new(now); quorums.replica_count],
+            quorum_delay: Duration::ZERO,
             rejected_frame_count: 0,
             announcement: (Header::default(), now),
             equivocator: None,
@@ -156,6 +158,7 @@ impl Node {
             Command::ScheduleMembership(membership) => self.epochs.add_membership(membership)?,
             Command::SetBlockInterval(interval) => self.pacemaker.set_block_interval(interval),
             Command::SetAvoidedLeaders(replicas) => self.pacemaker.suspicion.set_avoided(replicas),
+            Command::SetQuorumDelay(delay) => self.quorum_delay = delay,
             Command::SetEquivocating(is_on) => self.equivocator = is_on.then(Equivocator::default),
             Command::StartLogSegment => self.log.request_segment(),
         }

@@ -150,7 +150,7 @@ impl Node {
             input.statement
             && (input.epoch, input.channel) == (engine.get_position().epoch, Channel::Vote)
         {
-            let ttl = VOTER_TTL.max(3 * self.pacemaker.get_ordering_delay());
+            let ttl = VOTER_TTL.max(3 * self.pacemaker.get_ordering_delay().max(self.quorum_delay));
             self.peer_limits[input.sender.index()].counts_as_voter_until = self.now + ttl;
             self.pacemaker.record_notarize_vote(input.sender, view, digest, self.now);
         }

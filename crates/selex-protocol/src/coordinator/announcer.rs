@@ -53,6 +53,7 @@ impl Announcer {
         recovery: RecoveryStatus,
         start_nonce: Option<StartNonce>,
         load_us: u32,
+        ordering_delay: Duration,
     ) {
         if context.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
@@ -62,6 +63,7 @@ impl Announcer {
                 maintained_sequence: context.maintained_sequence,
                 is_ready: context.is_ready() && context.workers.has_owners(),
                 load_us,
+                ordering_delay_ms: ordering_delay.as_millis() as u32,
                 recovery,
                 start_nonce,
             };

@@ -1,6 +1,7 @@
 //! What every component of the tracking half may read. Only the [`TrackingHalf`](super::TrackingHalf) changes it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use selex_types::{
     BucketId, ControlState, LocalTime, LogicVersion, Now, Placement, Position, PublicKey, Quorums,
@@ -53,6 +54,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub workers: Workers,
     pub suspicion: Suspicion,
+    /// See [`Peers::compute_quorum_delay`].
+    pub quorum_delay: Duration,
     /// The work that no stable checkpoint covers, where 1 is its limit. It is the only way in which
     /// disks slow down admission.
     pub checkpoint_backlog: f64,
@@ -83,6 +86,7 @@ impl Context {
             peers: Peers::new(quorums),
             workers: Workers::default(),
             suspicion: Suspicion::default(),
+            quorum_delay: Duration::ZERO,
             checkpoint_backlog: 0.0,
             maintained_sequence: Sequence(0),
         }

@@ -74,6 +74,8 @@ pub(crate) struct Subscription {
 pub(crate) struct OrderingStatus {
     pub administrator_keys: Vec<PublicKey>,
     pub pooled_request_count: u64,
+    /// The pooled requests that arrived before their deadlines.
+    pub timely_request_count: u64,
     /// Refusals count as overload only then, since anyone can cause one.
     pub is_saturated: bool,
     /// See [`super::OrderingInput::OrderingDelay`].
@@ -130,6 +132,8 @@ pub(crate) struct Conditions {
     pub median_thread_count: u64,
     /// The highest height that f + 1 peers claim to have applied.
     pub quorum_height: Height,
+    /// See [`super::Context::quorum_delay`].
+    pub quorum_delay: std::time::Duration,
     /// See [`super::Context::checkpoint_backlog`].
     pub checkpoint_backlog: f64,
     /// Clients that have used up their share of the records that an archiver lacks.

@@ -156,6 +156,8 @@ pub enum AgreementCommand {
     NotifyWork,
     SetBlockInterval(Duration),
     AvoidLeaders(ReplicaSet),
+    /// The ordering delay of the slowest replica that a quorum needs.
+    SetQuorumDelay(Duration),
     /// Blocks up to this height may be discarded.
     Prune(Height),
     /// Deliver the blocks after `position`, with [`super::OrderingHalf::list_memberships`].

@@ -61,7 +61,7 @@ pub use announcer::HEARTBEAT_INTERVAL;
 use checkpointer::Checkpointer;
 use clock::TimerClock;
 use context::{Context, TrackedState};
-use detector::{FailureDetector, Observation, Prober};
+use detector::{FailureDetector, Observation, Prober, VoteReviewer};
 pub use exchange::{OrderingEvents, TrackingEvents};
 use exchange::{OrderingStatus, Progress, TrackingEvent};
 use history::History;
@@ -99,6 +99,7 @@ pub struct TrackingHalf {
     state_sync: StateSync,
     detector: FailureDetector,
     prober: Prober,
+    vote_reviewer: VoteReviewer,
     announcer: Announcer,
     progress: ProgressMonitor,
     recovery: RecoveryMonitor,
@@ -142,6 +143,7 @@ impl TrackingHalf {
             state_sync: StateSync::default(),
             detector: FailureDetector::new(&context),
             prober: Prober::default(),
+            vote_reviewer: VoteReviewer::default(),
             announcer: Announcer::default(),
             progress: ProgressMonitor::new(&context),
             recovery: RecoveryMonitor::new(&context),
@@ -227,6 +229,7 @@ impl TrackingHalf {
     }
 
     fn handle_tick(&mut self) {
+        self.update_quorum_delay();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.update_monitors();
@@ -239,8 +242,11 @@ impl TrackingHalf {
             recovery,
             nonce,
             load_us,
+            self.ordering.ordering_delay,
         );
         self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);
+        let pending = self.checkpointer.get_pending();
+        self.vote_reviewer.conclude_reviews(&self.context, &mut self.outbox, pending);
         self.route_events();
         self.detector.report_peers(&self.context, &mut self.outbox);
         self.prober.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());
@@ -251,6 +257,14 @@ impl TrackingHalf {
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
         self.send_conditions();
+    }
+
+    fn update_quorum_delay(&mut self) {
+        let Self { context, outbox, ordering, .. } = self;
+        let delay = context.peers.compute_quorum_delay(ordering.ordering_delay, context.now);
+        if std::mem::replace(&mut context.quorum_delay, delay) != delay {
+            outbox.send_to_agreement(AgreementCommand::SetQuorumDelay(delay));
+        }
     }
 
     /// Delivers the components' events.

@@ -19,9 +19,16 @@ pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
 /// worker. So a change costs this much per worker. A later announcement repeats a refused one.
 const CHANGE_COST_PER_WORKER: Duration = Duration::from_millis(20);
 const CHANGE_BURST: Duration = Duration::from_secs(2);
+/// A peer counts as running for this long after a heartbeat.
+const HEARTBEAT_TTL: Duration = Duration::from_secs(2);
+/// A call's default timeout. It bounds the effect of stalled writes, and of more than f faults.
+const MAX_QUORUM_DELAY: Duration = Duration::from_secs(10);
+/// The quorum delay is rounded down to this, so that it is a constant zero on a fast cluster.
+const QUORUM_DELAY_STEP: Duration = Duration::from_millis(100);
 
 struct Peer {
     heartbeat: Heartbeat,
+    running_until: LocalTime,
     membership: Option<Membership>,
     workers: Vec<WorkerInfo>,
     work_limiter: RateLimiter,
@@ -32,6 +39,7 @@ impl Default for Peer {
     fn default() -> Self {
         Self {
             heartbeat: Heartbeat::default(),
+            running_until: LocalTime(0),
             membership: None,
             workers: Vec::new(),
             work_limiter: RateLimiter::new(PEER_BURST),
@@ -62,8 +70,9 @@ impl Peers {
         self.peers[peer.index()].heartbeat
     }
 
-    pub fn set_heartbeat(&mut self, peer: ReplicaId, heartbeat: Heartbeat) {
+    pub fn set_heartbeat(&mut self, peer: ReplicaId, heartbeat: Heartbeat, now: LocalTime) {
         self.peers[peer.index()].heartbeat = heartbeat;
+        self.peers[peer.index()].running_until = now + HEARTBEAT_TTL;
         let mut heights: Vec<_> =
             self.peers.iter().map(|peer| peer.heartbeat.applied_height).collect();
         heights.sort_unstable();
@@ -73,6 +82,20 @@ impl Peers {
     /// Returns the highest height that f + 1 peers claim to have applied.
     pub fn get_quorum_height(&self) -> Height {
         self.quorum_height
+    }
+
+    /// Returns the ordering delay of the slowest among the fastest 2f + 1 running replicas, or zero
+    /// if fewer run. Those set the pace of the cluster, and apply a block at most this far apart.
+    ///
+    /// While at most f replicas are silent or faulty, it does not exceed every correct one's delay.
+    pub fn compute_quorum_delay(&self, own_delay: Duration, now: LocalTime) -> Duration {
+        let running = self.peers.iter().filter(|peer| now < peer.running_until);
+        let reported =
+            running.map(|peer| Duration::from_millis(peer.heartbeat.ordering_delay_ms.into()));
+        let mut delays: Vec<_> = reported.chain([own_delay]).collect();
+        delays.sort_unstable();
+        let delay = delays.get(self.quorums.strong() - 1).copied().unwrap_or_default();
+        QUORUM_DELAY_STEP * delay.min(MAX_QUORUM_DELAY).div_duration_f64(QUORUM_DELAY_STEP) as u32
     }
 
     /// Replaces a peer's workers if each has proved that it belongs to that peer.
@@ -181,6 +204,25 @@ mod tests {
             4,
             selex_types::LogicVersion::INITIAL,
         )
+    }
+
+    #[test]
+    fn quorum_delay_is_that_of_the_slowest_replica_that_a_quorum_needs() {
+        let compute_delay_ms = |reports: &[u32]| {
+            let (mut peers, now) = (Peers::new(Quorums { replica_count: 4 }), LocalTime(0));
+            let stale = Heartbeat::default();
+            (1..4).for_each(|peer| peers.set_heartbeat(ReplicaId(peer), stale, now));
+            let now = now + HEARTBEAT_TTL;
+            for (peer, &ordering_delay_ms) in (1..).zip(reports) {
+                peers.set_heartbeat(ReplicaId(peer), Heartbeat { ordering_delay_ms, ..stale }, now);
+            }
+            peers.compute_quorum_delay(Duration::from_millis(5), now).as_millis()
+        };
+        assert_eq!(compute_delay_ms(&[4, 250, u32::MAX]), 200);
+        assert_eq!(compute_delay_ms(&[4, 3000, 4000]), 3000);
+        assert_eq!(compute_delay_ms(&[4, 3000]), 3000);
+        assert_eq!(compute_delay_ms(&[4, u32::MAX]), MAX_QUORUM_DELAY.as_millis());
+        assert_eq!(compute_delay_ms(&[u32::MAX]), 0);
     }
 
     #[test]

@@ -60,12 +60,13 @@ impl TrackingHalf {
     }
 
     pub(super) fn update_monitors(&mut self) {
-        self.progress.set_ordering_delay(self.ordering.ordering_delay);
+        self.progress
+            .set_ordering_delay(self.ordering.ordering_delay.max(self.context.quorum_delay));
         self.progress.handle_tick(
             &self.context,
             &self.outbox,
             self.tracker.get_log(),
-            self.ordering.pooled_request_count,
+            self.ordering.timely_request_count,
             self.ordering.is_saturated,
         );
         self.traffic.handle_tick(&self.context);
@@ -118,7 +119,7 @@ impl TrackingHalf {
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(self.context.now)
                 as u32,
             recovery,
-            repairing: self.replicator.get_repairing().union(unrecovered),
+            repairing: self.vote_reviewer.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.ordering.pooled_request_count,

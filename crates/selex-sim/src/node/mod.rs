@@ -61,6 +61,8 @@ pub(crate) struct Node {
     pub key: SecretKey,
     pub public_key: PublicKey,
     pub clock_skew: Duration,
+    /// Added to [`crate::Conditions::log_write_delay`] on this node.
+    pub log_write_delay: Duration,
     /// What the node sends to these replicas is lost.
     pub unreachable: ReplicaSet,
     pub behaviors: Vec<Box<dyn Behavior>>,
@@ -198,6 +200,7 @@ impl Cluster {
             public_key: key.public_key(),
             key,
             clock_skew,
+            log_write_delay: Duration::ZERO,
             unreachable: ReplicaSet::EMPTY,
             behaviors: Vec::new(),
             is_byzantine: false,

@@ -60,12 +60,23 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
 
 /// See journal/delays-2-late-effect-of-abandoned-calls.md.
 #[test]
-#[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotFinishing))")]
-fn cluster_with_slow_links_serves_without_an_outage() {
+#[should_panic(expected = "of the first 10 calls failed")]
+fn first_calls_on_slow_links_meet_the_default_timeout() {
     let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
     let mut cluster = start_cluster_with_short_attempts(hardware);
     cluster.run_for(40 * SECOND);
-    let (calls, outage) = send_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND);
+    let failure_count =
+        count_errors(send_calls(&mut cluster, 10, 500 * MILLISECOND, 10 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of the first 10 calls failed");
+}
+
+/// See journal/ordering-7-slow-log.md.
+#[test]
+#[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]
+fn blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, 1500 * MILLISECOND);
+    let (calls, outage) = send_calls(&mut cluster, 100, SECOND, 90 * SECOND);
     assert_eq!(count_errors(calls), 0);
     assert!(outage.is_none(), "every call succeeded, but the status was {outage:?}");
 }

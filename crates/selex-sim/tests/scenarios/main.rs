@@ -24,6 +24,7 @@ mod selection;
 mod sessions;
 mod slow_disks;
 mod slow_ordering;
+mod slow_replicas;
 mod stalls;
 mod standbys;
 mod workers;

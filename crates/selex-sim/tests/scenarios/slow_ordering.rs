@@ -67,13 +67,12 @@ fn load_is_accepted_while_every_log_write_takes_400_ms() {
 }
 
 #[test]
-fn cluster_with_slow_links_serves_without_an_outage_after_the_first_calls() {
+fn cluster_with_slow_links_serves_without_an_outage() {
     let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
     let mut cluster = start_cluster_with_short_attempts(hardware);
     cluster.run_for(40 * SECOND);
     // The client measures its link with the first calls.
-    let (calls, _) = send_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND);
-    assert_eq!(count_errors(calls), 0);
+    assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
     assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
 }
 

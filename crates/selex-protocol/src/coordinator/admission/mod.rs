@@ -82,6 +82,10 @@ impl Admission {
         self.service.as_ref()
     }
 
+    pub fn count_timely_requests(&self) -> usize {
+        self.pool.get_timely_count()
+    }
+
     pub fn count_pooled_requests(&self) -> usize {
         self.pool.len()
     }

@@ -53,6 +53,8 @@ pub(super) struct PooledRequest {
     /// When the request becomes urgent, and then when it expires.
     timer: Timestamp,
     state: State,
+    /// One of its attempts arrived before the block clock passed its deadline.
+    is_timely: bool,
 }
 
 impl PooledRequest {
@@ -90,6 +92,7 @@ pub(super) struct Pool {
     /// One bit per index of `requests`.
     unranked_bits: Vec<u64>,
     unranked_count: usize,
+    timely_count: usize,
     lanes: Lanes,
     timers: Timers,
     /// The cost of each object's pooled writes by backlogged clients.
@@ -99,6 +102,12 @@ pub(super) struct Pool {
 impl Pool {
     pub fn len(&self) -> usize {
         self.requests.len()
+    }
+
+    /// Returns the count of requests that arrived in time for a new block. The others only wait until
+    /// a final block proves their expiry.
+    pub fn get_timely_count(&self) -> usize {
+        self.timely_count
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
@@ -179,10 +188,11 @@ impl Pool {
             digest,
             timer: deadline,
             state: State::Unranked,
+            is_timely: false,
         });
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
-        self.schedule_urgency(index, now.block);
+        self.record_arrival(index, now.block);
         if self.unranked_count < MAX_STEP_COUNT {
             self.unranked_bits.resize(self.unranked_bits.len().max(index / 64 + 1), 0);
             self.unranked_bits[index / 64] |= 1 << (index % 64);
@@ -203,7 +213,7 @@ impl Pool {
         let pooled = &mut self.requests[index];
         if request.supersedes(&pooled.request) {
             pooled.request = request.clone();
-            self.schedule_urgency(index, time);
+            self.record_arrival(index, time);
             self.restore_request(request.digest);
         }
         Some(&mut self.requests[index])
@@ -224,6 +234,7 @@ impl Pool {
             self.indexes.find_entry(self.hasher.hash_one(digest), is_match).ok()?.remove();
         self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
+        self.timely_count -= usize::from(pooled.is_timely);
         self.queue.remove_request(pooled.demand, pooled.tag);
         for object in
             pooled.request.plan.iter_writes().filter(|_| pooled.demand.is_client_backlogged)
@@ -258,6 +269,15 @@ impl Pool {
     fn find_index(&self, digest: Digest) -> Option<usize> {
         let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
         self.indexes.find(self.hasher.hash_one(digest), is_match).map(|&index| index as usize)
+    }
+
+    fn record_arrival(&mut self, index: usize, time: Timestamp) {
+        let pooled = &mut self.requests[index];
+        if !pooled.is_timely && time <= pooled.request.get_deadline() {
+            pooled.is_timely = true;
+            self.timely_count += 1;
+        }
+        self.schedule_urgency(index, time);
     }
 
     /// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.

@@ -113,7 +113,7 @@ impl PendingCheckpoint {
             self.dissenters.insert(vote.body.voter);
             return;
         }
-        if !is_newer_vote(&vote, known.as_ref()) {
+        if !is_newer_vote(&vote.body, known.as_ref().map(|known| &known.body)) {
             return;
         }
         *known = Some(vote);
@@ -142,16 +142,10 @@ impl PendingCheckpoint {
 }
 
 /// A reordered message must not take back the claims of a later vote for the same root.
-pub(super) fn is_newer_vote(
-    vote: &Signed<CheckpointVote>,
-    known: Option<&Signed<CheckpointVote>>,
-) -> bool {
-    let count_claims = |Signed { body, .. }: &Signed<CheckpointVote>| {
-        body.holds_changes.count_members() + body.holds_all.count_members()
-    };
-    known.is_none_or(|known| {
-        known.body.root != vote.body.root || count_claims(vote) >= count_claims(known)
-    })
+pub(crate) fn is_newer_vote(vote: &CheckpointVote, known: Option<&CheckpointVote>) -> bool {
+    let count_claims =
+        |vote: &CheckpointVote| vote.holds_changes.count_members() + vote.holds_all.count_members();
+    known.is_none_or(|known| known.root != vote.root || count_claims(vote) >= count_claims(known))
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod probing;
 mod reporting;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use faults::FaultRecord;
 use lateness::Lateness;
 pub(crate) use lateness::WorkerHealth;
 pub(crate) use probing::Prober;
+pub(crate) use votes::VoteReviewer;
 
 /// A receipt is overdue after this many hedge delays.
 const TIMEOUT_FACTOR: u32 = 4;

@@ -60,7 +60,9 @@ impl OrderingHalf {
             return;
         }
         let delay = context.block_clock.duration_since(block.time);
-        let is_late = delay > compute_stall_threshold(context.ordering_delay)
+        // A slow peer's two votes for a block can share one log write, which only that peer measures.
+        let ordering_delay = context.ordering_delay.max(context.conditions.quorum_delay);
+        let is_late = delay > compute_stall_threshold(ordering_delay)
             || block.height.0 + MAX_HEIGHT_LAG < context.conditions.quorum_height.0;
         self.apply_block(block, is_late);
         if !is_late {

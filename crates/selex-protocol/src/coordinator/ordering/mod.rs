@@ -158,6 +158,7 @@ impl OrderingHalf {
         let status = OrderingStatus {
             administrator_keys: context.state.registry.get_administrator_keys().to_vec(),
             pooled_request_count: admission.count_pooled_requests() as u64,
+            timely_request_count: admission.count_timely_requests() as u64,
             is_saturated: admission.is_saturated(context),
             ordering_delay: context.ordering_delay,
             window_cost_us: admission.get_window_cost_us(context),

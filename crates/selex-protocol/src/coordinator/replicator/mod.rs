@@ -52,7 +52,6 @@ pub(super) struct Replicator {
     /// When the latest repair started.
     last_repair_at: LocalTime,
     stalled_repair_count: usize,
-    repairing: ReplicaSet,
 }
 
 impl Replicator {
@@ -83,13 +82,7 @@ impl Replicator {
             repair_queue: VecDeque::new(),
             last_repair_at: context.now,
             stalled_repair_count: 0,
-            repairing: ReplicaSet::EMPTY,
         }
-    }
-
-    /// Returns the replicas whose votes do not show all their buckets as complete.
-    pub fn get_repairing(&self) -> ReplicaSet {
-        self.repairing
     }
 
     /// Returns how much of its limit the work that no stable checkpoint covers has reached: 1 at the

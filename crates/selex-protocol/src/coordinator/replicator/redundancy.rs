@@ -65,7 +65,12 @@ impl Replicator {
             peers.map(|peer| context.peers.get_heartbeat(peer).maintained_sequence).collect();
         reported.sort_unstable();
         let confirmed = reported.into_iter().nth_back(context.quorums.max_faults());
-        let observed = self.repairing.is_empty().then(|| checkpoint.snapshot.position().sequence);
+        let placement = &context.state.placement;
+        let is_maintained = placement.iter_buckets().all(|bucket| {
+            let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+            maintainers.difference(checkpoint.get_complete_holders(bucket)).is_empty()
+        });
+        let observed = is_maintained.then(|| checkpoint.snapshot.position().sequence);
         confirmed.into_iter().chain(observed).fold(context.maintained_sequence, Sequence::max)
     }
 

@@ -8,7 +8,7 @@ use super::Replicator;
 use super::dispatch::OpenJob;
 use super::inventory::{Job, Span};
 use crate::coordinator::checkpointer::PendingCheckpoint;
-use crate::coordinator::{Context, Observation, Outbox};
+use crate::coordinator::{Context, Outbox};
 
 const MAX_REPAIRS_PER_WORKER: usize = 4;
 /// More buckets start when none has been able to for this long.
@@ -110,17 +110,14 @@ impl Replicator {
         (self.inventory.count_incomplete_buckets(position.sequence) == 0).then_some(position)
     }
 
-    /// Draws conclusions from all votes on a stable checkpoint, once the next one is stable too.
+    /// Releases buckets by all votes on a stable checkpoint, once the next one is stable too.
     pub fn review_holders(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         checkpoint: &PendingCheckpoint,
     ) {
-        let (demoted, voters) =
-            (checkpoint.snapshot.control().get_demoted(), checkpoint.get_voters());
-        let mut incomplete_counts = vec![0; context.quorums.replica_count];
-        self.repairing = ReplicaSet::EMPTY;
+        let demoted = checkpoint.snapshot.control().get_demoted();
         if context.is_ready() {
             self.inventory.bound_unknown_claims(context.state.position.height);
         }
@@ -132,24 +129,12 @@ impl Replicator {
         for bucket in context.state.placement.iter_buckets() {
             let natural = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
             let complete = checkpoint.get_complete_holders(bucket);
-            for replica in natural.difference(complete).iter() {
-                self.repairing.insert(replica);
-                incomplete_counts[replica.index()] += usize::from(voters.contains(replica));
-            }
             if can_release && self.inventory.has_holders(bucket) {
                 let maintainers = context.state.placement.get_maintainers(bucket, demoted);
                 let is_needed = maintainers.union(natural).contains(context.config.replica)
                     || !maintainers.difference(complete).is_empty();
                 self.release_bucket(context, outbox, bucket, checkpoint, is_needed);
             }
-        }
-        // Late claims are no fault: demoting a replica for one slow disk would idle all its cores.
-        for peer in context.get_peer_ids().iter() {
-            let observation = Observation::CheckpointVote {
-                is_complete: voters.contains(peer),
-                incomplete_bucket_count: incomplete_counts[peer.index()],
-            };
-            outbox.observe(peer, observation);
         }
     }
 

@@ -56,6 +56,7 @@ impl TrackingHalf {
         outbox.send_to_ordering(TrackingEvent::Conditions(Conditions {
             median_thread_count: context.peers.get_median_thread_count(),
             quorum_height: context.peers.get_quorum_height(),
+            quorum_delay: context.quorum_delay,
             checkpoint_backlog: context.checkpoint_backlog,
             over_share_clients: self.history.list_over_share_clients(),
             is_starting: !self.tracker.is_start_ordered(),

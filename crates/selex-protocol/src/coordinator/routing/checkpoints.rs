@@ -98,7 +98,7 @@ impl TrackingHalf {
                 )? && let Some(target) =
                     checkpointer.merge_certificate(context, tracker.get_log(), target)
                 {
-                    state_sync.set_candidate(sender, target);
+                    state_sync.set_candidate(sender, target, context.now);
                 }
             }
             SyncResponse::Chunk { id, bytes } => {
@@ -124,6 +124,7 @@ impl TrackingHalf {
         if let Some(votes) =
             superseded.first().filter(|first| first.get_height() == previous.certificate.height)
         {
+            self.vote_reviewer.schedule_review(context, votes);
             replicator.review_holders(context, outbox, votes);
             context.maintained_sequence = replicator.compute_maintained_sequence(context, votes);
             replicator.confirm_redundancy(context, votes, self.recovery.get_start_height());

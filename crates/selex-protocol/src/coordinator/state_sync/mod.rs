@@ -43,6 +43,8 @@ pub(super) struct StateSync {
     transfer: Option<Transfer>,
     /// Each peer's latest checkpoint that needs a transfer.
     candidates: BTreeMap<ReplicaId, Target>,
+    /// When the first candidate since the last progress arrived.
+    first_candidate_at: Option<LocalTime>,
     /// How many transfers of each peer's checkpoints have started since the last progress.
     transfer_counts: BTreeMap<ReplicaId, u64>,
     /// The root that each peer has last offered, with the epoch in which it did.
@@ -58,11 +60,13 @@ impl StateSync {
         self.waiting_since = None;
         self.transfer.take_if(|transfer| transfer.target.height() <= height);
         self.candidates.clear();
+        self.first_candidate_at = None;
         self.transfer_counts.clear();
     }
 
     /// Makes `target`, which `peer` has offered, a candidate for the next transfer.
-    pub fn set_candidate(&mut self, peer: ReplicaId, target: Target) {
+    pub fn set_candidate(&mut self, peer: ReplicaId, target: Target, now: LocalTime) {
+        self.first_candidate_at.get_or_insert(now);
         self.candidates.insert(peer, target);
     }
 
@@ -134,8 +138,13 @@ impl StateSync {
         });
         // A completed transfer is installed first: the replica can probably go on from there.
         let is_installing = self.transferred_height > context.state.base.position().height;
+        // On a slow cluster, the checkpoint's blocks may only be waiting for this replica's log write.
+        let block_wait = context.quorum_delay.saturating_sub(REQUEST_INTERVAL);
+        let is_awaiting_blocks = context.is_ready()
+            && self.first_candidate_at.is_some_and(|time| context.now < time + block_wait);
         if is_replaceable
             && !is_installing
+            && !is_awaiting_blocks
             && let Some(target) = self.select_candidate(local)
         {
             let previous = self.transfer.take();

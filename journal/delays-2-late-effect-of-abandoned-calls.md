@@ -13,4 +13,17 @@ Longer attempts for keyed calls alone would prevent the repeat, but not the late
 **Test.** `long_ordering_delay_lengthens_no_attempt`.
 
 **Cost.** Log writes of over about 1.25 s again ordered no attempt of 1 s, until [another fix](ordering-7-slow-log.md#writes-of-over-125-s). On links with 0.8 s of delay, attempts grow only once the client has measured its round trip. Its first calls then
-took 11.6 s instead of the later 7.6 s, and the status reported an outage for 3.5 s. `cluster_with_slow_links_serves_without_an_outage` is therefore an expected failure.
+took 11.6 s instead of the later 7.6 s. `first_calls_on_slow_links_meet_the_default_timeout` is therefore an expected failure.
+
+## The outage during those first calls
+
+**Symptom.** The status reported for 3.5 s that no request was finishing, although every call succeeded.
+
+**Cause.** The first attempts arrived after their deadlines by the block clock, so no new block could have them. They are pooled until a final block proves their expiry, which takes seconds on such
+a cluster, and the monitor counted them as waiting.
+
+**Fix.** A pooled request counts as waiting only once one of its attempts has arrived before its deadline. One that then expires unordered is still no progress.
+
+**Test.** `cluster_with_slow_links_serves_without_an_outage`, in the simulator only.
+
+**Cost.** If all attempts arrive too late, the status says "Serving", as it does on a fast cluster.

@@ -58,9 +58,32 @@ the first after 50 s, while the view timeout adapted, and the others after 10 to
 
 **Cost.** A block's time precedes its finalization by all of its log writes, where the lead used to hide a part.
 
-**Still open.** With writes of seconds, the status can show single replicas as catching up or repairing. On real processes with writes of 1 to 2.5 s, three idle runs never did.
-Four runs with about one call per second all did, in 23 to 85 of 528 sampled states, and three of them also showed a demoted replica. No fix was tried.
+## Working replicas counted as faulty
 
-The likely cause is not confirmed. A finalization takes effect only once the replica's own vote is durable, so its peers can make a checkpoint of those blocks stable first.
-They then lack its checkpoint vote, and report it as repairing. If it installs their checkpoint, it is not ready until its next block, which takes seconds.
-The simulator does not reproduce it with writes of 3 s, or of 1 to 1.5 s under load, so it has no test.
+**Symptom.** With writes of 1 s or more and one call per second, the status showed replicas as catching up, repairing or demoted. On real processes, that was 52 of 420 sampled
+states with writes of 1 s, and 58 with 1.5 s. The simulator shows it too, with that load and the states sampled every 100 ms: up to 41 state syncs and 6 demotions in three minutes.
+
+**Cause.** A finalization takes effect only once the replica's own vote is durable, so replicas apply a block up to two writes apart. Five rules took that for a fault:
+
+1. A replica installed its peers' checkpoint after 400 ms. It was then not ready until its next block, and 2 s of that are silence.
+2. Votes for a checkpoint were judged as soon as the next one was stable. Blocks arrive in bursts, so that could be milliseconds later.
+3. A slow replica's two votes for a block can share one write. Fast replicas that needed it then measured a round of zero, and took their blocks for late.
+4. For the same reason they dropped it from their voters after 2 s.
+5. The status took a stable checkpoint that was 5 s older than the cluster's for a lag, although it was the previous one.
+
+**Fix.** Heartbeats carry the ordering delay. The **quorum delay** is the longest among the fastest 2f + 1 running replicas. Rules 1 to 4 follow it, a vote also counts
+for earlier checkpoints, and rule 5 also needs f + 1 replicas that miss the votes. The wait of rule 1 starts at a verified certificate, so a false height cannot use it up.
+What a replica deletes or counts as maintained is decided as before.
+
+Rejected without a trial: a replica's own delay would excuse a replica that alone is slow. The (f + 1)-th longest delay misses a quorum that needs its only slow replica because another
+is down. Applying a finalization before the own vote is durable would change agreement's safety argument.
+
+**Test.** The simulator's `slow_replicas` scenarios, of which the four without a faulty running replica failed first. On real processes with writes of 1 s, of 1.5 s, and of 1.5 s on two of
+four replicas, none of 420 states each was catching up, repairing or demoted. A replica that alone had writes of 1.5 s was catching up and demoted in every sample.
+
+**Cost.** A heartbeat has four more bytes. On a slow cluster, missing votes are reported and a ready replica's state sync starts a quorum delay later, at most 10 s. A faulty replica can raise the quorum
+delay to that of a slow correct one, as it could by withholding its votes.
+
+**Still open.** Blocks come in bursts four or five writes apart. With writes of 1.5 s, that exceeds the [5 s](delays-1-serving-during-a-hang.md) after which any cluster reports an outage:
+in 11 of 105 polls on real processes, and 12 before. Some calls then take over their default timeout, up to 15 s in the simulator. A longer limit would bring back delays-1, and shorter gaps were not tried.
+`blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms` is an expected failure.

@@ -201,9 +201,7 @@ impl<'a> Replay<'a> {
             .collect();
         for (step, (violation, node_writes)) in checks {
             violation.into_iter().for_each(|violation| self.report.add_violation(violation));
-            for write in node_writes {
-                self.table_roots.apply_write(write, step.ordered.running_time);
-            }
+            self.table_roots.apply_writes(node_writes, step.ordered.running_time);
         }
         Ok(request_count)
     }

@@ -20,10 +20,24 @@ pub(crate) struct TableRoots {
     roots: HashMap<ObjectId, Object>,
     /// The roots whose bytes the clients' records do not determine.
     unknown_roots: HashSet<ObjectId>,
+    /// For a root of a key index, the roots that its keys' requests also wrote. Once one of those has
+    /// a child, the index takes the replies instead.
+    scope_roots: HashMap<ObjectId, HashSet<ObjectId>>,
 }
 
 impl TableRoots {
-    pub fn apply_write(&mut self, write: NodeWrite, running_time: Timestamp) {
+    /// Applies the `writes` of one request.
+    pub fn apply_writes(&mut self, writes: Vec<NodeWrite>, running_time: Timestamp) {
+        let roots = writes.iter().map(|write| write.node.get_root_node());
+        if let Some(index) = roots.clone().find(|root| root.is_key_index_node())
+            && !self.unknown_roots.contains(&index)
+        {
+            self.scope_roots.entry(index).or_default().extend(roots.filter(|&root| root != index));
+        }
+        writes.into_iter().for_each(|write| self.apply_write(write, running_time));
+    }
+
+    fn apply_write(&mut self, write: NodeWrite, running_time: Timestamp) {
         let id = write.node.get_root_node();
         if self.unknown_roots.contains(&id) {
             return;
@@ -50,7 +64,11 @@ impl TableRoots {
         digests: &HashMap<ObjectId, Digest>,
     ) -> Vec<(ObjectId, Option<Digest>, Option<Digest>)> {
         let nodes = digests.keys().copied().filter(|object| object.is_table_node());
-        self.exclude_tables(nodes.clone().filter(|&node| node != node.get_root_node()));
+        let children = nodes.clone().filter(|&node| node != node.get_root_node());
+        let mut excluded: HashSet<_> = children.map(ObjectId::get_root_node).collect();
+        let indexes = self.scope_roots.iter().filter(|(_, roots)| !roots.is_disjoint(&excluded));
+        excluded.extend(Vec::from_iter(indexes.map(|(&index, _)| index)));
+        self.exclude_tables(excluded);
         let mut ids = Vec::from_iter(nodes.chain(self.roots.keys().copied()));
         ids.retain(|id| !self.unknown_roots.contains(&id.get_root_node()));
         ids.sort_unstable();

@@ -18,8 +18,8 @@ use crate::{
 
 /// Before [`Revision::R3`], a shared table without a success retains no failure beyond this size.
 const MAX_SHARED_FAILURE_BYTES: usize = PAGE_BYTES / 2;
-/// Beyond this size, a node of an object's table is reserved for the service's records. A node
-/// reaches it only while no stable checkpoint shows that it is full.
+/// Beyond this size, the root of an object's table is reserved for the service's records. It
+/// reaches that only while no stable checkpoint shows that it is full.
 const MAX_SCOPE_NODE_BYTES: usize = MAX_OBJECT_BYTES / 4;
 
 /// The start of a payload's digest.
@@ -89,6 +89,17 @@ pub(crate) fn execute_once(
                 return fail(Failure::IdempotencyKeyUnresolved { sequence });
             }
         }
+        // A reply in the index must not confirm a write whose object a restore has omitted.
+        let is_scope_omitted = || {
+            let has_loss = |slot: Slot| {
+                TableLoss::iter_losses(&create_view(slot)).any(|loss| loss.sequence >= sequence)
+            };
+            service_plan.iter_writes().any(ObjectId::is_ordinary)
+                && slots.iter_writable_slots().take(1).any(has_loss)
+        };
+        if result.is_ok() && table.is_key_index_node() && is_scope_omitted() {
+            return fail(Failure::IdempotencyKeyUnresolved { sequence });
+        }
         return fail(result.map_or_else(identity, |reply| Failure::Repeated { sequence, reply }));
     }
     // In a state without sessions, the stop for the upgrade counts against a legacy key's retention.
@@ -132,6 +143,8 @@ pub(crate) fn execute_once(
     let mut value = encode_evidence(&result);
     if result.is_ok()
         && let Some((scope_slot, scope_index)) = slots.index.and_then(|_| writable_slots.next())
+        // Only the root takes replies. The depth of an object's table has no limit per client.
+        && create_view(scope_slot).ancestors.is_empty()
         && outputs[scope_index].len() < MAX_SCOPE_NODE_BYTES
         && insert_value(scope_slot, &mut outputs[scope_index], &value).is_ok()
     {

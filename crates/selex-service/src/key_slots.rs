@@ -1,9 +1,9 @@
 //! Chooses the tables that a request reads and writes for its idempotency key.
 //!
 //! The client's *key index* lists every key, whichever objects its request named. The reply of a
-//! successful write is usually in the growing table of its *scope*, the first ordinary object that it
-//! writes, which keeps the index small. Every other result is in the index, so a request that the
-//! service rejects adds nothing to an object's table.
+//! successful write is in the growing table of its *scope*, the first ordinary object that it writes,
+//! while that table has only its root. This keeps the index small. Every other result is in the index,
+//! so a request that the service rejects adds nothing to an object's table.
 //!
 //! Revisions before [`Revision::R3`] have no index. Their tables are still read.
 

@@ -15,7 +15,7 @@ use std::iter::once;
 use std::time::Duration;
 
 use selex_types::IdempotencyKey;
-use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_types::limits::{MAX_KEY_INDEX_CHILD_BYTES, PAGE_BYTES};
 
 use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Timestamp};
 
@@ -82,9 +82,10 @@ impl Namespace {
     /// Returns whether [`Self::insert_value`] succeeds for `key` with any value.
     pub fn has_capacity(self, object: &ObjectView, key: Digest, now: Timestamp) -> bool {
         let entry = self.create_entry(key, &[0; RetentionTable::MAX_VALUE_BYTES], now);
-        let entries = merge_entry(object, find_leaf(object, truncate_key(key)), &entry, now);
+        let leaf = find_leaf(object, truncate_key(key));
+        let entries = merge_entry(object, leaf, &entry, now);
         entries.iter().map(|entry| entry.len()).sum::<usize>() <= PAGE_BYTES
-            || (object.len() < MAX_OBJECT_BYTES && find_split_offset(&entries).is_ok())
+            || (find_split_offset(&entries).is_ok() && find_page_source(object, leaf, now).is_ok())
     }
 
     fn create_entry(self, key: Digest, value: &[u8], retained_until: Timestamp) -> Vec<u8> {
@@ -214,7 +215,7 @@ fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Resu
     let bytes = entries.concat();
     if bytes.len() > PAGE_BYTES {
         let offset = find_split_offset(&entries)?;
-        split_leaf(object, leaf, bytes.split_at(offset))?;
+        split_leaf(object, leaf, bytes.split_at(offset), now)?;
     } else if has_root(object) {
         write_page(object, leaf.page_index, &bytes);
     } else {
@@ -261,8 +262,11 @@ fn find_leaf(object: &ObjectView, key: Key) -> Leaf {
     let (entries, prefix) = (get_root_entries(object), get_prefix(&key));
     // The first leaf has the prefix 0.
     let root_index = entries.partition_point(|entry| get_prefix(entry) <= prefix) - 1;
-    let page_index = (u64::from_be_bytes(entries[root_index]) & PAGE_INDEX_MASK) as usize;
-    Leaf { root_index, page_index }
+    Leaf { root_index, page_index: get_page_index(entries[root_index]) }
+}
+
+fn get_page_index(root_entry: [u8; 8]) -> usize {
+    (u64::from_be_bytes(root_entry) & PAGE_INDEX_MASK) as usize
 }
 
 fn get_expiry(entry: &[u8]) -> u32 {
@@ -314,14 +318,44 @@ fn find_split_offset(entries: &[&[u8]]) -> Result<usize, TableFull> {
     fitting.min_by_key(|offset| offset.abs_diff(byte_count / 2)).ok_or(TableFull)
 }
 
+/// Where the split of a leaf gets its second page.
+enum PageSource {
+    Growth,
+    /// The leaf at this index of the root merges into the leaf before it.
+    Merge {
+        root_index: usize,
+    },
+}
+
+/// A node of a key index may never get children. Its leaves merge once it has its largest size, or
+/// the splits of past days would leave no page for the present keys.
+fn find_page_source(
+    object: &ObjectView,
+    leaf: Leaf,
+    now: Timestamp,
+) -> Result<PageSource, TableFull> {
+    if object.len() < object.id().get_max_table_bytes() {
+        return Ok(PageSource::Growth);
+    } else if object.id().get_max_table_bytes() != MAX_KEY_INDEX_CHILD_BYTES {
+        return Err(TableFull);
+    }
+    let count_bytes =
+        |&entry| iter_leaf(object, get_page_index(entry), now).map(<[u8]>::len).sum::<usize>();
+    let byte_counts = Vec::from_iter(get_root_entries(object).iter().map(count_bytes));
+    (1..byte_counts.len())
+        .filter(|&index| ![index - 1, index].contains(&leaf.root_index))
+        .find(|&index| byte_counts[index - 1] + byte_counts[index] <= PAGE_BYTES)
+        .map(|root_index| PageSource::Merge { root_index })
+        .ok_or(TableFull)
+}
+
 fn split_leaf(
     object: &mut ObjectView,
     mut leaf: Leaf,
     (lower, upper): (&[u8], &[u8]),
+    now: Timestamp,
 ) -> Result<(), TableFull> {
-    if object.len() == MAX_OBJECT_BYTES {
-        return Err(TableFull);
-    }
+    let page_source = find_page_source(object, leaf, now)?;
     let mut root = if has_root(object) {
         get_root_entries(object).to_vec()
     } else {
@@ -329,8 +363,20 @@ fn split_leaf(
         leaf.page_index = 1;
         vec![1u64.to_be_bytes()]
     };
-    let new_index = object.len() / PAGE_BYTES;
-    object.set_length(object.len() + PAGE_BYTES);
+    let new_index = match page_source {
+        PageSource::Growth => {
+            object.set_length(object.len() + PAGE_BYTES);
+            object.len() / PAGE_BYTES - 1
+        }
+        PageSource::Merge { root_index } => {
+            let pages = [root[root_index - 1], root.remove(root_index)].map(get_page_index);
+            let entries = pages.into_iter().flat_map(|page| iter_leaf(object, page, now));
+            let merged = Vec::from_iter(entries).concat();
+            write_page(object, pages[0], &merged);
+            leaf.root_index -= usize::from(root_index < leaf.root_index);
+            pages[1]
+        }
+    };
     root.insert(leaf.root_index + 1, (get_prefix(upper) | new_index as u64).to_be_bytes());
     write_page(object, 0, root.as_flattened());
     write_page(object, leaf.page_index, lower);
@@ -342,4 +388,66 @@ fn write_page(object: &mut ObjectView, page_index: usize, bytes: &[u8]) {
     let mut page = [0; PAGE_BYTES];
     page[..bytes.len()].copy_from_slice(bytes);
     object.overwrite_bytes(page_index * PAGE_BYTES, &page);
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::ClientId;
+    use selex_types::limits::{
+        IDEMPOTENCY_KEY_RETENTION, KEY_QUOTA_PER_INDEX_NODE, MAX_KEYED_REPLY_BYTES,
+    };
+
+    use super::*;
+
+    const NAMESPACE: Namespace = Namespace::IdempotencyKeys;
+
+    fn create_index_child() -> ObjectView {
+        let object = ObjectId::key_index(ClientId(1), Digest::ZERO).get_parent_node().unwrap();
+        ObjectView::new(Access { object, mode: AccessMode::Write }, Object::default())
+    }
+
+    /// Returns a key, and the evidence of a longest reply.
+    fn create_entry(number: u64) -> (Digest, Vec<u8>) {
+        (Digest::of_bytes(&number.to_le_bytes()), vec![number as u8; MAX_KEYED_REPLY_BYTES + 29])
+    }
+
+    /// Inserts entry `number`, unless the node lacks the capacity.
+    fn try_insert(node: &mut ObjectView, number: u64, now: Timestamp) -> bool {
+        let (key, value) = create_entry(number);
+        let has_capacity = NAMESPACE.has_capacity(node, key, now);
+        if has_capacity {
+            NAMESPACE.insert_value(node, key, &value, now, IDEMPOTENCY_KEY_RETENTION).unwrap();
+        }
+        has_capacity
+    }
+
+    fn is_retained(node: &ObjectView, number: u64, now: Timestamp) -> bool {
+        let (key, value) = create_entry(number);
+        NAMESPACE.find_value(node, key, now) == Some(value)
+    }
+
+    #[test]
+    fn node_of_a_key_index_retains_two_quotas_of_longest_replies_on_every_day() {
+        let (mut node, daily_count) = (create_index_child(), 2 * KEY_QUOTA_PER_INDEX_NODE);
+        let interval = IDEMPOTENCY_KEY_RETENTION / daily_count as u32;
+        for number in 0..365 * daily_count {
+            let now = Timestamp(0) + interval * number as u32;
+            assert!(try_insert(&mut node, number, now), "day {}", number / daily_count);
+            assert!(is_retained(&node, number.saturating_sub(daily_count), now));
+        }
+        assert_eq!(node.len(), MAX_KEY_INDEX_CHILD_BYTES);
+    }
+
+    #[test]
+    fn overfilled_node_of_a_key_index_refuses_keys_and_forgets_none() {
+        let mut node = create_index_child();
+        for round in 0..20 {
+            let now = Timestamp(0) + IDEMPOTENCY_KEY_RETENTION * 2 * round as u32;
+            let numbers = round * 1000..(round + 1) * 1000;
+            let inserted = Vec::from_iter(numbers.filter(|&it| try_insert(&mut node, it, now)));
+            assert!((300..500).contains(&inserted.len()), "{} keys", inserted.len());
+            assert!(inserted.into_iter().all(|number| is_retained(&node, number, now)));
+            assert_eq!(node.len(), MAX_KEY_INDEX_CHILD_BYTES);
+        }
+    }
 }

@@ -167,3 +167,31 @@ fn service_cannot_overwrite_a_table() {
 fn table_refuses_a_key_that_the_plan_does_not_name() {
     RetentionTable::find_value(&create_table_view(), Digest([1; 32]), Timestamp(0));
 }
+
+/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
+#[test]
+#[should_panic(expected = "expired records keep their space")]
+fn space_of_expired_records_is_reused_by_records_of_other_tables() {
+    // Each of 16 rounds writes 200 records to one table, after all earlier records have expired.
+    let measure_state_bytes = |table_count| {
+        let mut roots = BTreeMap::<ObjectId, Object>::new();
+        for (round, parent) in (0..16).zip((0..table_count).map(ObjectId).cycle()) {
+            let (object, now) = (
+                ObjectId::table(parent, Digest::ZERO).get_root_node(),
+                Timestamp(0) + RETENTION * 2 * round,
+            );
+            let root = roots.remove(&object).unwrap_or_default();
+            let mut view = ObjectView::new(Access { object, mode: AccessMode::Write }, root);
+            for key in (0..200).map(|number| create_entry_key((0, number))) {
+                RetentionTable::insert_value(&mut view, key, &[0; 100], now, RETENTION).unwrap();
+            }
+            roots.insert(object, view.into_object());
+        }
+        roots.values().map(Object::len).sum::<usize>()
+    };
+    let [expected, actual] = [1, 16].map(measure_state_bytes);
+    assert!(
+        actual < 4 * expected,
+        "expired records keep their space: {actual} bytes, not {expected}"
+    );
+}

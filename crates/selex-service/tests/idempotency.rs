@@ -60,6 +60,7 @@ struct Server {
     failure: Option<Failure>,
     /// No table node is found to be full, as while no checkpoint becomes stable.
     is_growth_stalled: bool,
+    key_quota: u64,
 }
 
 impl Server {
@@ -73,6 +74,7 @@ impl Server {
             context,
             failure: None,
             is_growth_stalled: false,
+            key_quota: Rules::default().key_quota_per_weight.into(),
         }
     }
 
@@ -84,6 +86,7 @@ impl Server {
         add_key_tables(&mut plan, caller.client, IdempotencyKey(key), revision).unwrap();
         let is_full = |id: ObjectId| {
             !self.is_growth_stalled
+                && id.allows_child(self.key_quota)
                 && self.objects.get(&id).is_some_and(|node| node.len() >= id.get_full_node_bytes())
         };
         resolve_tables(&mut plan, |object| self.objects.contains_key(&object), is_full);
@@ -114,11 +117,15 @@ fn create_key(number: u32) -> Digest {
 
 /// Returns the root of the table of the key index that has `key`.
 fn find_index_table(key: Digest) -> ObjectId {
+    find_deepest_index_node(key).get_root_node()
+}
+
+fn find_deepest_index_node(key: Digest) -> ObjectId {
     let Server { service, context, .. } = Server::new(ObjectId::shared(1), 1);
     let mut plan = plan_request(&service, b"").unwrap();
     add_key_tables(&mut plan, context.caller.client, IdempotencyKey(key), context.revision)
         .unwrap();
-    plan.iter_writes().find(|id| id.is_key_index_node()).unwrap().get_root_node()
+    plan.iter_writes().find(|id| id.is_key_index_node()).unwrap()
 }
 
 #[test]
@@ -558,21 +565,21 @@ fn key_index_is_unchanged_by_a_lost_repeat_and_by_the_rebuild_of_a_denied_read()
     }
 }
 
-/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
 #[test]
-#[should_panic(expected = "expired keys keep their space")]
-fn space_of_expired_keys_is_reused_by_keys_of_other_nodes() {
-    let mut table_keys = BTreeMap::<ObjectId, Vec<Digest>>::new();
-    for key in (0..100_000).map(create_key) {
-        table_keys.entry(find_index_table(key)).or_default().push(key);
+fn key_index_stops_growing_although_each_day_has_keys_of_other_nodes() {
+    let (table, mut child_keys) = (find_index_table(create_key(0)), BTreeMap::<_, Vec<_>>::new());
+    for key in (0..700_000).map(create_key) {
+        let node = find_deepest_index_node(key);
+        if node.get_root_node() == table {
+            child_keys.entry(node.iter_table_path().nth(1)).or_default().push(key);
+        }
     }
-    // Each of 16 rounds uses the keys of one table of the index, after all earlier keys have expired.
-    let measure_state_bytes = |table_count| {
-        let mut server = Server::new(ObjectId(1), 1);
-        for keys in table_keys.values().take(table_count).cycle().take(16) {
-            for &key in keys {
-                assert!(matches!(server.call(key, b"fail"), Err(Failure::Service(_))));
-            }
+    // Each of 16 rounds uses the keys of one child of `table`, after all earlier keys have expired.
+    let measure_state_bytes = |child_count| {
+        let mut server = Server::new(ObjectId::shared(1), MAX_KEYED_REPLY_BYTES as u32);
+        server.key_quota = 30_000;
+        for keys in child_keys.values().take(child_count).cycle().take(16) {
+            keys.iter().for_each(|&key| drop(server.call(key, b"a").unwrap()));
             server.context.running_time =
                 server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
         }
@@ -580,6 +587,51 @@ fn space_of_expired_keys_is_reused_by_keys_of_other_nodes() {
     };
     let [expected, actual] = [1, 16].map(measure_state_bytes);
     assert!(actual < 4 * expected, "expired keys keep their space: {actual} bytes, not {expected}");
+}
+
+#[test]
+fn key_index_of_each_weight_has_a_bounded_depth() {
+    let path = Vec::from_iter(find_deepest_index_node(create_key(0)).iter_table_path());
+    for (weight, expected_depth) in [(1, 2), (2, 3), (16, 3), (17, 4), (256, 4), (1024, 5)] {
+        let key_quota = weight * u64::from(Rules::default().key_quota_per_weight);
+        assert_eq!(
+            path.iter().position(|node| !node.allows_child(key_quota)),
+            Some(expected_depth)
+        );
+    }
+    assert!(ObjectId::table(ObjectId(1), Digest::ZERO).get_parent_node().unwrap().allows_child(0));
+}
+
+/// Returns a server whose object's table has children, after 2,000 writes.
+fn create_server_with_grown_table() -> Server {
+    let mut server = Server::new(ObjectId(1), MAX_KEYED_REPLY_BYTES as u32);
+    (0..2000).for_each(|number| drop(server.call(create_key(number), b"a").unwrap()));
+    server
+}
+
+#[test]
+fn keys_take_only_the_root_of_the_table_of_an_object() {
+    let mut objects = create_server_with_grown_table().objects;
+    objects.retain(|id, _| id.is_table_node() && !id.is_key_index_node());
+    assert_eq!(objects.len(), 17);
+    assert_eq!(objects.values().map(Object::len).sum::<usize>(), TABLE_NODE_BYTES);
+}
+
+#[test]
+fn reply_in_the_index_confirms_no_write_of_an_omitted_object() {
+    let mut server = create_server_with_grown_table();
+    let Context { sequence, running_time: time, .. } = server.context;
+    let loss = TableLoss { sequence, time, key_expiry: Timestamp(0) };
+    for (&id, object) in &mut server.objects {
+        if id.is_table_node() && !id.is_key_index_node() {
+            *object = loss.create_object(id);
+        }
+    }
+    let expected = Failure::IdempotencyKeyUnresolved { sequence };
+    assert_eq!(server.call(create_key(1999), b"a"), Err(expected));
+    let reply = server.call(create_key(2000), b"a").unwrap();
+    let expected = Failure::Repeated { sequence: server.context.sequence, reply };
+    assert_eq!(server.call(create_key(2000), b"a"), Err(expected));
 }
 
 #[test]

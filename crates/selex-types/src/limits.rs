@@ -27,6 +27,11 @@ pub const MAX_COMPANION_COUNT: u8 = 16;
 pub const TABLE_NODE_BYTES: usize = 1 << 20;
 /// The same for a node of a client's key index, which executors usually have to fetch.
 pub const KEY_INDEX_NODE_BYTES: usize = 64 << 10;
+/// Largest node below a root of a key index. It gets at most a sixteenth of the root's keys.
+pub const MAX_KEY_INDEX_CHILD_BYTES: usize = MAX_OBJECT_BYTES / 16;
+/// A key index stops at the level where a node gets at most this many keys of its client's quota.
+/// A client can use two quotas within one retention, and the node holds them with the longest replies.
+pub const KEY_QUOTA_PER_INDEX_NODE: u64 = 132;
 /// The least that a read counts for in a scrub: about the cost of a random one.
 pub const MIN_SCRUB_BYTES: u64 = 16 << 10;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;

@@ -10,7 +10,10 @@
 //! | `1011` | node of a client's key index | 35 bits of a hash of the client and the shard, then `10` and its path |
 //! | `11` | companion | 58 bits of its parent's hash, then its index |
 
-use crate::limits::{KEY_INDEX_NODE_BYTES, MAX_COMPANION_COUNT, TABLE_NODE_BYTES};
+use crate::limits::{
+    KEY_INDEX_NODE_BYTES, KEY_QUOTA_PER_INDEX_NODE, MAX_COMPANION_COUNT, MAX_KEY_INDEX_CHILD_BYTES,
+    MAX_OBJECT_BYTES, TABLE_NODE_BYTES,
+};
 use crate::{ClientId, Digest, ObjectId};
 
 const SHARED_PREFIX: u64 = 0b1000 << 60;
@@ -25,6 +28,8 @@ const DEEPEST_NODE_BIT: u64 = 1 << (LEVEL_BITS * MAX_NODE_DEPTH);
 const NODE_INDEX_MASK: u64 = 2 * DEEPEST_NODE_BIT - 1;
 /// The node index of the root of a [`ObjectId::key_index`]. No node of another table descends from it.
 const KEY_INDEX_ROOT: u64 = 2;
+/// The number of a client's [`ObjectId::key_index`] tables, which one byte of the key selects.
+const KEY_INDEX_TABLE_COUNT: u64 = 256;
 /// A key index has one level less than another table.
 const DEEPEST_KEY_INDEX_BIT: u64 = KEY_INDEX_ROOT << (LEVEL_BITS * (MAX_NODE_DEPTH - 1));
 /// The bits of an object's hash that select a [`ObjectId::client_table`].
@@ -174,6 +179,22 @@ impl ObjectId {
     /// Returns the size from which this table node is full, so that new entries go to its children.
     pub const fn get_full_node_bytes(self) -> usize {
         if self.is_key_index_node() { KEY_INDEX_NODE_BYTES } else { TABLE_NODE_BYTES }
+    }
+
+    /// Returns the size beyond which a table in this object does not grow.
+    pub fn get_max_table_bytes(self) -> usize {
+        match self.is_key_index_node() && self != self.get_root_node() {
+            true => MAX_KEY_INDEX_CHILD_BYTES,
+            false => MAX_OBJECT_BYTES,
+        }
+    }
+
+    /// Returns whether a client with `key_quota` may add a child to this table node once it is full.
+    /// The depth limit bounds the bytes of its key index, whichever keys it chooses.
+    pub fn allows_child(self, key_quota: u64) -> bool {
+        let depth = self.iter_table_path().skip(1).count() as u32;
+        let level_node_count = KEY_INDEX_TABLE_COUNT << (LEVEL_BITS * depth);
+        !self.is_key_index_node() || level_node_count * KEY_QUOTA_PER_INDEX_NODE < key_quota
     }
 
     /// Returns whether the object is a node of the growing table of `parent`.

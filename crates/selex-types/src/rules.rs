@@ -151,6 +151,11 @@ impl Rules {
         if self.revision >= Revision::R2 { self.running_time } else { block_time }
     }
 
+    /// Returns how many requests with an idempotency key `client` may send per retention.
+    pub fn get_key_quota(&self, client: &ClientRecord) -> u64 {
+        u64::from(self.key_quota_per_weight) * u64::from(client.profile.weight)
+    }
+
     /// Returns the running time by which every idempotency key that exists now has expired.
     pub fn compute_key_expiry(&self) -> Timestamp {
         // A table rounds an expiry up to the next minute.

@@ -1,7 +1,7 @@
 //! A write with an idempotency key has one result and one effect, however often it is repeated.
 
 use selex_checker::*;
-use selex_types::{Failure, ObjectId, Sequence};
+use selex_types::{Digest, Failure, ObjectId, Sequence};
 
 use crate::server::*;
 use crate::service::Operation;
@@ -94,4 +94,14 @@ fn table_that_lacks_an_entry_fails() {
             "{violations:?}"
         );
     }
+}
+
+#[test]
+fn index_with_the_replies_of_a_grown_table_passes() {
+    let mut server = Server::new();
+    server.full_nodes.push(ObjectId::table(ObjectId(3), Digest::ZERO).get_root_node());
+    for key in 0..50 {
+        server.call_with_key(&Operation::Write(vec![3 + key % 2]), Some(&key.to_string()));
+    }
+    assert_eq!(server.check_history().violations, []);
 }

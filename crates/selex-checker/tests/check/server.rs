@@ -21,6 +21,8 @@ pub struct Server {
     pub objects: BTreeMap<ObjectId, Object>,
     pub sequence: Sequence,
     pub requests: Vec<RequestRecord>,
+    /// The table nodes that get children.
+    pub full_nodes: Vec<ObjectId>,
     model: CounterModel,
 }
 
@@ -34,7 +36,14 @@ impl Server {
         let ids = model.list_object_ids().into_iter();
         let objects = ids.map(|id| (id, model.generate_object(id).unwrap())).collect();
         let header = Header::new(WITH_WORK.into(), object_count.to_string());
-        Self { header, objects, sequence: Sequence(0), requests: Vec::new(), model }
+        Self {
+            header,
+            objects,
+            sequence: Sequence(0),
+            requests: Vec::new(),
+            full_nodes: Vec::new(),
+            model,
+        }
     }
 
     /// Executes and records `operation`. Request `s` is sent at `10 s` and accepted at `10 s + 5`.
@@ -60,7 +69,8 @@ impl Server {
             context.idempotency_key = Some(key.0);
             action = Action::KeyedWrite { payload: payload.clone(), key };
         }
-        resolve_tables(&mut plan, |node| self.objects.contains_key(&node), |_| false);
+        let is_full = |node| self.full_nodes.contains(&node);
+        resolve_tables(&mut plan, |node| self.objects.contains_key(&node), is_full);
         let (outcome, outputs) = match self.collect_inputs(&plan) {
             Ok(inputs) => run_request(&*service, &context, &payload, &plan, &inputs),
             Err(failure) => {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use selex_client::CallError;
+use selex_service::add_key_tables;
 use selex_sim::byzantine::FixedProposal;
 use selex_sim::{ADMINISTRATOR, Cluster, Operation, Options, SHARED_OBJECT};
 use selex_types::limits::MAX_KEYED_REPLY_BYTES;
 use selex_types::{
     AccessMode, AdminCommand, Answer, BlockPayload, Command, Digest, Failure, IdempotencyKey,
-    ObjectId, ReplicaId, RequestOptions, RequestResult, SelectionHints,
+    ObjectId, Plan, ReplicaId, RequestOptions, RequestResult, Revision, SelectionHints,
 };
 
 use crate::{CLIENT, OBJECT, SECOND, cut_power, start_cluster};
@@ -21,6 +22,15 @@ const RAISE_QUOTA: AdminCommand = AdminCommand::UpdateClient {
     weight: None,
     object_quota: Some(100),
 };
+
+fn create_weight_update(weight: u16) -> AdminCommand {
+    AdminCommand::UpdateClient {
+        client: CLIENT,
+        roles: None,
+        weight: Some(weight),
+        object_quota: None,
+    }
+}
 
 fn call_with_key(cluster: &mut Cluster, operation: Operation, key: &str) -> RequestResult {
     let handle = cluster.submit_with_key(CLIENT, operation, key);
@@ -172,13 +182,7 @@ fn quota_refuses_new_keys_without_an_effect_and_answers_repeats() {
     cut_power(&mut cluster);
     assert_eq!(call(&mut cluster, "d"), Err(Failure::IdempotencyKeyQuotaExceeded));
     assert!(matches!(call(&mut cluster, "a"), Err(Failure::Repeated { .. })));
-    let raise_weight = AdminCommand::UpdateClient {
-        client: CLIENT,
-        roles: None,
-        weight: Some(1024),
-        object_quota: None,
-    };
-    let handle = cluster.submit_admin(ADMINISTRATOR, raise_weight);
+    let handle = cluster.submit_admin(ADMINISTRATOR, create_weight_update(1024));
     assert!(cluster.wait_for_answer(handle).get_result().is_ok());
     cluster.run_for(40 * SECOND);
     call(&mut cluster, "d").unwrap();
@@ -215,6 +219,43 @@ fn keys_keep_their_replies_while_their_table_grows_through_power_losses() {
     assert_eq!(list_key_tables(&mut cluster).len(), 17);
     for (index, expected) in replies.into_iter().enumerate() {
         let result = call_with_key(&mut cluster, operation.clone(), &index.to_string());
+        assert!(
+            matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn key_index_grows_only_to_the_depth_that_the_quota_needs() {
+    let mut cluster = Cluster::start(Options { key_quota_per_weight: 30_000, ..Options::new(1) });
+    let operation =
+        Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+    let find_index_table = |key: &str| {
+        let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
+        add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT)
+            .unwrap();
+        plan.iter_writes().next().unwrap().get_root_node()
+    };
+    let table = find_index_table("0");
+    let keys = (0..).map(|index: u32| index.to_string());
+    let keys = Vec::from_iter(keys.filter(|key| find_index_table(key) == table).take(300));
+    let mut replies = Vec::new();
+    for (weight, keys, expected_node_count) in [(1, &keys[..150], 1), (2, &keys[150..], 17)] {
+        let handle = cluster.submit_admin(ADMINISTRATOR, create_weight_update(weight));
+        assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+        for keys in keys.chunks(50) {
+            let call = |key: &String| call_with_key(&mut cluster, operation.clone(), key).unwrap();
+            replies.extend(keys.iter().map(call));
+            cut_power(&mut cluster);
+            cluster.wait_until_settled();
+        }
+        let objects = cluster.get_stable_snapshot().iter_objects();
+        let nodes = objects.filter(|entry| entry.object.is_key_index_node());
+        assert_eq!(nodes.count(), expected_node_count, "weight {weight}");
+    }
+    for (key, expected) in keys.iter().zip(replies) {
+        let result = call_with_key(&mut cluster, operation.clone(), key);
         assert!(
             matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
             "{result:?}"

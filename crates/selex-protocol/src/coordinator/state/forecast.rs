@@ -113,7 +113,8 @@ impl Forecast {
             |object| self.versions.get(&object).copied().or_else(|| state.find_version(object));
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let exists = |object| find_version(object).is_some();
-        if let Some(resolved) = resolve_request(request, rules, full_nodes, exists) {
+        let key_quota = rules.get_key_quota(record);
+        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, exists) {
             *request = resolved;
         }
         let (sequence, plan) = (self.sequence, &request.plan);

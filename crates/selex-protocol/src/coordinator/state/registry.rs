@@ -102,7 +102,7 @@ impl Registry {
         rules: &Rules,
     ) -> Result<(), Failure> {
         let record = self.get_mut(client).expect("the caller of an ordered request is registered");
-        let quota = u64::from(rules.key_quota_per_weight) * u64::from(record.profile.weight);
+        let quota = rules.get_key_quota(record);
         let interval_us = IDEMPOTENCY_KEY_RETENTION.as_micros() as u64 / quota.max(1);
         let refill_time = record.key_quota_refill_time.max(rules.running_time)
             + Duration::from_micros(interval_us);

@@ -14,8 +14,10 @@ use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
 
 /// Returns `request` with the table nodes that it accesses, or `None` if it has no tables.
+/// `key_quota` is that of its client.
 pub(super) fn resolve_request(
     request: &PlannedRequest,
+    key_quota: u64,
     rules: &Rules,
     full_nodes: &[ObjectId],
     exists: impl Fn(ObjectId) -> bool,
@@ -26,7 +28,7 @@ pub(super) fn resolve_request(
     request.full_node = resolve_tables(
         &mut request.plan,
         |table| (has_legacy_keys || !table.is_legacy_key_table()) && exists(table),
-        |node| full_nodes.binary_search(&node).is_ok(),
+        |node| full_nodes.binary_search(&node).is_ok() && node.allows_child(key_quota),
     );
     Some(Arc::new(request))
 }
@@ -98,7 +100,11 @@ impl ReplicatedState {
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
-        let resolved = resolve_request(request, rules, full_nodes, |id| self.contains_object(id));
+        let client = self.registry.get(caller.client);
+        let key_quota =
+            rules.get_key_quota(client.expect("the caller of an ordered request is registered"));
+        let resolved =
+            resolve_request(request, key_quota, rules, full_nodes, |id| self.contains_object(id));
         let assignment =
             self.assign_request(service, caller, resolved.as_ref().unwrap_or(request))?;
         if let Some(resolved) = resolved {
@@ -133,7 +139,8 @@ mod tests {
             let rules = &mut state.control.rules;
             rules.running_time =
                 upgrade_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_secs(seconds);
-            let resolved = resolve_request(&request, rules, &[], |object| object == table).unwrap();
+            let resolved =
+                resolve_request(&request, 0, rules, &[], |object| object == table).unwrap();
             assert_eq!(resolved.plan.accesses.iter().any(|access| access.object == table), is_read);
         }
     }

@@ -69,10 +69,11 @@ impl History {
             + count_bytes(self.queued_chunks.iter().chain(chunks)) as u64;
         let released = self.index.get_released_sequence();
         let has_archiver = self.index.get_archived_sequence().is_some();
-        let clients =
-            self.dominance.update_dominant_clients(has_archiver, byte_count, max_bytes, released);
-        let previous = std::mem::replace(&mut self.dominant_clients, clients);
-        for client in self.dominant_clients.iter().filter(|client| !previous.contains(client)) {
+        let client =
+            self.dominance.update_dominant_client(has_archiver, byte_count, max_bytes, released);
+        if std::mem::replace(&mut self.dominant_client, client) != client
+            && let Some(client) = client
+        {
             tracing::warn!(
                 %client, byte_count, max_bytes,
                 "refusing a client's requests, since its records displace the others' history; \
@@ -87,9 +88,6 @@ impl History {
             return self.shares.get_over_share_clients().to_vec();
         }
         // A replica that has restarted or skipped records has not counted them.
-        match self.dominant_clients.is_empty() {
-            true => Vec::from_iter(self.inventories.find_dominant_client()),
-            false => self.dominant_clients.clone(),
-        }
+        Vec::from_iter(self.dominant_client.or_else(|| self.inventories.find_dominant_client()))
     }
 }

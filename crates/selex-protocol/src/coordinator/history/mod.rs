@@ -137,7 +137,7 @@ pub(super) struct History {
     dominance: DominanceTracker,
     is_reading_calls: bool,
     /// The client that this replica's own count limits.
-    dominant_clients: Vec<ClientId>,
+    dominant_client: Option<ClientId>,
 }
 
 impl History {
@@ -196,7 +196,7 @@ impl History {
             shares: ClientShares::default(),
             dominance: DominanceTracker::default(),
             is_reading_calls: false,
-            dominant_clients: Vec::new(),
+            dominant_client: None,
         }
     }
 

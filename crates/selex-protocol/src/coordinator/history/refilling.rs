@@ -112,7 +112,7 @@ impl History {
                     .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
                 has_seen_detachment: self.has_seen_detachment(),
-                dominant_client: self.dominant_clients.first().copied(),
+                dominant_client: self.dominant_client,
                 has_kept_certificates: self.has_kept_certificates(),
                 restored_sequence: self.metadata.restored_sequence,
             };

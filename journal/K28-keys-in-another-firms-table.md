@@ -20,10 +20,12 @@ that table could not grow, and the portfolio's trades failed.
 **Tests.** `rejected_read_is_retained_unless_access_is_denied`, `rejections_are_all_retained_and_only_in_the_index_of_their_client`, `keys_leave_space_for_the_service_in_a_table_that_cannot_grow`,
 `quota_refuses_new_keys_without_an_effect_and_answers_repeats`. The simulator's oracle now accepts a refusal only beyond the quota.
 
-**What remains.** Nodes are never removed, and expired entries are reclaimed only by insertions into their page. So the quota bounds a client's unexpired keys
-and the growth per day. A client that chooses keys of other nodes each day still adds its quota's bytes each day. A restore refills all quotas.
+## The space of expired keys
 
-A request cannot reclaim that space, since it writes only the nodes on its key's path. These designs were calculated, and none was built:
+Nodes are never removed, and expired entries are reclaimed only by insertions into their page. So the quota bounded only a client's unexpired keys
+and the growth per day. A client that chose keys of other nodes each day added its quota's bytes each day. A restore refills all quotas.
+
+A request cannot reclaim that space, since it writes only the nodes on its key's path. These designs were calculated at first:
 
 | Design | Why not |
 |---|---|
@@ -51,6 +53,45 @@ It was not kept:
 - The swept node is an input and an output of an unrelated request. Three tests of [ledger-2](ledger-2-loss-through-the-key-index.md) failed: in two a lost outcome also lost the swept
   node, and in one checkpoints stopped after a loss. An optional input would have to be built into loss detection, the rebuild, fingerprints and the restore.
 
-A fix needs an operation of its own in the order, which sweeps any table and removes empty nodes.
+**Fix: a bound instead of a sweep.** It takes up the first design, and closes that design's gap for keys. It stores nothing new, and removes no node.
 
-**Expected to fail:** `space_of_expired_keys_is_reused_by_keys_of_other_nodes`.
+- The order adds no child to an index node once its level has a node per 132 keys of the client's quota: at depth 2 for a weight of 1, and 4 for the clearing house.
+- An index node below a root has at most 512 KiB. At that size, a split takes its page from two sparse neighbours. Without that merge, a node with two
+  quotas of the longest replies refused a key on its second day; with it, none in 365 days. Only the client's own new keys can be refused.
+- A reply goes to an object's table only while the key's path there has just the root. So keys take at most 2 MiB and 16 empty nodes per object, and the object quota covers that.
+- A reply in the index would confirm a write of an object that a restore has omitted, as in [restores-3](restores-3-tables-of-an-omitted-portfolio.md). It now yields to
+  the mark in the object's table. The checker no longer predicts the bytes of an index root whose requests wrote a table that has grown.
+
+A firm's index thus has at most 69,888 nodes and 36 GiB. That is large, but its unexpired keys alone may have 18 GB. The bound grows in steps: a weight of 2 allows 548 GiB, like one of 16.
+A depth of 1 with nodes of 8 MiB has the same bound and needs no size limit, but a busy firm's executors would fetch about 600 KB per request.
+
+**Tests.** Each failed with its rule switched off: `key_index_stops_growing_although_each_day_has_keys_of_other_nodes` (5.6 MB against 0.47),
+`key_index_grows_only_to_the_depth_that_the_quota_needs` (simulator), `keys_take_only_the_root_of_the_table_of_an_object`, `reply_in_the_index_confirms_no_write_of_an_omitted_object`,
+`node_of_a_key_index_retains_two_quotas_of_longest_replies_on_every_day` and `index_with_the_replies_of_a_grown_table_passes`. The first replaces `space_of_expired_keys_is_reused_by_keys_of_other_nodes`,
+which demanded reuse across the 256 tables. It makes the same demand of the nodes below the depth limit; the space is bounded, not reused.
+
+On four real processes, a client of weight 1 sent 6,000 chosen keys, 4,800 of them for one node of depth 2, through a wipe and a kill of all replicas. That node stopped at 512 KiB, and 2,039 keys were refused.
+An audit matched every outcome, and after a restore each accepted key had its first result. Without the depth limit, the same keys reached depth 4.
+
+**Cost.** A busy object's replies move into the index, whose nodes are smaller and are usually fetched. With one client, one object and replies of 100 bytes:
+
+| Keys | Bytes per key, before and after | Nodes, before and after |
+|---|---|---|
+| 3,000 | 273, 273 | 257, 257 |
+| 100,000 | 340, 229 | 529, 4,368 |
+| 1,000,000 | 333, 258 | 4,625, 14,732 |
+
+If a restore omits the index node with such a reply, a repeat now gets an unknown outcome. The fetches were not measured.
+
+## What remains
+
+A service's own entries, such as trade identifiers, have no such bound. They cannot move to a table of the client, and a limit on an object's table would let one firm fail another's trades:
+
+| Limit | Why not |
+|---|---|
+| A depth | A firm that chooses a portfolio number with another's table can fill that table's last nodes |
+| A quota of new nodes per client | A firm fills the nodes of its own portfolio, and the clearing house's trades create their children. That uses up the clearing house's quota |
+
+They need an operation of its own in the order, which sweeps any table and removes empty nodes. It was not built.
+
+**Expected to fail:** `space_of_expired_records_is_reused_by_records_of_other_tables`.

@@ -169,7 +169,11 @@ fn title_with_a_scale_or_another_currency_is_refused() {
                   Myriads of USD|USD report in tis.|USD report (tis.)|USD report, k|T-USD|m/USD|\
                   USD/000|Collateral ($/000)|Collateral/1,000|Collateral-000s|Collateral ×100|\
                   Collateral * 100|Collateral x1k|Collateral report - MM|USD balances, ths.|\
-                  Beträge in Tausenden|Cifras en millones|Amounts with 2 implied decimals";
+                  Beträge in Tausenden|Cifras en millones|Amounts with 2 implied decimals|\
+                  2 decimals implied|Amounts in USD, figures are hundredths|Amounts: x-1000|\
+                  Collateral (USD) as of close, hundredths|Factor-1000|All amounts are K|\
+                  Collateral summary - K|Bedragen in miljoenen|Bedragen in duizendtallen|\
+                  Belopp i tusentals|Bedragen In Miljoenen Getoond";
     for title in titles.split('|') {
         let expected = format!("the title {title:?} may state the unit");
         assert_error(import_title(title, " (USD)"), &expected);

@@ -20,8 +20,8 @@ pub(crate) struct TableRoots {
     roots: HashMap<ObjectId, Object>,
     /// The roots whose bytes the clients' records do not determine.
     unknown_roots: HashSet<ObjectId>,
-    /// For a root of a key index, the roots that its keys' requests also wrote. Once one of those has
-    /// a child, the index takes the replies instead.
+    /// For a root of a key index, the roots that its keys' requests also wrote. Once one of those is
+    /// full or has a child, the index may take the replies instead.
     scope_roots: HashMap<ObjectId, HashSet<ObjectId>>,
 }
 
@@ -65,10 +65,10 @@ impl TableRoots {
     ) -> Vec<(ObjectId, Option<Digest>, Option<Digest>)> {
         let nodes = digests.keys().copied().filter(|object| object.is_table_node());
         let children = nodes.clone().filter(|&node| node != node.get_root_node());
-        let mut excluded: HashSet<_> = children.map(ObjectId::get_root_node).collect();
-        let indexes = self.scope_roots.iter().filter(|(_, roots)| !roots.is_disjoint(&excluded));
-        excluded.extend(Vec::from_iter(indexes.map(|(&index, _)| index)));
-        self.exclude_tables(excluded);
+        self.exclude_tables(children);
+        let indexes =
+            self.scope_roots.iter().filter(|(_, roots)| !roots.is_disjoint(&self.unknown_roots));
+        self.exclude_tables(Vec::from_iter(indexes.map(|(&index, _)| index)));
         let mut ids = Vec::from_iter(nodes.chain(self.roots.keys().copied()));
         ids.retain(|id| !self.unknown_roots.contains(&id.get_root_node()));
         ids.sort_unstable();

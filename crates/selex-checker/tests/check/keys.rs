@@ -1,6 +1,7 @@
 //! A write with an idempotency key has one result and one effect, however often it is repeated.
 
 use selex_checker::*;
+use selex_types::limits::MAX_OBJECT_BYTES;
 use selex_types::{Digest, Failure, ObjectId, Sequence};
 
 use crate::server::*;
@@ -94,6 +95,21 @@ fn table_that_lacks_an_entry_fails() {
             "{violations:?}"
         );
     }
+}
+
+#[test]
+fn index_with_the_replies_of_a_full_root_without_children_passes() {
+    let mut server = Server::new();
+    let root = ObjectId::table(ObjectId(3), Digest::ZERO).get_root_node();
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let mut call = |server: &mut Server| {
+        server.call_with_key(&Operation::Write(vec![3]), keys.next().as_deref());
+    };
+    while server.objects.get(&root).is_none_or(|root| root.len() < MAX_OBJECT_BYTES / 4) {
+        call(&mut server);
+    }
+    (0..50).for_each(|_| call(&mut server));
+    assert_eq!(server.check_history().violations, []);
 }
 
 #[test]

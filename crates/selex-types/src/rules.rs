@@ -101,6 +101,19 @@ pub struct SessionRules {
     pub max_lead_ms: u32,
 }
 
+impl SessionRules {
+    /// Returns whether a client that retains `retained_bytes` may exceed `quota` for a reply of
+    /// `reply_bytes`, whose number is `lead` beyond its session's acknowledgement.
+    ///
+    /// A reply is acknowledged only with all earlier ones. So a reserve of a quarter of `quota` takes
+    /// it only if as many bytes remain for each of those, and later requests cannot fill the reserve.
+    /// This affects checkpoints, so another rule needs a new revision.
+    pub fn is_within_reserve(quota: u64, retained_bytes: u64, reply_bytes: u64, lead: u64) -> bool {
+        let free_bytes = (quota + quota / 4).saturating_sub(retained_bytes);
+        lead.saturating_add(1).saturating_mul(reply_bytes) <= free_bytes
+    }
+}
+
 impl Rules {
     /// The rules of a state of version 2, which does not store them. Those that affect outcomes
     /// never change.

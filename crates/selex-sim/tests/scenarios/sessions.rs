@@ -3,7 +3,7 @@
 use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES};
-use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody};
+use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestNumber, SessionId};
 
 use crate::administration::run_command;
 use crate::*;
@@ -202,6 +202,29 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     };
     assert!(submissions.clone().filter(is_refused).count() >= 6);
     assert!(submissions.into_iter().all(|submission| submission.get_result().is_ok()));
+}
+
+/// The quota holds 63 of these replies, and its reserve 16 more.
+#[test]
+fn later_requests_cannot_fill_the_reserve_of_the_reply_quota() {
+    let mut cluster = start_cluster(1);
+    let operation =
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
+    let mut session = None;
+    let mut count_ordered = |numbers: std::ops::Range<u64>| {
+        let is_ordered = |&number: &u64| {
+            let command = cluster.create_command(operation.clone());
+            let mut body = cluster.create_request(CLIENT, command).body;
+            body.id.session = *session.get_or_insert(SessionId(body.id.session.0 - 1));
+            body.id.number = RequestNumber(number);
+            body.acknowledged = RequestNumber(0);
+            let request = cluster.submit_body(body);
+            cluster.run_for(50 * MILLISECOND);
+            matches!(cluster.get_submission(request).get_answer(), Some(Answer::Ordered { .. }))
+        };
+        numbers.filter(is_ordered).count()
+    };
+    assert_eq!([20..90, 0..20].map(&mut count_ordered), [63, 8]);
 }
 
 #[test]

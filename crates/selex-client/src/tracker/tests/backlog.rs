@@ -1,7 +1,7 @@
 //! A backlog of several sessions, against a model of a cluster with a limited rate and a reply quota.
 
 use selex_types::limits::SESSION_WINDOW;
-use selex_types::{Command, RequestBody, RequestNumber, RequestOptions, SessionId};
+use selex_types::{Command, RequestBody, RequestNumber, RequestOptions, SessionId, SessionRules};
 
 use super::*;
 
@@ -122,8 +122,13 @@ impl Backlog {
             retained.pop_first();
         }
         let is_exempt = body.id.number <= *acknowledged || retained.contains(&body.id.number);
+        let lead = body.id.number.0.abs_diff(acknowledged.0);
         let retained_count: usize = self.sessions.values().map(|session| session.1.len()).sum();
-        if is_exempt || retained_count < QUOTA_REPLY_COUNT {
+        let (quota, retained) = (QUOTA_REPLY_COUNT as u64, retained_count as u64);
+        if is_exempt
+            || retained < quota
+            || SessionRules::is_within_reserve(quota, retained, 1, lead)
+        {
             self.sessions.get_mut(&body.id.session).unwrap().1.insert(body.id.number);
             (0..2).for_each(|replica| self.fixture.deliver_answer(replica, digest, 1));
             self.calls.remove(&digest);
@@ -138,16 +143,15 @@ fn count_slow_seconds(answer_counts: &[usize]) -> usize {
     answer_counts.split(|&count| count >= 100).map(<[usize]>::len).max().unwrap_or(0)
 }
 
-/// See journal/K18-client-at-its-reply-quota.md. Doubling from one request per session takes 3 s here.
+/// Doubling from one request per session takes 3 s here.
 #[test]
-#[should_panic(expected = "s below 100 answers/s")]
 fn throttled_backlog_beyond_the_reply_quota_keeps_its_rate() {
     let answer_counts = Backlog::new(2000, SECOND / 2).drain_calls();
     let slow_count = count_slow_seconds(&answer_counts);
     assert!(slow_count <= 4, "{slow_count} s below 100 answers/s: {answer_counts:?}");
 }
 
-/// `Throttled` concerns one object, so a fix of K18 must not defer the session's other requests.
+/// `Throttled` concerns one object, so it must not defer the session's other requests.
 #[test]
 fn throttled_request_defers_no_later_call_of_its_session() {
     let mut fixture = Fixture::new();

@@ -16,7 +16,7 @@ use selex_types::{
     ResultSlot, RetainedReply, Revision, Sequence, Session, SessionRules, Timestamp,
 };
 
-use self::eviction::{Evictor, answer_below_floor};
+use self::eviction::{Evictor, answer_below_floor, sum_reserved_bytes};
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
@@ -157,6 +157,7 @@ pub(super) fn record_request(
     release_replies(session, body.acknowledged);
     // The oldest request is exempt from the quota, because its reply lets the client free the rest.
     let is_exempt = body.id.number == session.acknowledged;
+    let lead = body.id.number.0.abs_diff(session.acknowledged.0);
 
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
     let max_weight = if body.get_revision() >= Revision::R3 { MAX_QUOTA_WEIGHT } else { u16::MAX };
@@ -164,7 +165,12 @@ pub(super) fn record_request(
     let is_retained = is_reply_retained(rules, request);
     let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());
     let evictor = Evictor { rules, current: body.id.session, quota, required_bytes, time };
-    if !evictor.evict_sessions(record, body.get_revision()) {
+    let is_within_reserve = |record: &ClientRecord| {
+        let retained_bytes = sum_reserved_bytes(record);
+        body.get_revision() >= Revision::R3
+            && SessionRules::is_within_reserve(quota, retained_bytes, reserved_bytes.into(), lead)
+    };
+    if !evictor.evict_sessions(record, body.get_revision()) && !is_within_reserve(record) {
         return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
     }
     if !is_retained {

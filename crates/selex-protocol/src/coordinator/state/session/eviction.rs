@@ -46,8 +46,7 @@ impl Evictor<'_> {
     pub fn evict_sessions(&self, record: &mut ClientRecord, revision: Revision) -> bool {
         self.prune_eviction_records(record);
         loop {
-            let byte_count: u64 =
-                record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum();
+            let byte_count = sum_reserved_bytes(record);
             let lacks_bytes =
                 self.required_bytes.is_some_and(|required| byte_count + required > self.quota);
             match self.select_session(record, byte_count, lacks_bytes, revision) {
@@ -137,6 +136,11 @@ impl Evictor<'_> {
             raise_record_floor(record, oldest.session);
         }
     }
+}
+
+/// Returns what the replies of all sessions count against the client's quota.
+pub(super) fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
+    record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum()
 }
 
 /// Records that `session` is evicted, and absent from [`ClientRecord::evictions`].

@@ -3,7 +3,9 @@
 use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES};
-use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestNumber, SessionId};
+use selex_types::{
+    AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestId, RequestNumber, SessionId,
+};
 
 use crate::administration::run_command;
 use crate::*;
@@ -204,27 +206,53 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     assert!(submissions.into_iter().all(|submission| submission.get_result().is_ok()));
 }
 
+/// Returns a write with the largest reply, which acknowledges nothing.
+fn create_large_write(cluster: &mut Cluster, session: SessionId, number: u64) -> RequestBody {
+    let max_reply_bytes = MAX_REPLY_BYTES as u32;
+    let operation = Operation { max_reply_bytes, cost_us: 5000, ..Operation::write(OBJECT) };
+    let command = cluster.create_command(operation);
+    let body = cluster.create_request(CLIENT, command).body;
+    let id = RequestId { session, number: RequestNumber(number), ..body.id };
+    RequestBody { id, acknowledged: RequestNumber(0), ..body }
+}
+
+fn get_unused_session(cluster: &mut Cluster) -> SessionId {
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    SessionId(cluster.wait_for_answer(request).request.body.id.session.0 - 1)
+}
+
 /// The quota holds 63 of these replies, and its reserve 16 more.
 #[test]
 fn later_requests_cannot_fill_the_reserve_of_the_reply_quota() {
     let mut cluster = start_cluster(1);
-    let operation =
-        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
-    let mut session = None;
-    let mut count_ordered = |numbers: std::ops::Range<u64>| {
+    let session = get_unused_session(&mut cluster);
+    let count_ordered = |numbers: std::ops::Range<u64>| {
         let is_ordered = |&number: &u64| {
-            let command = cluster.create_command(operation.clone());
-            let mut body = cluster.create_request(CLIENT, command).body;
-            body.id.session = *session.get_or_insert(SessionId(body.id.session.0 - 1));
-            body.id.number = RequestNumber(number);
-            body.acknowledged = RequestNumber(0);
+            let body = create_large_write(&mut cluster, session, number);
             let request = cluster.submit_body(body);
             cluster.run_for(50 * MILLISECOND);
             matches!(cluster.get_submission(request).get_answer(), Some(Answer::Ordered { .. }))
         };
         numbers.filter(is_ordered).count()
     };
-    assert_eq!([20..90, 0..20].map(&mut count_ordered), [63, 8]);
+    assert_eq!([20..90, 0..20].map(count_ordered), [63, 8]);
+}
+
+#[test]
+fn oldest_request_does_not_wait_behind_a_backlog_that_the_reply_quota_refuses() {
+    let mut cluster = start_cluster(1);
+    let session = get_unused_session(&mut cluster);
+    for number in 100..1100 {
+        let body = create_large_write(&mut cluster, session, number);
+        for replica in cluster.get_replicas().iter() {
+            cluster.submit_body_to_replica(replica, body.clone());
+        }
+    }
+    cluster.run_for(500 * MILLISECOND);
+    let body = create_large_write(&mut cluster, session, 0);
+    let request = cluster.submit_body(body);
+    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    assert!(latency < 100 * MILLISECOND, "the oldest request took {latency:?}");
 }
 
 #[test]

@@ -3,13 +3,16 @@
 //! No operation takes longer with more pooled requests, apart from lookups in trees. Requests are
 //! ranked only for a proposal or in a backlog, so other replicas usually spend nothing on the order.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use selex_types::{Digest, LocalTime, Now, ObjectId, Plan, Request, Timestamp, prefetch};
+use selex_types::{
+    Digest, LocalTime, Now, ObjectId, Plan, Request, RequestId, RequestNumber, Timestamp, prefetch,
+};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -97,6 +100,8 @@ pub(super) struct Pool {
     timers: Timers,
     /// The cost of each object's pooled writes by backlogged clients.
     write_costs_us: RandomHashMap<ObjectId, u64>,
+    /// The requests of backlogged clients that [`Self::take_later_requests`] has not returned.
+    backlogged_requests: BTreeSet<(RequestId, Digest)>,
 }
 
 impl Pool {
@@ -167,6 +172,16 @@ impl Pool {
         expired
     }
 
+    /// Returns a batch of the requests that follow `id` in its session, and that arrived while its
+    /// client was backlogged. They stay pooled, but are returned only once.
+    pub fn take_later_requests(&mut self, id: RequestId) -> Vec<Digest> {
+        let get_last_key = |number| (RequestId { number, ..id }, Digest([u8::MAX; 32]));
+        let [start, end] = [id.number, RequestNumber(u64::MAX)].map(get_last_key);
+        let range = (Bound::Excluded(start), Bound::Included(end));
+        let entries = self.backlogged_requests.extract_if(range, |_| true);
+        entries.take(MAX_STEP_COUNT).map(|(_, digest)| digest).collect()
+    }
+
     /// Adds a request that is not in the pool.
     pub fn insert(
         &mut self,
@@ -178,6 +193,9 @@ impl Pool {
         let tag = self.queue.add_request(demand);
         for object in request.plan.iter_writes().filter(|_| demand.is_client_backlogged) {
             *self.write_costs_us.entry(object).or_default() += demand.cost_us;
+        }
+        if demand.is_client_backlogged {
+            self.backlogged_requests.insert((request.request.body.id, digest));
         }
         let index = self.requests.insert(PooledRequest {
             request,
@@ -240,6 +258,9 @@ impl Pool {
             pooled.request.plan.iter_writes().filter(|_| pooled.demand.is_client_backlogged)
         {
             subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
+        }
+        if pooled.demand.is_client_backlogged {
+            self.backlogged_requests.remove(&(pooled.request.request.body.id, digest));
         }
         Some(pooled)
     }

@@ -155,6 +155,27 @@ impl Admission {
         } else {
             self.pool.restore_request(request.digest);
         }
+        if matches!(disposition, Disposition::Refused(Refusal::ReplyQuotaExceeded)) {
+            self.drop_later_requests(outbox, request.request.body.id, disposition);
+        }
+    }
+
+    /// Refuses the backlog that follows `id` in its session. Blocks would refuse it only at the rate
+    /// of its executions, while the earlier requests that free the reply quota wait behind it.
+    fn drop_later_requests(
+        &mut self,
+        outbox: &mut Outbox,
+        id: RequestId,
+        disposition: &Disposition,
+    ) {
+        for digest in self.pool.take_later_requests(id) {
+            let pooled = self.pool.get(digest).expect("a listed request is pooled");
+            if pooled.request.request.body.acknowledged <= id.number
+                && !self.backlog.is_proposed(digest)
+            {
+                self.drop_request(outbox, digest, disposition);
+            }
+        }
     }
 
     /// Removes the pooled requests whose deadlines the order has passed.

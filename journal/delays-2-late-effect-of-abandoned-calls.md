@@ -13,7 +13,20 @@ Longer attempts for keyed calls alone would prevent the repeat, but not the late
 **Test.** `long_ordering_delay_lengthens_no_attempt`.
 
 **Cost.** Log writes of over about 1.25 s again ordered no attempt of 1 s, until [another fix](ordering-7-slow-log.md#writes-of-over-125-s). On links with 0.8 s of delay, attempts grow only once the client has measured its round trip. Its first calls then
-took 11.6 s instead of the later 7.6 s. `first_calls_on_slow_links_meet_the_default_timeout` is therefore an expected failure.
+took 11.6 s instead of the later 7.6 s.
+
+## The first calls
+
+**Cause.** Light traffic sends no markers, so only failed attempts revealed a slow link.
+
+**Fix.** A report of the time that takes over 0.5 s starts a measurement with markers. As before, only two consecutive slow markers raise the estimate, and
+a call [needs its own confirmation](interfaces-3-outdated-round-trip.md#an-outage-right-after-the-link-became-fast).
+
+**Test.** `first_calls_on_slow_links_meet_the_default_timeout` was an expected failure. `stalled_log_writes_lengthen_no_attempt` guards against the original bug, and passes without this fix too.
+On real processes with 0.8 s of delay on all links, the first eight calls of a gateway that had been idle for 15 s took 9.0 to 12.0 s before, and 6.0 to 9.1 s with the fix. Later calls take 6 s. These are single runs.
+
+**Open.** A call that starts together with the gateway takes up to 16.9 s, before and after. The handshake and the first report precede its signature, and the link's measurement overlaps its first attempts.
+No test shows this, since the simulator has no handshake.
 
 ## The outage during those first calls
 

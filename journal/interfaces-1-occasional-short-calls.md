@@ -12,4 +12,16 @@
 
 **Cost.** After one short call, an idle client asks for the time up to ten times a second.
 
-**Open.** The first call with a shorter timeout than before can still wait for a round trip, which it did not in release 0.3.
+## The first call
+
+**Symptom.** The first call with a shorter timeout than before still waited for a round trip, which it did not in release 0.3.
+
+**Fix.** Partial. The client measures how long each report takes, from a connection's first one on. From 10 ms on, it refreshes every 12.5 round trips, within 1 to 5 s.
+Reports are then recent enough for any timeout of 0.1 s or more that the link can meet.
+
+**Test.** `first_short_call_succeeds_once_a_report_has_shown_the_distant_link` and `first_report_of_a_connection_sets_the_refresh_interval`. FIRSTRESULT
+
+**Cost.** A client that is distant, or whose reports are delayed by load, asks for the time up to once a second.
+
+**Open.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports. Ten a second for every idle client were not tried: they would add load when reports are already late.
+`first_call_with_a_timeout_of_50_ms_succeeds` is the expected failure for that, and `first_short_call_of_an_idle_client_succeeds` for a link that has become distant since the last report.

@@ -22,6 +22,10 @@ use crate::waiter::get_answer_margin;
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval of requests while the time is unknown or doubtful.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// From this round trip on, waiting for new reports would take too much of a short call's time.
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The least interval of requests that a distant link alone causes.
+const MIN_DISTANT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The monotonic clock is assumed to gain at most one part in this many.
 const DRIFT_DIVISOR: u32 = 1000;
 /// How far the cluster's time can be ahead of the block clocks. They slew back by up to 100 ms between
@@ -47,6 +51,8 @@ pub(crate) struct TimeSample {
     received_at: Instant,
     /// For a median, when the oldest of the 2f + 1 newest reports arrived.
     refreshed_at: Instant,
+    /// How long the report was awaited.
+    round_trip: Duration,
 }
 
 impl TimeSample {
@@ -66,6 +72,15 @@ impl TimeSample {
         }
         let allowed_lead = get_answer_margin(timeout) - timeout / BLOCK_CLOCK_SLEW_DIVISOR;
         self.get_time(now).min(self.get_earliest_block_clock(now) + allowed_lead)
+    }
+
+    /// Returns the interval that keeps the reports of a distant link recent enough for a timeout of
+    /// one round trip. The first call with a short timeout then need not wait for new ones.
+    fn get_refresh_interval(self) -> Duration {
+        match self.round_trip < MIN_DISTANT_ROUND_TRIP {
+            true => REFRESH_INTERVAL,
+            false => get_max_report_age(self.round_trip).max(MIN_DISTANT_REFRESH_INTERVAL),
+        }
     }
 
     /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
@@ -112,6 +127,16 @@ impl ClusterClock {
         self.median
     }
 
+    /// Records that a new connection asks `replica` for its first report.
+    pub fn record_first_request(&mut self, replica: ReplicaId, now: Instant) {
+        self.unanswered_since[replica.index()] = Some(now);
+    }
+
+    /// Returns how long a report of `replica` has been awaited.
+    pub fn get_report_wait(&self, replica: ReplicaId, now: Instant) -> Duration {
+        self.unanswered_since[replica.index()].map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn record_time(
         &mut self,
         replica: ReplicaId,
@@ -119,16 +144,18 @@ impl ClusterClock {
         mut block_clock: Timestamp,
         now: Instant,
     ) {
-        let requested_at = self.unanswered_since[replica.index()].take();
-        if let Some((previous, requested_at)) = self.samples[replica.index()].zip(requested_at) {
+        let wait = self.unanswered_since[replica.index()].take().map(|since| now - since);
+        let previous = self.samples[replica.index()];
+        // Only the first of several reports in flight has a known wait.
+        let round_trip = wait.or(previous.map(|previous| previous.round_trip)).unwrap_or_default();
+        if let Some((previous, wait)) = previous.zip(wait) {
             let age = now - previous.received_at;
-            time = (previous.time + (age - age / DRIFT_DIVISOR))
-                .clamp(time, time + (now - requested_at));
-            block_clock = (previous.get_earliest_block_clock(now))
-                .clamp(block_clock, block_clock + (now - requested_at));
+            time = (previous.time + (age - age / DRIFT_DIVISOR)).clamp(time, time + wait);
+            block_clock =
+                (previous.get_earliest_block_clock(now)).clamp(block_clock, block_clock + wait);
         }
         self.samples[replica.index()] =
-            Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now });
+            Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now, round_trip });
         self.update_median();
     }
 
@@ -162,8 +189,9 @@ impl ClusterClock {
     }
 
     pub fn get_refresh_time(&self) -> Instant {
-        let is_urgent = self.is_doubtful || self.median.is_none();
-        self.requested_at + if is_urgent { MIN_REFRESH_INTERVAL } else { self.refresh_interval }
+        let median = self.median.filter(|_| !self.is_doubtful);
+        let interval = median.map_or(MIN_REFRESH_INTERVAL, TimeSample::get_refresh_interval);
+        self.requested_at + interval.min(self.refresh_interval)
     }
 
     /// Returns whether to ask the replicas for their times now.
@@ -183,18 +211,24 @@ impl ClusterClock {
         self.median = samples.get(self.quorums.strong() - 1).map(|oldest| {
             let latest = samples[0].received_at;
             let compute_median = |get_value: fn(TimeSample, Instant) -> Timestamp| {
-                let mut times =
-                    Vec::from_iter(samples.iter().map(|&sample| get_value(sample, latest)));
-                *times.select_nth_unstable((samples.len() - 1) / 2).1
+                select_median(samples.iter().map(|&sample| get_value(sample, latest)))
             };
             TimeSample {
                 time: compute_median(TimeSample::get_time),
                 block_clock: compute_median(TimeSample::get_earliest_block_clock),
                 received_at: latest,
                 refreshed_at: oldest.received_at,
+                round_trip: select_median(samples.iter().map(|sample| sample.round_trip)),
             }
         });
     }
+}
+
+/// Returns the lower median of `values`, which must not be empty.
+fn select_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    let index = (values.len() - 1) / 2;
+    *values.select_nth_unstable(index).1
 }
 
 #[cfg(test)]
@@ -213,6 +247,20 @@ mod tests {
             let time = Timestamp(0) + 3 * SECOND + delay;
             clock.record_time(ReplicaId(0), time, time, now);
             assert_eq!(clock.get_median().unwrap().get_time(now), Timestamp(expected_ms * 1000));
+        }
+    }
+
+    #[test]
+    fn first_report_of_a_connection_sets_the_refresh_interval() {
+        for (round_trip_ms, expected_ms) in [(1, 5000), (20, 1000), (120, 1500), (1000, 5000)] {
+            let start = Instant::now();
+            let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+            clock.record_first_request(ReplicaId(0), start);
+            let now = start + Duration::from_millis(round_trip_ms);
+            for _ in 0..2 {
+                clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), now);
+                assert_eq!(clock.get_refresh_time() - start, Duration::from_millis(expected_ms));
+            }
         }
     }
 

@@ -175,7 +175,7 @@ impl Driver {
                 self.flush_outbox();
                 let peer = &self.peers[replica.index()];
                 self.queries.iter_frames(replica).for_each(|frame| peer.send_frame(frame));
-                self.tracker.handle_connected(replica);
+                self.tracker.handle_connected(replica, now);
             }
             LinkEvent::Disconnected(error) => {
                 tracing::debug!(%replica, %error, "connection failed");

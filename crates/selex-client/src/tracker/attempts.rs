@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use selex_types::{Digest, ReplicaId, Timestamp};
 
 use super::congestion::refuse_call;
+use super::outbox::MAX_FAST_ROUND_TRIP;
 use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
@@ -77,6 +78,10 @@ impl<S: ResultSender> Tracker<S> {
         block_clock: Timestamp,
         now: Instant,
     ) {
+        // Light traffic sends no markers, so a slow link would be found only by failed attempts.
+        if self.clock.get_report_wait(replica, now) > MAX_FAST_ROUND_TRIP {
+            self.outbox.request_measurement();
+        }
         self.clock.record_time(replica, time, block_clock, now);
         if self.clock.get_median().is_some() {
             for (request, waiter) in std::mem::take(&mut self.unsigned).into_values() {
@@ -109,27 +114,38 @@ impl<S: ResultSender> Tracker<S> {
         waiter.sender.send_result(Err(CallError::Expired { timeout: waiter.timeout, cause }));
     }
 
-    /// Returns the least lifetime with which an attempt is likely to be ordered. The client's time lags
-    /// by one way, so an attempt has aged by a round trip when it arrives.
-    pub(super) fn get_attempt_delay(&self) -> Duration {
-        2 * self.outbox.round_trip.get_estimate()
+    /// Returns the least lifetime with which an attempt of `request` is likely to be ordered. The
+    /// client's time lags by one way, so an attempt has aged by a round trip when it arrives.
+    ///
+    /// Only a round trip since `called_at` counts, and the next one is measured if it could matter.
+    pub(super) fn measure_attempt_delay(
+        &mut self,
+        request: &PreparedRequest,
+        called_at: Instant,
+    ) -> Duration {
+        if 2 * self.outbox.round_trip.get_estimate() > request.get_max_lifetime() {
+            self.outbox.request_measurement();
+        }
+        2 * self.outbox.round_trip.get_confirmed_estimate(called_at)
     }
 
     /// Returns about how long the proof of an attempt's expiry takes. The ordering delay lengthens no
     /// attempt: a caller cannot see it, and relies on the usual lifetime after a cancellation.
     pub(super) fn get_expiry_proof_delay(&self) -> Duration {
-        self.clock.get_ordering_delay().max(self.get_attempt_delay())
+        self.clock.get_ordering_delay().max(2 * self.outbox.round_trip.get_estimate())
     }
 
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
-    pub(super) fn renew_attempt(&self, pending: &mut Pending<S>, now: Instant) -> bool {
+    pub(super) fn renew_attempt(&mut self, pending: &mut Pending<S>, now: Instant) -> bool {
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
         let last_waiter = pending.waiters.iter().max_by_key(|waiter| waiter.order_by);
         let time =
             self.get_signing_time(last_waiter.map_or(Duration::MAX, |last| last.timeout), now);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
-                let lifetime = pending.compute_lifetime(self.get_attempt_delay(), now);
+                let called_at = pending.waiters.iter().map(Waiter::get_start_time).max();
+                let delay = self.measure_attempt_delay(&pending.request, called_at.unwrap_or(now));
+                let lifetime = pending.compute_lifetime(delay, now);
                 pending.request.extend_attempt(time, lifetime.min(order_by - now));
             }
             if !pending.over_quota.is_empty() {

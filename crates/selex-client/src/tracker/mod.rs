@@ -194,9 +194,10 @@ impl<S: ResultSender> Tracker<S> {
             return self.hold_call(request, waiter);
         }
         let time = self.get_signing_time(waiter.timeout, now);
-        let (delay, proof_delay) = (self.get_attempt_delay(), self.get_expiry_proof_delay());
+        let proof_delay = self.get_expiry_proof_delay();
         if let Some((time, remaining)) = time.zip(waiter.get_lifetime(now)) {
             let age = now.saturating_duration_since(waiter.get_start_time());
+            let delay = self.measure_attempt_delay(&request, waiter.get_start_time());
             let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
             request.extend_attempt(time, lifetime.min(remaining));
         }
@@ -232,8 +233,9 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Asks `replica` for its time, and sends it all pending requests.
-    pub fn handle_connected(&mut self, replica: ReplicaId) {
+    pub fn handle_connected(&mut self, replica: ReplicaId, now: Instant) {
         self.connected.insert(replica);
+        self.clock.record_first_request(replica, now);
         let recipient = ReplicaSet::single(replica);
         self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
         let mut requests: Vec<_> = self.pending.values().collect();

@@ -17,6 +17,7 @@ use selex_types::{
 
 use super::bandwidth::{Baseline, Burst};
 use super::round_trip::RoundTripFilter;
+use crate::identity::SHORT_ATTEMPT_LIFETIME;
 
 /// The initial and the least window. It takes a quarter of a second at 1 Mbit/s.
 const MIN_WINDOW_BYTES: u64 = 32 << 10;
@@ -26,6 +27,8 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const MAX_GROWTH_FACTOR: u64 = 16;
 /// A full window sends another marker after this time, in case that the earlier ones were lost.
 const MARKER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A longer round trip can lengthen attempts.
+pub(super) const MAX_FAST_ROUND_TRIP: Duration = SHORT_ATTEMPT_LIFETIME.checked_div(2).unwrap();
 /// Beyond this many unanswered markers, the newest is repeated.
 const MAX_MARKER_COUNT: usize = 64;
 /// A marker's digest is this and its number.
@@ -48,6 +51,7 @@ pub(super) struct Outbox {
     /// The unanswered markers, oldest first.
     markers: VecDeque<Marker>,
     marker_sent_at: Instant,
+    is_measurement_due: bool,
 }
 
 struct Marker {
@@ -74,6 +78,7 @@ impl Outbox {
             round_trip: RoundTripFilter::default(),
             markers: VecDeque::new(),
             marker_sent_at: now,
+            is_measurement_due: false,
         }
     }
 
@@ -114,9 +119,15 @@ impl Outbox {
         self.frames.push((recipients, frame));
     }
 
+    /// Measures the round trip with a new marker, at most [`MARKER_RETRY_DELAY`] from now.
+    pub fn request_measurement(&mut self) {
+        self.is_measurement_due = true;
+    }
+
     /// Returns when to call [`Self::repeat_marker`].
     pub fn get_marker_retry_time(&self) -> Option<Instant> {
-        self.is_full().then(|| self.marker_sent_at + MARKER_RETRY_DELAY)
+        (self.is_full() || self.is_measurement_due)
+            .then(|| self.marker_sent_at + MARKER_RETRY_DELAY)
     }
 
     pub fn repeat_marker(&mut self, now: Instant) {
@@ -125,7 +136,9 @@ impl Outbox {
         }
     }
 
-    pub fn push_marker(&mut self, now: Instant) {
+    fn push_marker(&mut self, now: Instant) {
+        // A measurement needs a new number, since responses to earlier markers may still arrive.
+        self.sent_bytes += u64::from(std::mem::take(&mut self.is_measurement_due));
         let newest = self.markers.back().map(|marker| marker.offset);
         if newest != Some(self.sent_bytes) && self.markers.len() < MAX_MARKER_COUNT {
             self.markers.push_back(Marker {
@@ -160,6 +173,9 @@ impl Outbox {
         let bandwidth = self.baseline.estimate_bandwidth(marker.burst, now);
         self.round_trip.record_sample(marker.sent_at, now);
         self.markers.drain(..=index);
+        // Only a further sample can raise the estimate.
+        self.is_measurement_due |= round_trip > MAX_FAST_ROUND_TRIP
+            && self.round_trip.get_estimate() <= MAX_FAST_ROUND_TRIP;
         self.acknowledge_bytes(offset);
         // A delay that persists at the least window is not this client's queue.
         if round_trip < self.base_round_trip || self.window_bytes == MIN_WINDOW_BYTES {

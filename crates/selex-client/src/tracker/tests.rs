@@ -21,7 +21,7 @@ impl Fixture {
         let now = Instant::now();
         let mut tracker = Tracker::new(Quorums { replica_count: 4 }, now);
         for replica in ReplicaSet::all(4).iter() {
-            tracker.handle_connected(replica);
+            tracker.handle_connected(replica, now);
             tracker.handle_time(replica, Timestamp(0), Timestamp(0), now);
         }
         identity.prepare_request(Bytes::new()).set_key_accepted(true);

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use selex_types::{ClientMessage, ReplicaSet, encode};
 
+use super::outbox::MAX_FAST_ROUND_TRIP;
 use super::{MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
 use crate::driver::BATCH_SIZE;
-use crate::identity::SHORT_ATTEMPT_LIFETIME;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
 
@@ -18,8 +18,8 @@ impl<S: ResultSender> Tracker<S> {
         if self.clock.start_refresh(now) {
             self.outbox.push_frame(self.connected, encode(&ClientMessage::GetTime), now);
             // Light traffic sends no markers, so an estimate that lengthens attempts would never fall.
-            if self.get_attempt_delay() > SHORT_ATTEMPT_LIFETIME {
-                self.outbox.push_marker(now);
+            if self.outbox.round_trip.get_estimate() > MAX_FAST_ROUND_TRIP {
+                self.outbox.request_measurement();
             }
             self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
             self.link_queue.retain(|_, (_, waiter)| !waiter.sender.is_closed());

@@ -149,6 +149,7 @@ impl Cluster {
     }
 
     fn update_connections(&mut self) {
+        let now = self.get_instant();
         for replica in self.get_replicas().iter() {
             let node = self.members[replica.index()];
             let peer = (node, self.nodes[node].process.as_ref().map(|process| process.id));
@@ -160,7 +161,7 @@ impl Cluster {
                     tracker.handle_replaced(replica);
                 }
                 if peer.1.is_some() {
-                    tracker.handle_connected(replica);
+                    tracker.handle_connected(replica, now);
                 }
             }
         }

@@ -85,7 +85,20 @@ fn occasional_short_calls_succeed_after_the_first() {
     }
 }
 
-/// Shows the open part of journal/interfaces-1-occasional-short-calls.md.
+#[test]
+fn first_short_call_succeeds_once_a_report_has_shown_the_distant_link() {
+    for (round_trip_ms, timeout_ms) in [(40, 100), (80, 200), (180, 300)] {
+        for idle_ms in (5500..11_000).step_by(700) {
+            let mut cluster = start_distant_cluster(1, round_trip_ms);
+            cluster.run_for(idle_ms * MILLISECOND);
+            let handles = send_reads(&mut cluster, 1, SECOND, timeout_ms * MILLISECOND);
+            let failure_count = count_failures(&mut cluster, &handles);
+            assert_eq!(failure_count, 0, "{round_trip_ms} ms, idle for {idle_ms} ms");
+        }
+    }
+}
+
+/// The link becomes distant after the last report. See journal/interfaces-1-occasional-short-calls.md.
 #[test]
 #[should_panic(expected = "the first call failed")]
 fn first_short_call_of_an_idle_client_succeeds() {
@@ -97,14 +110,24 @@ fn first_short_call_of_an_idle_client_succeeds() {
     }
 }
 
+/// Shows the open part of journal/interfaces-1-occasional-short-calls.md.
+#[test]
+#[should_panic(expected = "the first call failed")]
+fn first_call_with_a_timeout_of_50_ms_succeeds() {
+    for idle_ms in (6000..7000).step_by(200) {
+        let mut cluster = start_distant_cluster(1, 20);
+        cluster.run_for(idle_ms * MILLISECOND);
+        let handles = send_reads(&mut cluster, 1, SECOND, 50 * MILLISECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "the first call failed");
+    }
+}
+
 #[test]
 fn attempts_are_short_again_after_an_idle_link_has_become_fast() {
     assert_short_attempts_after(6 * SECOND);
 }
 
-/// Shows the open part of journal/interfaces-3-outdated-round-trip.md.
 #[test]
-#[should_panic(expected = "the attempt lasts")]
 fn attempts_are_short_as_soon_as_a_link_has_become_fast() {
     assert_short_attempts_after(Duration::ZERO);
 }
@@ -120,12 +143,20 @@ fn assert_short_attempts_after(fast_period: Duration) {
     cluster.run_for(fast_period);
     cluster.get_replicas().iter().for_each(|replica| cluster.pause_replica(replica));
     let handle = send_reads(&mut cluster, 1, Duration::ZERO, 30 * SECOND)[0];
-    for _ in 0..90 {
+    assert_attempts_stay_short(&mut cluster, handle, 9 * SECOND);
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
+    assert_eq!(count_failures(&mut cluster, &[handle]), 0);
+}
+
+pub(crate) fn assert_attempts_stay_short(
+    cluster: &mut Cluster,
+    handle: RequestHandle,
+    duration: Duration,
+) {
+    for _ in 0..duration.as_millis() / 100 {
         cluster.run_for(100 * MILLISECOND);
         let deadline = cluster.get_submission(handle).request.body.get_deadline().unwrap();
         let lifetime = deadline.duration_since(cluster.now());
         assert!(lifetime <= 1100 * MILLISECOND, "the attempt lasts {lifetime:?}");
     }
-    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
-    assert_eq!(count_failures(&mut cluster, &[handle]), 0);
 }

@@ -58,18 +58,6 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
     assert_eq!(sequence.0, 1, "no checkpoint covers the request");
 }
 
-/// See journal/delays-2-late-effect-of-abandoned-calls.md.
-#[test]
-#[should_panic(expected = "of the first 10 calls failed")]
-fn first_calls_on_slow_links_meet_the_default_timeout() {
-    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
-    let mut cluster = start_cluster_with_short_attempts(hardware);
-    cluster.run_for(40 * SECOND);
-    let failure_count =
-        count_errors(send_calls(&mut cluster, 10, 500 * MILLISECOND, 10 * SECOND).0);
-    assert!(failure_count == 0, "{failure_count} of the first 10 calls failed");
-}
-
 /// See journal/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]
@@ -85,10 +73,15 @@ fn blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms() {
 #[test]
 #[should_panic(expected = "of 6000 calls failed")]
 fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
-    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
-    delay_log_writes(&mut cluster, 400 * MILLISECOND);
-    let failure_count = count_errors(send_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND).0);
-    assert!(failure_count == 0, "{failure_count} of 6000 calls failed");
+    // Some schedules lose no call.
+    for idle_s in 0..4 {
+        let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+        delay_log_writes(&mut cluster, 400 * MILLISECOND);
+        cluster.run_for(idle_s * SECOND);
+        let failure_count =
+            count_errors(send_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND).0);
+        assert!(failure_count == 0, "{failure_count} of 6000 calls failed");
+    }
 }
 
 /// See journal/liars-2-byte-window-with-slow-logs.md.

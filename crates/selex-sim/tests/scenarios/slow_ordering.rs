@@ -3,6 +3,7 @@
 use selex_client::Health;
 use selex_sim::{AgreementKind, Conditions, Hardware, Operation};
 
+use crate::distant_clients::assert_attempts_stay_short;
 use crate::*;
 
 pub(crate) fn start_cluster_with_short_attempts(hardware: Hardware) -> Cluster {
@@ -74,6 +75,27 @@ fn cluster_with_slow_links_serves_without_an_outage() {
     // The client measures its link with the first calls.
     assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
     assert_eq!(count_failed_calls(&mut cluster, 100, 500 * MILLISECOND, 30 * SECOND), 0);
+}
+
+#[test]
+fn first_calls_on_slow_links_meet_the_default_timeout() {
+    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    cluster.run_for(40 * SECOND);
+    let failure_count =
+        count_errors(send_calls(&mut cluster, 10, 500 * MILLISECOND, 10 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of the first 10 calls failed");
+}
+
+/// The client takes late reports of the time for a sign of a slow link.
+#[test]
+fn stalled_log_writes_lengthen_no_attempt() {
+    let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
+    delay_log_writes(&mut cluster, SECOND);
+    cluster.set_conditions(Conditions { log_write_delay: 20 * SECOND, ..Conditions::default() });
+    cluster.run_for(5 * SECOND);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    assert_attempts_stay_short(&mut cluster, request, 15 * SECOND);
 }
 
 #[test]

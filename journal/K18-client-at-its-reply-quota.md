@@ -28,13 +28,15 @@ The simulator had not shown it: 12,000 to 120,000 writes reached the quota, but 
 
 **Tests.** One for each cause in `crates/selex-client/src/tracker/tests/reply_quota.rs`. Each failed before the fix. The fixes were measured only together.
 
-**Open.** Retries in random order fill the quota with replies that cannot be acknowledged. Recovery then starts at one request per session and round trip, and took up to 13 s to reach 100/s.
+## Replies that cannot be acknowledged
 
-`throttled_backlog_beyond_the_reply_quota_keeps_its_rate` in `tracker/tests/backlog.rs` shows it, and is expected to fail. It runs the tracker against a model of a cluster
+**Cause.** Retries in random order filled the quota with replies that could not be acknowledged. Recovery then started at one request per session and round trip, and took up to 13 s to reach 100/s.
+
+`throttled_backlog_beyond_the_reply_quota_keeps_its_rate` in `tracker/tests/backlog.rs` shows it. It runs the tracker against a model of a cluster
 that queues up to 0.5 s of requests, refuses others with `Throttled`, and retains 10,000 replies. One client has 49,152 calls in three sessions.
 The test uses 2,000 requests/s and an ordering delay of 0.5 s, and allows 4 s below 100 answers/s.
 
-**Attempts**, in that model only. Each cell has the longest time below 100 answers/s, and the time until 1,000 calls are left, in seconds. Columns give the rate and the ordering delay.
+**Attempts in the client**, in that model only. Each cell has the longest time below 100 answers/s, and the time until 1,000 calls are left, in seconds. Columns give the rate and the ordering delay.
 
 | Variant | 2,000/s, 0.5 s | 1,000/s, 0.5 s | 500/s, 0.5 s | 2,000/s, 0.1 s | 1,000/s, 0.1 s | 500/s, 0.1 s |
 |---|---|---|---|---|---|---|
@@ -54,3 +56,26 @@ None was kept:
   against an earlier model without a queue, which admitted 10 requests every 10 ms and ordered them after 0.5 s, it stayed below 100 answers/s for all 300 s, and the unchanged client for 45 s.
 
 Not tried: C with a separate queue in which shed requests defer only other shed requests. One hot object would still delay the retries for another, since the refusal names no object.
+
+**Fix**, in the replicas:
+
+| Change | Test, which failed without it |
+|---|---|
+| From revision 3 on, a reserve of a quarter of the quota takes a reply only if as many bytes remain for each earlier number of its session. Later requests cannot fill it, whatever the order of the retries | The model's test above, and `later_requests_cannot_fill_the_reserve_of_the_reply_quota` |
+| Once a block refuses a request for the quota, each replica also refuses the later requests of that session in its backlog. Blocks had refused them only at the rate of their executions, while the oldest request waited behind them | `oldest_request_does_not_wait_behind_a_backlog_that_the_reply_quota_refuses`: 866 ms before, under 100 ms now |
+
+Such a refusal is never final, so the second change cannot affect an outcome. The two were measured only together, in the reproduction above:
+
+| Build | Load average | Longest time below 100 answers/s after second 90, for each of the three | End |
+|---|---|---|---|
+| Before | 90 to 170 | 32, 33, 63 s | 41,102 still open 300 s after the traffic |
+| Before, at the same time as the next | 160 to 245 | 37, 44, 112 s | 41,401 still open |
+| With the fix | 160 to 245 | 25, 31, 45 s | 35,627 still open |
+| With the fix, and a log of quota refusals | 80 to 150 | 7, 10, 17 s; from its first quota refusal on 3, 4, 4 s | All answered at 231 s, and checked |
+
+With four replicas, no liar and one pause of 25 s, three pairs of runs showed no difference: no client was below 100 answers/s for over 1 s.
+
+**Cost.** A client can retain a quarter more. The pool indexes the requests of backlogged clients by their identifiers.
+
+**Open.** The original run still fails on an overloaded machine. Each replica then got 0.22 cores, and the cluster answered about 400 requests/s, where the limit needs 480.
+That run logged no quota refusals, so their share in its slow periods is unknown. No test shows it.

@@ -19,7 +19,9 @@
 **Fix.** Partial. The client measures how long each report takes, from a connection's first one on. From 10 ms on, it refreshes every 12.5 round trips, within 1 to 5 s.
 Reports are then recent enough for any timeout of 0.1 s or more that the link can meet.
 
-**Test.** `first_short_call_succeeds_once_a_report_has_shown_the_distant_link` and `first_report_of_a_connection_sets_the_refresh_interval`. FIRSTRESULT
+**Test.** `first_short_call_succeeds_once_a_report_has_shown_the_distant_link` and `first_report_of_a_connection_sets_the_refresh_interval`.
+On real processes with a round trip of 120 ms, the first call of a new gateway had a timeout of 250 ms, after 2.5 to 8.8 s of idle time. 9 of 18 failed before, 0 of 18 with the fix, and 0 of 6 without the delay.
+A first version took every new link for distant until its second report, and lost 1 of 12. Its extra refresh also changed the schedule of every simulation.
 
 **Cost.** A client that is distant, or whose reports are delayed by load, asks for the time up to once a second.
 

@@ -20,6 +20,6 @@
 or was on its way during such a pause, confirms nothing. A call requests that marker if the estimate could matter. An attempt lasts at most the call's age, so the first two lose nothing by the wait.
 
 **Test.** `attempts_are_short_as_soon_as_a_link_has_become_fast` was an expected failure. On real processes, a gateway's round trip fell from 1.4 s to none, and two or four replicas of four were paused at once.
-A deposit was abandoned after 2.15 s, and the replicas resumed 1.03 s later. It applied in 3 of 4 runs before the fix, and in 0 of 6 with it.
+A deposit was abandoned after 2.15 s, and the replicas resumed 1.03 s later. It applied in 3 of 4 runs before the fix, and in 0 of 8 with it.
 
 **Cost.** Up to four markers a second while calls start on a link with a round trip over 0.5 s.

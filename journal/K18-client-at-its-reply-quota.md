@@ -72,7 +72,10 @@ Such a refusal is never final, so the second change cannot affect an outcome. Th
 | Before, at the same time as the next | 160 to 245 | 37, 44, 112 s | 41,401 still open |
 | With the fix | 160 to 245 | 25, 31, 45 s | 35,627 still open |
 | With the fix, and a log of quota refusals | 80 to 150 | 7, 10, 17 s; from its first quota refusal on 3, 4, 4 s | All answered at 231 s, and checked |
+| The same | 80 to 155 | 9, 17, 17 s; from its first quota refusal on 7, 10, 13 s, at 31 to 98 answers/s | All answered at 320 s, and checked |
+| Before, at the same time | 80 to 155 | 9, 19, 22 s | All answered at 315 s, and checked |
 
+So real processes show somewhat shorter slow periods, but no clear gain in the total time. In both logged runs, the periods of 17 s came before any quota refusal.
 With four replicas, no liar and one pause of 25 s, three pairs of runs showed no difference: no client was below 100 answers/s for over 1 s.
 
 **Cost.** A client can retain a quarter more. The pool indexes the requests of backlogged clients by their identifiers.

@@ -43,11 +43,11 @@ one fingerprint too few, the liar decides for each recipient whether it is reach
 **It executes requests that never ran.** In a second test, a key conflict had been answered without a call of the service. After the restart, three replicas called the service for it, without a watchdog
 or a crash record. A hang or crash in that call would repeat at every start, and no abort applies to it. The result was then discarded and the object lost, since no execution with an empty node gives a conflict.
 
-**What a fix needs.** Neither part was built:
+**What a fix needs.** Only the first part exists, and its votes carry no fingerprint:
 
-- A block must decide between the two outcomes, from signed statements, as it [decides an abort](ordered-aborts.md). That would also fix [objects-7](objects-7-equivocal-statements-of-a-loss.md).
+- A block must decide between the two outcomes, from signed statements, as it [decides an abort](ordered-aborts.md). That has fixed [objects-7](objects-7-equivocal-statements-of-a-loss.md).
 - A fingerprint must say whether its outcome was a success. Only a success has returned from the service before, and a failure needs no execution.
 
-These change the blocks and the stored fingerprints of every cluster, for a loss that takes more than f faults and that a restore undoes. A request whose fingerprints were all lost would still lose its objects.
+The second changes the stored fingerprints of every cluster, for a loss that takes more than f faults and that a restore undoes. A request whose fingerprints were all lost would still lose its objects.
 
 A related loss is fixed: [objects-6](objects-6-rejection-with-a-lost-input.md).

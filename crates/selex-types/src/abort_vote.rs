@@ -1,10 +1,11 @@
-//! The votes with which a block aborts a request. docs/poison-requests.md has the protocol.
+//! The votes with which a block ends a request that cannot be executed. docs/poison-requests.md has
+//! the protocol.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, ObjectId, ReplicaId, Sequence, Signable, Timestamp};
+use crate::{Digest, NoResultCause, ObjectId, ReplicaId, Sequence, Signable, Timestamp};
 
 /// What a replica knows about a request whose execution did not return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,19 +16,44 @@ pub struct AbortEvidence {
     pub is_reproducible: bool,
 }
 
-/// The voter's promise to take no result of the request until it has applied a block after
-/// `deadline`. Only a block up to that time can abort the request with this vote.
+/// What a replica knows about earlier results of a request whose input is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LossEvidence {
+    /// No correct replica had one: each lacked the input before it had the request, or the replica
+    /// had certified [`crate::Failure::ObjectLost`] before its restart.
+    Unexecuted,
+    /// The replica never had one.
+    Unanswered,
+    /// The replica may have had one before its restart.
+    MaybeAnswered,
+    /// The replica has a peer's receipt, and trusts no outcome.
+    ReceiptSeen,
+    /// The replica trusts an outcome.
+    Answered,
+}
+
+impl LossEvidence {
+    /// Returns whether the voter promises to count no receipt while its vote is valid.
+    pub fn needs_promise(self) -> bool {
+        !matches!(self, Self::Unexecuted | Self::Answered)
+    }
+}
+
+/// The voter's promise to take no result of the requests until it has applied a block after
+/// `deadline`. Only a block up to that time can end a request with this vote.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AbortVote {
     pub voter: ReplicaId,
-    pub sequence: Sequence,
-    pub evidence: AbortEvidence,
+    /// One interrupted request, or several with lost inputs.
+    pub statements: Vec<(Sequence, NoResultCause)>,
     pub deadline: Timestamp,
 }
 
 impl AbortVote {
     /// A block has at most this many votes per replica.
     pub const MAX_COUNT_PER_VOTER: usize = 4;
+    /// A vote with more statements is invalid.
+    pub const MAX_STATEMENT_COUNT: usize = 32;
 }
 
 impl Signable for AbortVote {
@@ -41,8 +67,11 @@ pub struct AbortVoteState {
     pub unanswered: BTreeSet<Sequence>,
     /// It holds for this request and all later ones too. Only a process that is ending saves it.
     pub first_unanswered: Option<Sequence>,
-    /// The latest [`AbortVote::deadline`] for each request.
+    /// The latest [`AbortVote::deadline`] for each interrupted request.
     pub deadlines: BTreeMap<Sequence, Timestamp>,
+    /// The same for each statement with [`LossEvidence::needs_promise`]. The entry of a decided
+    /// request stays until a stable checkpoint covers it.
+    pub loss_deadlines: BTreeMap<Sequence, Timestamp>,
     /// Some lost objects, each with its digest and a request from which on none that names it has
     /// been executed.
     pub lost_objects: BTreeMap<ObjectId, (Digest, Sequence)>,

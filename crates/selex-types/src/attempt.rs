@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AbortEvidence, Failure, ObjectId, Outcome};
+use crate::{AbortEvidence, Failure, LossEvidence, ObjectId, Outcome};
 
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -170,12 +170,8 @@ impl AttemptHistory {
 pub enum NoResultCause {
     /// The execution did not return, and the sender votes with this evidence between its retries.
     Interrupted(AbortEvidence),
-    /// An input is lost, and the sender never had a result.
-    InputLost,
-    /// An input is lost, and the sender may have had a result before its restart.
-    ResultLost,
-    /// An input is lost, and the sender had certified [`Failure::ObjectLost`] before its restart.
-    LossCertified,
+    /// This input is lost. The statement counts only in an [`crate::AbortVote`].
+    InputLost(ObjectId, LossEvidence),
 }
 
 impl NoResultCause {
@@ -183,9 +179,9 @@ impl NoResultCause {
         Self::Interrupted(AbortEvidence { is_unanswered: false, is_reproducible: true }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: false }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: true }),
-        Self::InputLost,
-        Self::ResultLost,
-        Self::LossCertified,
+        Self::InputLost(ObjectId(0), LossEvidence::Unanswered),
+        Self::InputLost(ObjectId(0), LossEvidence::MaybeAnswered),
+        Self::InputLost(ObjectId(0), LossEvidence::Unexecuted),
     ];
 }
 

@@ -29,7 +29,7 @@ pub struct BlockPayload<R = Request> {
     pub hints: SelectionHints,
     /// They change no state.
     pub start_nonces: Vec<StartNonce>,
-    /// The votes for one request are adjacent. A quorum of them aborts it.
+    /// A quorum of them aborts a request, or decides how one with a lost input fails.
     pub abort_votes: Vec<Signed<AbortVote>>,
 }
 

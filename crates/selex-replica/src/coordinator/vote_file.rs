@@ -93,6 +93,7 @@ mod tests {
         let state = AbortVoteState {
             unanswered: [Sequence(7)].into(),
             deadlines,
+            loss_deadlines: [(Sequence(6), Timestamp(9))].into(),
             first_unanswered: Some(Sequence(8)),
             lost_objects: [(ObjectId(3), (Digest::ZERO, Sequence(5)))].into(),
         };

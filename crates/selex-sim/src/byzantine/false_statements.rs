@@ -59,10 +59,14 @@ impl Behavior for FalseAbortVotes {
     fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
         let evidence = AbortEvidence { is_unanswered: true, is_reproducible: true };
         let deadline = Timestamp(u64::MAX);
-        let vote = AbortVote { voter: sender.replica, sequence: self.0, evidence, deadline };
+        let statements = vec![(self.0, NoResultCause::Interrupted(evidence))];
         match sender.random.random_range(0..20) {
-            0 => Some(PeerMessage::AbortVote(sender.sign(vote))),
-            1 => Some(PeerMessage::NoResult(vec![(self.0, NoResultCause::Interrupted(evidence))])),
+            0 => Some(PeerMessage::AbortVote(sender.sign(AbortVote {
+                voter: sender.replica,
+                statements,
+                deadline,
+            }))),
+            1 => Some(PeerMessage::NoResult(statements)),
             _ => None,
         }
     }

@@ -7,7 +7,7 @@ use rand::Rng;
 use selex_protocol::coordinator;
 use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Rank, Worker, WorkerConfig};
 use selex_types::{
-    FetchMessage, LocalTime, ObjectVersion, WorkerAddress, WorkerCommand, WorkerCounters,
+    Failure, FetchMessage, LocalTime, ObjectVersion, WorkerAddress, WorkerCommand, WorkerCounters,
     WorkerEvent, WorkerId,
 };
 
@@ -254,7 +254,7 @@ impl Cluster {
                 // An abort may follow a result that a crash has kept from the coordinator.
                 let may_be_discarded = self.oracle.allows_discarded_results;
                 if let WorkerEvent::Executed { sequence, outcome, .. } = &event
-                    && !may_be_discarded
+                    && (!may_be_discarded || outcome.result == Err(Failure::OutcomeLost))
                 {
                     self.oracle.record_outcome(*sequence, outcome);
                 } else if matches!(event, WorkerEvent::Damaged(_)) {

@@ -5,7 +5,8 @@ use selex_sim::{
     AgreementKind, CLUSTER, Operation, RequestHandle, create_node_key, run_abort_seed,
 };
 use selex_types::{
-    AbortEvidence, AbortVote, AccessMode, AdminCommand, BlockPayload, Failure, Sequence,
+    AbortEvidence, AbortVote, AccessMode, AdminCommand, BlockPayload, Failure, NoResultCause,
+    Sequence,
 };
 
 use crate::stalls::{STALL_DURATION, expire_watchdogs, force_abort, set_stalling};
@@ -127,8 +128,8 @@ fn block_aborts_only_with_a_quorum_of_distinct_signed_and_unexpired_votes() {
             let deadline =
                 if is_expired { cluster.now() - SECOND } else { cluster.now() + 9 * SECOND };
             let evidence = AbortEvidence { is_unanswered: true, is_reproducible: true };
-            let vote =
-                AbortVote { voter: ReplicaId(voter), sequence: Sequence(1), evidence, deadline };
+            let statements = vec![(Sequence(1), NoResultCause::Interrupted(evidence))];
+            let vote = AbortVote { voter: ReplicaId(voter), statements, deadline };
             create_node_key(signer).sign(CLUSTER, vote)
         };
         let abort_votes = [(0, 0, false), (1, 1, false), third].map(create_vote).into();

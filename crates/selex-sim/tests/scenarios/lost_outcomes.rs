@@ -7,14 +7,14 @@ use selex_service::add_key_tables;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
 use selex_sim::{Ending, Operation, RequestHandle};
 use selex_types::{
-    AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, NoResultCause, PeerMessage, Plan,
-    RequestOptions, Revision, Sequence,
+    AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, LossEvidence, NoResultCause,
+    PeerMessage, Plan, RequestOptions, Revision, Sequence,
 };
 
 use crate::stalls::{expire_watchdogs, set_stalling};
 use crate::*;
 
-const OTHER_OBJECT: ObjectId = ObjectId(8);
+pub const OTHER_OBJECT: ObjectId = ObjectId(8);
 const DEPENDENT_OBJECT: ObjectId = ObjectId(9);
 
 /// No checkpoint covers the requests of the first seconds.
@@ -25,7 +25,7 @@ fn start_cluster_after_checkpoint(max_faults: usize) -> Cluster {
     cluster
 }
 
-fn assert_only_lost(cluster: &mut Cluster, lost: &[ObjectId]) {
+pub fn assert_only_lost(cluster: &mut Cluster, lost: &[ObjectId]) {
     cluster.wait_for_checkpoint();
     for object in (5..12).map(ObjectId) {
         let result = cluster.call_operation(CLIENT, Operation::write(object));
@@ -366,6 +366,18 @@ fn certified_failure_is_unchanged_after_the_loss_of_another_input() {
     }
 }
 
+/// Gives each statement of a lost input in `message` the `stated` evidence.
+pub fn replace_evidence(sender: &Sender, message: &mut PeerMessage, stated: LossEvidence) {
+    let PeerMessage::AbortVote(vote) = message else { return };
+    let mut body = vote.body.clone();
+    for (_, cause) in &mut body.statements {
+        if let NoResultCause::InputLost(_, evidence) = cause {
+            *evidence = stated;
+        }
+    }
+    *vote = sender.sign(body);
+}
+
 /// Sends no receipt. If it is lying, it also states that it never had a result.
 #[derive(Debug)]
 struct HiddenResults {
@@ -375,15 +387,13 @@ struct HiddenResults {
 impl Behavior for HiddenResults {
     fn rewrite_peer_message(
         &self,
-        _: &mut Sender,
+        sender: &mut Sender,
         _: ReplicaId,
         mut message: PeerMessage,
     ) -> Rewritten<PeerMessage> {
         match &mut message {
             PeerMessage::Receipts(_) => return None,
-            PeerMessage::NoResult(statements) if self.is_lying => {
-                statements.iter_mut().for_each(|(_, cause)| *cause = NoResultCause::InputLost)
-            }
+            _ if self.is_lying => replace_evidence(sender, &mut message, LossEvidence::Unanswered),
             _ => {}
         }
         send_at_once(message)
@@ -495,7 +505,7 @@ fn lose_key_index_after_writes(objects: &[ObjectId]) -> Cluster {
 }
 
 /// The coordinators keep the receipts.
-fn restart_all_workers(cluster: &mut Cluster) {
+pub fn restart_all_workers(cluster: &mut Cluster) {
     for replica in cluster.get_replicas().iter() {
         for worker in cluster.get_workers(replica) {
             cluster.crash_worker(replica, worker);
@@ -581,43 +591,5 @@ fn request_loses_nothing_else_across_a_power_loss_once_its_input_is_unavailable(
         cluster.wait_for_checkpoint();
         let result = cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT));
         assert!(result.is_ok(), "after {delay_ms} ms, the intact object gives {result:?}");
-    }
-}
-
-/// Tells these replicas that it may have had a result, and the others that it never had one.
-#[derive(Debug)]
-struct EquivocalStatements(ReplicaSet);
-
-impl Behavior for EquivocalStatements {
-    fn rewrite_peer_message(
-        &self,
-        _: &mut Sender,
-        recipient: ReplicaId,
-        mut message: PeerMessage,
-    ) -> Rewritten<PeerMessage> {
-        if let PeerMessage::NoResult(statements) = &mut message {
-            let stated_cause = match self.0.contains(recipient) {
-                true => NoResultCause::ResultLost,
-                false => NoResultCause::InputLost,
-            };
-            statements.iter_mut().for_each(|(_, cause)| *cause = stated_cause);
-        }
-        send_at_once(message)
-    }
-}
-
-/// Shows journal/objects-7-equivocal-statements-of-a-loss.md. The oracle compares the outcomes.
-#[test]
-#[should_panic(expected = "contradict")]
-fn request_for_a_lost_object_has_one_outcome_despite_equivocal_statements() {
-    for seed in 1..=10 {
-        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
-        let mut cluster = Cluster::start(options);
-        cluster.wait_for_checkpoint();
-        let behavior = EquivocalStatements(get_ranked(&cluster, 2..4));
-        cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], behavior);
-        cluster.lose_object(OBJECT);
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
-        cluster.wait_for_checkpoint();
     }
 }

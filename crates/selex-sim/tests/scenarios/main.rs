@@ -16,6 +16,7 @@ mod history;
 mod idempotency;
 mod known_issues;
 mod late_certificates;
+mod loss_votes;
 mod lost_outcomes;
 mod overload;
 mod repair;

@@ -1,20 +1,32 @@
-//! Decides from the order alone which requests are aborted, and pools the votes for that.
+//! Decides from the order alone which requests end without an execution, and pools the votes for that.
 //!
-//! A block aborts a request if it has a quorum of valid [`AbortVote`]s. No checkpoint records that:
-//! one that covers the request has its outcome, and whoever lacks that applies the block.
+//! The first block with a quorum of valid [`AbortVote`]s for a request decides it. No checkpoint records
+//! that: one that covers the request has its outcome, and whoever lacks that applies the block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use selex_types::{
-    AbortEvidence, AbortVote, AdminCommand, Quorums, ReplicaId, ReplicaSet, Sequence, Signed,
-    WorkerCommand,
+    AbortEvidence, AbortVote, AdminCommand, Failure, NoResultCause, PeerMessage, Quorums,
+    ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
 };
 
 use super::RequestTracker;
 use super::log::Purpose;
+use super::loss_votes::LossDecision;
 use super::vote_state::halt_for_abort;
+use crate::PeerError;
 use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::{Context, Outbox};
+
+/// The block time for which a first vote is valid. It lets the peers restart and vote too.
+pub(super) const VOTE_TTL: Duration = Duration::from_secs(5);
+const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
+
+/// Each of the `expired_count` earlier votes doubles the duration, in case ordering takes longer.
+pub(super) fn compute_vote_deadline(context: &Context, expired_count: u32) -> Timestamp {
+    context.state.position.time + MAX_VOTE_TTL.min(VOTE_TTL * 2u32.saturating_pow(expired_count))
+}
 
 /// Which votes abort one request. Administrators' commands relax it.
 #[derive(Clone, Copy, Default)]
@@ -39,35 +51,107 @@ impl AbortRule {
     }
 }
 
+/// How a block has ended a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Decision {
+    Abort,
+    Loss(LossDecision),
+}
+
+impl Decision {
+    pub fn get_task_mode(self) -> TaskMode {
+        match self {
+            Self::Abort => TaskMode::Fail(Box::new(Failure::Aborted)),
+            Self::Loss(decision) => decision.get_task_mode(),
+        }
+    }
+}
+
+/// A replica has one vote on each subject at a time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    LostInputs,
+    Interruption(Sequence),
+}
+
+impl Subject {
+    fn from_vote(vote: &AbortVote) -> Self {
+        match vote.statements[..] {
+            [(sequence, NoResultCause::Interrupted(_))] => Self::Interruption(sequence),
+            _ => Self::LostInputs,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Aborts {
-    ordered: BTreeSet<Sequence>,
+    ordered: BTreeMap<Sequence, Decision>,
     /// Each voter's latest vote, with a verified signature.
-    pool: BTreeMap<Sequence, BTreeMap<ReplicaId, Signed<AbortVote>>>,
+    pool: BTreeMap<Subject, BTreeMap<ReplicaId, Signed<AbortVote>>>,
+    has_new_loss_vote: bool,
 }
 
 impl Aborts {
     pub fn is_ordered(&self, sequence: Sequence) -> bool {
-        self.ordered.contains(&sequence)
+        self.ordered.contains_key(&sequence)
     }
 
-    pub fn is_any_ordered_through(&self, sequence: Sequence) -> bool {
-        self.ordered.first().is_some_and(|&first| first <= sequence)
+    pub fn find_decision(&self, sequence: Sequence) -> Option<Decision> {
+        self.ordered.get(&sequence).copied()
     }
+
+    pub fn is_any_aborted_through(&self, sequence: Sequence) -> bool {
+        self.ordered.range(..=sequence).any(|(_, &decision)| decision == Decision::Abort)
+    }
+
+    pub fn iter_loss_votes(&self) -> impl Iterator<Item = &Signed<AbortVote>> {
+        self.pool.get(&Subject::LostInputs).into_iter().flat_map(BTreeMap::values)
+    }
+}
+
+/// Returns the voters' statements about each request.
+pub(super) fn group_statements<'a>(
+    votes: impl Iterator<Item = &'a Signed<AbortVote>>,
+) -> BTreeMap<Sequence, Vec<(ReplicaId, NoResultCause)>> {
+    let mut statements = BTreeMap::<_, Vec<_>>::new();
+    for Signed { body, .. } in votes {
+        for &(sequence, cause) in &body.statements {
+            statements.entry(sequence).or_default().push((body.voter, cause));
+        }
+    }
+    statements
 }
 
 impl RequestTracker {
     pub fn has_abort_vote(&self, vote: &Signed<AbortVote>) -> bool {
-        let votes = self.aborts.pool.get(&vote.body.sequence);
+        let votes = self.aborts.pool.get(&Subject::from_vote(&vote.body));
         votes.and_then(|votes| votes.get(&vote.body.voter)) == Some(vote)
     }
 
     /// Keeps a vote whose signature is verified for this replica's proposals.
-    pub fn pool_abort_vote(&mut self, vote: Signed<AbortVote>) {
-        let AbortVote { voter, sequence, .. } = vote.body;
-        if self.log.get(sequence).is_some_and(|stored| !stored.tally.is_certified()) {
-            self.aborts.pool.entry(sequence).or_default().insert(voter, vote);
+    pub fn pool_abort_vote(&mut self, vote: Signed<AbortVote>) -> Result<(), PeerError> {
+        let (statement_count, limit) = (vote.body.statements.len(), AbortVote::MAX_STATEMENT_COUNT);
+        PeerError::check_limit("the number of statements in a vote", statement_count, limit)?;
+        let subject = Subject::from_vote(&vote.body);
+        if self.is_subject_open(subject) {
+            self.aborts.has_new_loss_vote |= subject == Subject::LostInputs;
+            self.aborts.pool.entry(subject).or_default().insert(vote.body.voter, vote);
         }
+        Ok(())
+    }
+
+    /// The promises of `statements` must be on disk.
+    pub(super) fn broadcast_vote(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        statements: Vec<(Sequence, NoResultCause)>,
+        deadline: Timestamp,
+    ) {
+        let vote = AbortVote { voter: context.config.replica, statements, deadline };
+        let vote = context.config.key.sign(context.config.cluster, vote);
+        outbox.broadcast(PeerMessage::AbortVote(vote.clone()), true);
+        self.pool_abort_vote(vote).expect("the statements are within their limit");
     }
 
     /// Applies the votes of the block whose requests have just been stored.
@@ -81,18 +165,21 @@ impl RequestTracker {
             (context.state.position.time, &context.state.control.membership.members);
         let is_valid = |vote: &&Signed<AbortVote>| {
             time <= vote.body.deadline
+                && vote.body.statements.len() <= AbortVote::MAX_STATEMENT_COUNT
                 && (members.get(vote.body.voter.index()))
                     .is_some_and(|member| vote.is_signed_by(context.config.cluster, member.key))
         };
-        for votes in votes.chunk_by(|left, right| left.body.sequence == right.body.sequence) {
-            let sequence = votes[0].body.sequence;
-            if self.has_abort_quorum(context, sequence, votes.iter().filter(is_valid))
-                && self.aborts.ordered.insert(sequence)
-            {
-                self.abort_request(context, outbox, sequence);
+        for (sequence, decision) in self.list_decisions(context, votes.iter().filter(is_valid)) {
+            self.aborts.ordered.insert(sequence, decision);
+            match decision {
+                Decision::Abort => self.abort_request(context, outbox, sequence),
+                Decision::Loss(decision) => {
+                    self.apply_loss_decision(context, outbox, sequence, decision)
+                }
             }
         }
-        self.vote_state.expire_votes(time);
+        self.vote_state.expire_votes(time, |sequence| self.aborts.is_ordered(sequence));
+        self.release_receipts(context, outbox);
     }
 
     /// Applies an administrator's command that has succeeded, if it concerns an abort.
@@ -115,35 +202,74 @@ impl RequestTracker {
     /// Proposes the quorums of pooled votes, and ends the executions of aborted requests.
     pub(super) fn advance_aborts(&mut self, context: &Context, outbox: &mut Outbox) {
         let stable_sequence = context.state.base.position().sequence;
-        let Aborts { ordered, pool } = &mut self.aborts;
-        ordered.retain(|&sequence| sequence > stable_sequence);
-        ordered.iter().for_each(|&sequence| interrupt_executions(context, outbox, sequence));
-        pool.retain(|&sequence, votes| {
+        let ordered = &mut self.aborts.ordered;
+        ordered.retain(|&sequence, _| sequence > stable_sequence);
+        for (&sequence, _) in ordered.iter().filter(|entry| *entry.1 == Decision::Abort) {
+            interrupt_executions(context, outbox, sequence);
+        }
+        let mut pool = std::mem::take(&mut self.aborts.pool);
+        pool.retain(|&subject, votes| {
             votes.retain(|_, vote| vote.body.deadline > context.state.position.time);
-            let stored = self.log.get(sequence);
-            !ordered.contains(&sequence)
-                && stored.is_some_and(|stored| !stored.tally.is_certified())
+            self.is_subject_open(subject)
         });
-        let quorums = (self.aborts.pool.iter())
-            .filter(|&(&sequence, votes)| self.has_abort_quorum(context, sequence, votes.values()))
+        self.aborts.pool = pool;
+        self.propose_quorums(context, outbox);
+    }
+
+    /// Proposes a quorum for a lost input at once, since each request in a chain needs its own.
+    pub(super) fn propose_loss_votes(&mut self, context: &Context, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.aborts.has_new_loss_vote)
+            && !self.list_decisions(context, self.aborts.iter_loss_votes()).is_empty()
+        {
+            self.propose_quorums(context, outbox);
+        }
+    }
+
+    fn propose_quorums(&self, context: &Context, outbox: &mut Outbox) {
+        let quorums = (self.aborts.pool.values())
+            .filter(|votes| !self.list_decisions(context, votes.values()).is_empty())
             .take(AbortVote::MAX_COUNT_PER_VOTER);
-        let votes: Vec<_> = quorums.flat_map(|(_, votes)| votes.values().cloned()).collect();
+        let votes: Vec<_> = quorums.flat_map(|votes| votes.values().cloned()).collect();
         if !votes.is_empty() {
             outbox.send_to_ordering(TrackingEvent::AbortVotes(votes));
         }
     }
 
-    fn has_abort_quorum<'a>(
+    fn is_subject_open(&self, subject: Subject) -> bool {
+        let Subject::Interruption(sequence) = subject else { return true };
+        !self.aborts.is_ordered(sequence)
+            && self.log.get(sequence).is_some_and(|stored| !stored.tally.is_certified())
+    }
+
+    /// Returns what a block with the valid `votes` decides. It depends only on the order.
+    fn list_decisions<'a>(
         &self,
         context: &Context,
-        sequence: Sequence,
         votes: impl Iterator<Item = &'a Signed<AbortVote>>,
-    ) -> bool {
-        let votes = votes.map(|vote| (vote.body.voter, vote.body.evidence));
-        self.log.get(sequence).is_some_and(|stored| {
-            !stored.assignment.executors.is_empty()
-                && stored.abort_rule.has_quorum(context.quorums, votes)
-        })
+    ) -> Vec<(Sequence, Decision)> {
+        let decide_request = |(sequence, statements): (Sequence, Vec<_>)| {
+            let stored = self.log.get(sequence)?;
+            if stored.assignment.executors.is_empty() || self.aborts.is_ordered(sequence) {
+                return None;
+            }
+            let interruptions = statements.iter().filter_map(|&(voter, cause)| match cause {
+                NoResultCause::Interrupted(evidence) => Some((voter, evidence)),
+                NoResultCause::InputLost(..) => None,
+            });
+            if stored.abort_rule.has_quorum(context.quorums, interruptions) {
+                return Some((sequence, Decision::Abort));
+            }
+            let is_input = |object| stored.iter_inputs().any(|input| input.object == object);
+            let losses = statements.iter().filter_map(|&(voter, cause)| match cause {
+                NoResultCause::InputLost(object, evidence) if is_input(object) => {
+                    Some((voter, object, evidence))
+                }
+                _ => None,
+            });
+            let decision = LossDecision::from_statements(context.quorums, &Vec::from_iter(losses))?;
+            Some((sequence, Decision::Loss(decision)))
+        };
+        group_statements(votes).into_iter().filter_map(decide_request).collect()
     }
 
     fn abort_request(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
@@ -155,11 +281,18 @@ impl RequestTracker {
                 halt_for_abort(outbox, sequence)
             }
             Some(_) => {}
-            None => {
-                self.cancel_execution(context, outbox, sequence);
-                self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
-            }
+            None => self.execute_decision(context, outbox, sequence),
         }
+    }
+
+    pub(super) fn execute_decision(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
+        self.cancel_execution(context, outbox, sequence);
+        self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
     }
 }
 

@@ -34,7 +34,7 @@ impl RequestTracker {
         );
     }
 
-    fn handle_receipt(
+    pub(super) fn handle_receipt(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
@@ -59,6 +59,7 @@ impl RequestTracker {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
             return self.record_wrong_receipts(outbox, ReplicaSet::single(sender));
         }
+        let Some(receipt) = self.admit_receipt(sender, receipt) else { return };
         self.count_receipt(
             context,
             outbox,
@@ -97,7 +98,7 @@ impl RequestTracker {
             // not have applied yet, or in an earlier one whose outputs it has used.
             let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
             if aborters.len() >= context.quorums.weak()
-                || self.aborts.is_any_ordered_through(sequence)
+                || self.aborts.is_any_aborted_through(sequence)
             {
                 return super::vote_state::halt_for_abort(outbox, sequence);
             }

@@ -4,24 +4,18 @@
 //! block aborts the request for all, or all retry it. docs/poison-requests.md has the argument.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use selex_types::{
-    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, Failure, LocalTime,
-    NoResultCause, PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+    AbortEvidence, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause, Sequence,
+    TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
-use super::aborts::interrupt_executions;
+use super::aborts::{VOTE_TTL, compute_vote_deadline, interrupt_executions};
 use super::log::{Execution, Purpose};
 use super::statements::REPEAT_INTERVAL;
 use crate::coordinator::monitor::MAX_LISTED_COUNT;
 use crate::coordinator::{Context, Outbox};
-
-/// The block time for which a vote is valid. It lets the peers restart and vote too. Retries double
-/// it, in case ordering takes longer.
-const VOTE_TTL: Duration = Duration::from_secs(5);
-const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
 
 pub(super) struct Interruption {
     histories: BTreeMap<WorkerId, AttemptHistory>,
@@ -126,11 +120,7 @@ impl RequestTracker {
     }
 
     /// Returns how a worker is to treat the request now, or `None` if it must not get it.
-    pub(super) fn select_task_mode(
-        &self,
-        context: &Context,
-        sequence: Sequence,
-    ) -> Option<TaskMode> {
+    pub(super) fn select_task_mode(&self, sequence: Sequence) -> Option<TaskMode> {
         if let Some(mode) = self.find_rebuild_mode(sequence) {
             return Some(mode);
         }
@@ -141,14 +131,14 @@ impl RequestTracker {
             Some(Err(failure)) if failure.is_imposed() || self.aborts.is_ordered(sequence) => {
                 trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
             }
-            None if self.aborts.is_ordered(sequence) => {
-                Some(TaskMode::Fail(Box::new(Failure::Aborted)))
+            None if let Some(decision) = self.aborts.find_decision(sequence) => {
+                Some(decision.get_task_mode())
             }
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
-            None => self.find_loss_mode(context, sequence),
+            None => None,
         };
         if imposed_mode.is_some() {
             return imposed_mode;
@@ -189,12 +179,7 @@ impl RequestTracker {
             match (phase, evidence) {
                 (Phase::Stopping, _) => interrupt_executions(context, outbox, sequence),
                 (Phase::Voting { deadline, .. }, Some(evidence)) => {
-                    let voter = context.config.replica;
-                    self.send_vote(
-                        context,
-                        outbox,
-                        AbortVote { voter, sequence, evidence, deadline },
-                    );
+                    self.send_vote(context, outbox, sequence, evidence, deadline)
                 }
                 (Phase::Retrying, Some(_)) if is_idle => {
                     self.start_execution(context, outbox, sequence, Purpose::Substitute, None)
@@ -261,23 +246,28 @@ impl RequestTracker {
             }
             phase => return phase,
         };
-        let ttl = MAX_VOTE_TTL.min(VOTE_TTL * 2u32.saturating_pow(retry_count));
-        Phase::Voting { started_at, deadline: time + ttl }
+        Phase::Voting { started_at, deadline: compute_vote_deadline(context, retry_count) }
     }
 
-    /// Sends `vote` once its promise is on disk, and asks the workers for newer evidence.
-    fn send_vote(&mut self, context: &Context, outbox: &mut Outbox, vote: AbortVote) {
-        interrupt_executions(context, outbox, vote.sequence);
-        let task = self.log[vote.sequence].define_task().create_task(TaskMode::Repeat);
+    /// Sends a vote once its promise is on disk, and asks the workers for newer evidence.
+    fn send_vote(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        evidence: AbortEvidence,
+        deadline: Timestamp,
+    ) {
+        interrupt_executions(context, outbox, sequence);
+        let task = self.log[sequence].define_task().create_task(TaskMode::Repeat);
         let task = task.expect("an interrupted request is for the service");
         for worker in context.workers.iter_ids() {
-            outbox.send_to_worker(worker, WorkerCommand::Cancel(vote.sequence));
+            outbox.send_to_worker(worker, WorkerCommand::Cancel(sequence));
             outbox.send_to_worker(worker, WorkerCommand::QueryAttempts(task.clone()));
         }
-        if self.vote_state.record_vote(vote.sequence, vote.deadline) {
-            let vote = context.config.key.sign(context.config.cluster, vote);
-            outbox.broadcast(PeerMessage::AbortVote(vote.clone()), true);
-            self.pool_abort_vote(vote);
+        if self.vote_state.record_vote(sequence, deadline) {
+            let statements = vec![(sequence, NoResultCause::Interrupted(evidence))];
+            self.broadcast_vote(context, outbox, statements, deadline);
         }
     }
 }

@@ -133,7 +133,7 @@ impl StoredRequest {
     }
 
     /// Returns the shortest receipt that this replica may send. A failure is never abbreviated, because
-    /// the decision on a lost input depends on each replica's kind of failure.
+    /// after the decision on a lost input, only receipts with its kind of failure count.
     pub(super) fn create_shortest_receipt(&self, context: &Context) -> Option<Receipt> {
         let (outcome, digest) = (self.tally.get_trusted()?, self.tally.get_trusted_digest()?);
         if outcome.result.is_err() || !self.may_abbreviate(context, context.config.replica) {

@@ -1,13 +1,10 @@
-//! Ends the requests that cannot be executed because an input is lost.
-//!
-//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
-//! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
-//! [`Failure::OutcomeLost`], which loses the objects that it writes. If those are lost anyway, one such
-//! replica suffices for that, since the other f may deny their results.
+//! Finds the requests that cannot be executed because an input is lost, and what this replica knows
+//! about their earlier results. A block decides their outcomes from that: see [`super::loss_votes`].
 
-use selex_types::NoResultCause::{InputLost, LossCertified, ResultLost};
+use std::collections::BTreeMap;
+
 use selex_types::{
-    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Revision, Sequence,
+    Digest, Failure, LossEvidence, Object, ObjectId, ObjectVersion, Outcome, Revision, Sequence,
     TaskMode,
 };
 
@@ -59,8 +56,8 @@ impl RequestLog {
 }
 
 impl RequestTracker {
-    /// Takes the requests that need one of `lost` from the workers, and ends those that can be
-    /// decided. With `has_new_losses` it also checks the certified requests.
+    /// Takes the requests that need one of `lost` from the workers, and votes on those that are
+    /// undecided. With `has_new_losses` it also checks the certified requests.
     pub fn handle_lost_inputs(
         &mut self,
         context: &Context,
@@ -70,7 +67,8 @@ impl RequestTracker {
     ) {
         self.record_failed_writes(outbox);
         if lost.is_empty() {
-            return;
+            // A peer may know of a loss that this replica does not need to search for.
+            return self.send_loss_vote(context, outbox, BTreeMap::new());
         }
         self.lost_inputs =
             self.lost_inputs.split_off(&context.state.base.position().sequence.next());
@@ -85,22 +83,31 @@ impl RequestTracker {
         } else {
             self.log.iter_open().filter_map(find_lost_input).collect()
         };
+        let mut statements = BTreeMap::new();
         for (sequence, input) in affected {
             if self.lost_inputs.insert(sequence, input).is_none() {
                 self.cancel_execution(context, outbox, sequence);
             }
             let stored = &self.log[sequence];
-            if stored.tally.get_trusted().is_some()
-                || stored.execution != Execution::NotStarted
-                || !self.log.are_inputs_certified(stored)
-            {
+            if stored.tally.get_trusted().is_some() || stored.execution != Execution::NotStarted {
                 continue;
             }
-            let cause = (!input.precedes_request).then(|| self.find_loss_cause(context, stored));
-            if let Some(cause) = cause {
-                self.statements.set_own_cause(context, sequence, cause);
+            // A chain of such writes would otherwise need one block for each.
+            if input.precedes_request {
+                statements.insert(sequence, (input.object, LossEvidence::Unexecuted));
             }
-            if cause.is_none_or(|cause| cause == InputLost)
+            if !self.log.are_inputs_certified(stored) {
+                continue;
+            }
+            let evidence =
+                (!input.precedes_request).then(|| self.find_loss_evidence(context, stored));
+            if let Some(evidence) = evidence {
+                let has_receipt =
+                    evidence.needs_promise() && !stored.tally.get_senders().is_empty();
+                let evidence = if has_receipt { LossEvidence::ReceiptSeen } else { evidence };
+                statements.insert(sequence, (input.object, evidence));
+            }
+            if evidence.is_none_or(|evidence| evidence == LossEvidence::Unanswered)
                 && stored.request.plan.iter_writes().any(|object| object == input.object)
                 && let Some(key) = stored.iter_inputs().find(|key| key.object == input.object)
                 && let Some(entry) = self.log.find_entry(context, key)
@@ -109,6 +116,7 @@ impl RequestTracker {
             }
             self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
+        self.send_loss_vote(context, outbox, statements);
     }
 
     /// A write of a lost object that has failed leaves no version on which a later request can be
@@ -132,43 +140,16 @@ impl RequestTracker {
         self.log[sequence].find_rebuild_mode(self.lost_inputs.get(&sequence)?.lacks_service_input)
     }
 
-    /// Returns how a request with a lost input fails, once that is decided.
-    pub(super) fn find_loss_mode(&self, context: &Context, sequence: Sequence) -> Option<TaskMode> {
-        let &LostInput { object, precedes_request, .. } = self.lost_inputs.get(&sequence)?;
-        let find_senders = |causes| self.statements.find_senders(sequence, causes);
-        let tally = &self.log[sequence].tally;
-        let failed = tally.find_senders(|outcome| {
-            // Under an idempotency key, that failure yields to the key's earlier outcome.
-            matches!(outcome.result, Err(Failure::ObjectLost(_) | Failure::Repeated { .. }))
-        });
-        let failed = failed.union(find_senders(&[LossCertified]));
-        let all = context.quorums.all();
-        let restarted = find_senders(&[ResultLost]);
-        let uncertain = all.difference(failed.union(find_senders(&[InputLost])));
-        if precedes_request || failed.len() >= context.quorums.weak() || uncertain.is_empty() {
-            return Some(TaskMode::Fail(Box::new(Failure::ObjectLost(object))));
-        }
-        if uncertain.len() < context.quorums.weak()
-            && uncertain.difference(restarted).is_empty()
-            && uncertain.intersection(tally.get_senders()).is_empty()
-        {
-            return Some(TaskMode::FailOrLose(object));
-        }
-        let senders =
-            find_senders(&[InputLost, ResultLost, LossCertified]).union(tally.get_senders());
-        (senders == all).then(|| TaskMode::Fail(Box::new(Failure::OutcomeLost)))
-    }
-
-    fn find_loss_cause(&self, context: &Context, stored: &StoredRequest) -> NoResultCause {
+    fn find_loss_evidence(&self, context: &Context, stored: &StoredRequest) -> LossEvidence {
         let mut inputs = stored.iter_inputs().filter_map(|key| self.log.find_entry(context, key));
         let follows_loss = inputs
             .any(|input| self.vote_state.is_lost_before(input, stored.sequence))
             && !self.fingerprints.is_recorded(stored.sequence);
         if follows_loss || self.is_unanswered(stored.sequence) {
-            return InputLost;
+            return LossEvidence::Unanswered;
         }
         if self.fingerprints.is_object_lost(stored.sequence) {
-            return LossCertified;
+            return LossEvidence::Unexecuted;
         }
         // Release 0.2 recorded the checksum of the whole outcome.
         let write_digests = self.list_overwritten_digests(context, stored);
@@ -178,7 +159,11 @@ impl RequestTracker {
                 Outcome { write_digests: write_digests.clone(), ..Outcome::from_result(result) };
             self.fingerprints.is_equal(stored.sequence, &stored.request.plan, &outcome)
         };
-        if stored.iter_inputs().any(is_recorded_failure) { LossCertified } else { ResultLost }
+        if stored.iter_inputs().any(is_recorded_failure) {
+            LossEvidence::Unexecuted
+        } else {
+            LossEvidence::MaybeAnswered
+        }
     }
 
     /// Returns the write digests of an outcome that changes nothing. The inputs are certified.

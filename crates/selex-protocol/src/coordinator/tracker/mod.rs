@@ -13,6 +13,7 @@ mod fingerprints;
 mod interruptions;
 mod loads;
 mod log;
+mod loss_votes;
 mod lost_inputs;
 mod prefetching;
 mod sequence_set;
@@ -60,6 +61,7 @@ pub(super) struct RequestTracker {
     interruptions: BTreeMap<Sequence, interruptions::Interruption>,
     next_interruption_check_at: LocalTime,
     lost_inputs: BTreeMap<Sequence, lost_inputs::LostInput>,
+    loss_votes: loss_votes::LossVotes,
     aborts: aborts::Aborts,
     vote_state: vote_state::VoteState,
     ticks_until_scan: usize,
@@ -85,6 +87,7 @@ impl RequestTracker {
             interruptions: BTreeMap::new(),
             next_interruption_check_at: LocalTime::default(),
             lost_inputs: BTreeMap::new(),
+            loss_votes: loss_votes::LossVotes::default(),
             aborts: aborts::Aborts::default(),
             vote_state: vote_state::VoteState::default(),
             fingerprints: Fingerprints::new(fingerprints),

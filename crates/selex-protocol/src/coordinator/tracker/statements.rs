@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{
-    AbortEvidence, LocalTime, NoResultCause, PeerMessage, ReplicaId, ReplicaSet, Sequence,
-};
+use selex_types::{AbortEvidence, LocalTime, NoResultCause, PeerMessage, ReplicaId, Sequence};
 
 use super::{RequestLog, RequestTracker};
 use crate::PeerError;
@@ -29,12 +27,6 @@ impl Statements {
         if self.announced.insert(sequence, cause) != Some(cause) {
             self.next_announcement_at = context.now;
         }
-    }
-
-    /// Returns the replicas whose statement about `sequence` is one of `causes`.
-    pub fn find_senders(&self, sequence: Sequence, causes: &[NoResultCause]) -> ReplicaSet {
-        let statements = self.by_request.get(&sequence).into_iter().flatten();
-        statements.filter(|(_, cause)| causes.contains(cause)).map(|(&sender, _)| sender).collect()
     }
 
     /// Iterates over the replicas that vote to abort `sequence` between their retries.

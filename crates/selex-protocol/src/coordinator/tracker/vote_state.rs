@@ -44,19 +44,31 @@ pub(super) struct VoteState {
 impl VoteState {
     /// Returns whether a later block may still use a vote of this replica for the request.
     pub fn has_valid_vote(&self, sequence: Sequence) -> bool {
-        self.current.deadlines.contains_key(&sequence)
+        self.current.deadlines.contains_key(&sequence) || self.has_loss_vote(sequence)
+    }
+
+    /// Returns whether a block may use, or has used, a promise of this replica for a lost input.
+    pub fn has_loss_vote(&self, sequence: Sequence) -> bool {
+        self.current.loss_deadlines.contains_key(&sequence)
     }
 
     /// Makes the promise of a vote until `deadline`, and returns whether it is on disk.
     pub fn record_vote(&mut self, sequence: Sequence, deadline: Timestamp) -> bool {
-        let latest = self.current.deadlines.entry(sequence).or_default();
-        *latest = deadline.max(*latest);
-        self.saved.deadlines.get(&sequence) >= Some(&deadline)
+        extend_promise(&mut self.current.deadlines, &self.saved.deadlines, sequence, deadline)
     }
 
-    /// Ends the promises that no block after the one at `block_time` can use.
-    pub fn expire_votes(&mut self, block_time: Timestamp) {
+    /// Like [`Self::record_vote`], for a request with a lost input.
+    pub fn record_loss_vote(&mut self, sequence: Sequence, deadline: Timestamp) -> bool {
+        let (current, saved) = (&mut self.current.loss_deadlines, &self.saved.loss_deadlines);
+        extend_promise(current, saved, sequence, deadline)
+    }
+
+    /// Ends the promises that no block after the one at `block_time` can use. One for a lost input
+    /// outlasts its decision, so that the next process counts no receipt before that block either.
+    pub fn expire_votes(&mut self, block_time: Timestamp, is_decided: impl Fn(Sequence) -> bool) {
         self.current.deadlines.retain(|_, deadline| *deadline >= block_time);
+        (self.current.loss_deadlines)
+            .retain(|&sequence, deadline| *deadline >= block_time || is_decided(sequence));
     }
 
     /// Records that this replica executes no request on the lost `input` from `sequence` on.
@@ -260,6 +272,18 @@ impl RequestTracker {
     }
 }
 
+/// Returns whether `saved` has the promise already.
+fn extend_promise(
+    current: &mut BTreeMap<Sequence, Timestamp>,
+    saved: &BTreeMap<Sequence, Timestamp>,
+    sequence: Sequence,
+    deadline: Timestamp,
+) -> bool {
+    let latest = current.entry(sequence).or_default();
+    *latest = deadline.max(*latest);
+    saved.get(&sequence) >= Some(&deadline)
+}
+
 fn is_at_or_after(sequence: Sequence, first: Option<Sequence>) -> bool {
     first.is_some_and(|first| sequence >= first)
 }
@@ -363,7 +387,7 @@ mod tests {
             let deadlines = [(Sequence(1), Timestamp(50))].into();
             let (context, mut outbox, mut tracker) =
                 create_tracker(AbortVoteState { deadlines, ..Default::default() });
-            tracker.vote_state.expire_votes(Timestamp(block_time));
+            tracker.vote_state.expire_votes(Timestamp(block_time), |_| false);
             let event = tracker.admit_worker_event(&context, &mut outbox, WORKER, create_result(1));
             assert_eq!(event.is_some(), is_admitted);
             assert_eq!(matches!(outbox.drain(context.now)[..], [Action::Restart(_)]), !is_admitted);

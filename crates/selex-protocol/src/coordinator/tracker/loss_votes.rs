@@ -1,0 +1,204 @@
+//! Votes on the requests with a lost input, and keeps this replica to the block that decides them.
+//!
+//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
+//! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
+//! [`Failure::OutcomeLost`], which loses the objects that it writes. If those are lost anyway, one such
+//! replica suffices for that, since the other f may deny their results.
+//!
+//! A faulty replica can sign several votes, but all replicas decide from those in one block.
+//! docs/poison-requests.md has the argument.
+
+use std::collections::BTreeMap;
+
+use selex_types::LossEvidence::{Answered, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted};
+use selex_types::{
+    AbortVote, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Quorums, Receipt,
+    ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
+};
+
+use super::RequestTracker;
+use super::aborts::{Decision, compute_vote_deadline, group_statements};
+use super::statements::REPEAT_INTERVAL;
+use super::tally::Tally;
+use crate::coordinator::{Action, Context, Outbox};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LossDecision {
+    /// No replica had a result.
+    Reject(ObjectId),
+    /// Only these replicas, which are at most f, may have had one.
+    RejectOrLose(ObjectId, ReplicaSet),
+    Lose,
+}
+
+impl LossDecision {
+    /// Returns `None` without a quorum. A faulty voter may have several `statements`.
+    pub fn from_statements(
+        quorums: Quorums,
+        statements: &[(ReplicaId, ObjectId, LossEvidence)],
+    ) -> Option<Self> {
+        let find_voters = |selected: &[LossEvidence]| -> ReplicaSet {
+            let matching = statements.iter().filter(|statement| selected.contains(&statement.2));
+            matching.map(|statement| statement.0).collect()
+        };
+        // A worker names the lost inputs itself, so this one matters only if they have all returned.
+        let &(_, object, _) = statements.first()?;
+        if find_voters(&[Unexecuted]).len() >= quorums.weak() {
+            return Some(Self::Reject(object));
+        }
+        let voters = find_voters(&[Unexecuted, Unanswered, MaybeAnswered, ReceiptSeen, Answered]);
+        // With f + 1 results, their receipts certify the request.
+        if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
+            return None;
+        }
+        let uncertain = find_voters(&[MaybeAnswered]);
+        if uncertain.len() >= quorums.weak() || !find_voters(&[ReceiptSeen, Answered]).is_empty() {
+            return Some(Self::Lose);
+        }
+        Some(match uncertain.is_empty() {
+            true => Self::Reject(object),
+            false => Self::RejectOrLose(object, uncertain),
+        })
+    }
+
+    pub fn get_task_mode(self) -> TaskMode {
+        match self {
+            Self::Reject(object) => TaskMode::Fail(Box::new(Failure::ObjectLost(object))),
+            Self::RejectOrLose(object, _) => TaskMode::FailOrLose(object),
+            Self::Lose => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
+        }
+    }
+
+    /// Returns whether a correct `sender` may have sent `content` for a result that this replaces.
+    fn may_replace(self, sender: ReplicaId, content: &ReceiptContent) -> bool {
+        match (self, content) {
+            (Self::Reject(_), _) => false,
+            (Self::RejectOrLose(_, uncertain), _) => uncertain.contains(sender),
+            (Self::Lose, ReceiptContent::Full { outcome, .. }) => {
+                outcome.result != Err(Failure::OutcomeLost)
+            }
+            (Self::Lose, ReceiptContent::Abbreviated(_)) => true,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LossVotes {
+    /// Of this replica's vote. `None` while it has no statement.
+    deadline: Option<Timestamp>,
+    /// The votes that have expired since it last had no statement.
+    expired_count: u32,
+    sent_statements: Vec<(Sequence, NoResultCause)>,
+    next_repeat_at: LocalTime,
+    /// Each peer's first receipt that has arrived during a promise.
+    deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt>,
+}
+
+impl RequestTracker {
+    /// Votes on the oldest undecided requests of `statements`, and on those that peers need it for.
+    pub(super) fn send_loss_vote(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        mut statements: BTreeMap<Sequence, (ObjectId, LossEvidence)>,
+    ) {
+        statements.extend(self.list_answered_requests(context));
+        // A block that this process has not applied yet may have decided a request.
+        statements
+            .retain(|&sequence, _| self.is_start_ordered() && !self.aborts.is_ordered(sequence));
+        let votes = &mut self.loss_votes;
+        if statements.is_empty() {
+            (votes.deadline, votes.expired_count) = (None, 0);
+            return self.propose_loss_votes(context, outbox);
+        }
+        if votes.deadline.take_if(|deadline| *deadline < context.state.position.time).is_some() {
+            votes.expired_count += 1;
+        }
+        let deadline = *votes.deadline.get_or_insert_with(|| {
+            votes.sent_statements.clear();
+            compute_vote_deadline(context, votes.expired_count)
+        });
+        let oldest = statements.into_iter().take(AbortVote::MAX_STATEMENT_COUNT);
+        let saved = oldest.filter(|&(sequence, (_, evidence))| {
+            !evidence.needs_promise() || self.vote_state.record_loss_vote(sequence, deadline)
+        });
+        let saved: Vec<_> = saved
+            .map(|(sequence, (object, evidence))| {
+                (sequence, NoResultCause::InputLost(object, evidence))
+            })
+            .collect();
+        self.vote_state.start_save(outbox);
+        if !saved.is_empty()
+            && (saved != votes.sent_statements || context.now >= votes.next_repeat_at)
+        {
+            votes.sent_statements.clone_from(&saved);
+            votes.next_repeat_at = context.now + REPEAT_INTERVAL;
+            self.broadcast_vote(context, outbox, saved, deadline);
+        }
+        self.propose_loss_votes(context, outbox);
+    }
+
+    /// Returns the statements for the requests with a trusted outcome on which f + 1 replicas have
+    /// voted. One of them is correct, so an input is lost.
+    fn list_answered_requests(
+        &self,
+        context: &Context,
+    ) -> Vec<(Sequence, (ObjectId, LossEvidence))> {
+        let create_statement = |(sequence, statements): (Sequence, Vec<_>)| {
+            let stored =
+                self.log.get(sequence).filter(|stored| stored.tally.get_trusted().is_some())?;
+            let is_waiting = |&(_, cause): &_| matches!(cause, NoResultCause::InputLost(_, evidence) if evidence != Answered);
+            let voters: ReplicaSet =
+                statements.into_iter().filter(is_waiting).map(|(voter, _)| voter).collect();
+            let object = stored.iter_inputs().next()?.object;
+            (voters.len() >= context.quorums.weak()).then_some((sequence, (object, Answered)))
+        };
+        let statements = group_statements(self.aborts.iter_loss_votes());
+        statements.into_iter().filter_map(create_statement).collect()
+    }
+
+    pub(super) fn apply_loss_decision(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        decision: LossDecision,
+    ) {
+        let tally = &mut self.log[sequence].tally;
+        match (tally.get_trusted(), decision) {
+            (Some(outcome), LossDecision::Lose) if outcome.result != Err(Failure::OutcomeLost) => {
+                return outbox.push(Action::Restart(format!(
+                    "request {sequence} has lost an input, and at most f replicas have its outcome; \
+                     a restart discards this replica's"
+                )));
+            }
+            (Some(_), _) => return,
+            // Its receipts may be for the replaced result. A query repeats the others.
+            (None, LossDecision::Lose) => *tally = Tally::default(),
+            (None, _) => {}
+        }
+        self.execute_decision(context, outbox, sequence);
+    }
+
+    /// Returns a peer's `receipt`, unless a block has replaced its outcome or still may.
+    pub(super) fn admit_receipt(&mut self, sender: ReplicaId, receipt: Receipt) -> Option<Receipt> {
+        match self.aborts.find_decision(receipt.sequence) {
+            Some(Decision::Loss(decision)) if decision.may_replace(sender, &receipt.content) => {
+                None
+            }
+            None if self.vote_state.has_loss_vote(receipt.sequence) => {
+                let key = (receipt.sequence, sender);
+                self.loss_votes.deferred_receipts.entry(key).or_insert(receipt);
+                None
+            }
+            _ => Some(receipt),
+        }
+    }
+
+    /// Counts the receipts whose promises the last block has ended, before any vote renews them.
+    pub(super) fn release_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
+        for ((_, sender), receipt) in std::mem::take(&mut self.loss_votes.deferred_receipts) {
+            self.handle_receipt(context, outbox, sender, receipt);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! A liar that tells its peers different things about a request for a lost object. The oracle compares
+//! the outcomes and the checkpoints, and a replica's exit fails a test.
+
+use std::cell::{Cell, RefCell};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use selex_sim::Operation;
+use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
+use selex_types::{AccessMode, Failure, LossEvidence, PeerMessage, Receipt, Sequence};
+
+use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence, restart_all_workers};
+use crate::*;
+
+/// No checkpoint covers the requests of the first seconds.
+fn start_seeded_cluster(max_faults: usize, seed: u64) -> Cluster {
+    let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(max_faults) };
+    let mut cluster = Cluster::start(options);
+    cluster.wait_for_checkpoint();
+    cluster
+}
+
+/// Tells these replicas that it may have had a result, and the others that it never had one.
+#[derive(Debug)]
+struct EquivocalStatements(ReplicaSet);
+
+impl Behavior for EquivocalStatements {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        let stated = match self.0.contains(recipient) {
+            true => LossEvidence::MaybeAnswered,
+            false => LossEvidence::Unanswered,
+        };
+        replace_evidence(sender, &mut message, stated);
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn request_for_a_lost_object_has_one_outcome_despite_equivocal_statements() {
+    for seed in 1..=10 {
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.wait_for_checkpoint();
+        let behavior = EquivocalStatements(get_ranked(&cluster, 2..4));
+        cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], behavior);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn write_of_an_intact_object_has_one_outcome_despite_equivocal_statements_and_a_restart() {
+    for seed in 1..=10 {
+        let mut cluster = start_seeded_cluster(1, seed);
+        let behavior = EquivocalStatements(get_ranked(&cluster, 2..4));
+        cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], behavior);
+        cluster.lose_object(OBJECT);
+        let restarted = get_ranked(&cluster, 2..3);
+        crash_replicas(&mut cluster, restarted, DataLoss::None);
+        let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+        let request = cluster.submit_operation(CLIENT, transfer);
+        cluster.run_for(SECOND);
+        restart_replicas(&mut cluster, restarted, DataLoss::None);
+        match cluster.wait_for_answer(request).get_result().clone() {
+            Err(Failure::ObjectLost(OBJECT)) => assert_only_lost(&mut cluster, &[OBJECT]),
+            Err(Failure::OutcomeLost) => assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT]),
+            result => panic!("seed {seed} gives {result:?}"),
+        }
+    }
+}
+
+/// Tells these replicas that it may have executed every request before it lacked an input, and all
+/// that it may have had a result.
+#[derive(Debug)]
+struct EquivocalProgress(ReplicaSet);
+
+impl Behavior for EquivocalProgress {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match &mut message {
+            PeerMessage::Receipts(_) => return None,
+            PeerMessage::Missing { applied_sequence, .. } if self.0.contains(recipient) => {
+                *applied_sequence = Sequence(u64::MAX)
+            }
+            _ => replace_evidence(sender, &mut message, LossEvidence::MaybeAnswered),
+        }
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn request_has_one_outcome_if_only_one_correct_replica_knows_that_the_loss_preceded_it() {
+    for seed in 1..=10 {
+        let mut cluster = start_seeded_cluster(1, seed);
+        let behavior = EquivocalProgress(get_ranked(&cluster, 2..4));
+        cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], behavior);
+        cluster.lose_object(OBJECT);
+        for operation in [Operation::read(OBJECT), Operation::write(OBJECT)] {
+            cluster.call_operation(CLIENT, operation).unwrap_err();
+        }
+        assert_only_lost(&mut cluster, &[OBJECT]);
+    }
+}
+
+/// Denies its result. Once it has voted, it repeats its first receipt to `recipient` alone.
+#[derive(Debug)]
+struct LateReceipt {
+    recipient: ReplicaId,
+    receipt: RefCell<Option<Receipt>>,
+    has_voted: Cell<bool>,
+}
+
+impl Behavior for LateReceipt {
+    fn create_message(&self, _: &mut Sender) -> Option<PeerMessage> {
+        Some(PeerMessage::Receipts(vec![self.receipt.borrow().clone()?]))
+    }
+
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match &message {
+            PeerMessage::Receipts(receipts) => {
+                self.receipt.borrow_mut().get_or_insert_with(|| receipts[0].clone());
+                if recipient != self.recipient || !self.has_voted.get() {
+                    return None;
+                }
+            }
+            PeerMessage::AbortVote(_) => self.has_voted.set(true),
+            _ => {}
+        }
+        replace_evidence(sender, &mut message, LossEvidence::Unanswered);
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn voter_certifies_no_replaced_result_with_the_late_receipt_of_a_liar() {
+    for seed in 1..=10 {
+        let mut cluster = start_seeded_cluster(1, seed);
+        let ranking = cluster.rank_replicas(OBJECT);
+        let (receipt, has_voted) = Default::default();
+        cluster.add_behavior(ranking[0], LateReceipt { recipient: ranking[3], receipt, has_voted });
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        let has_executed = |&replica: &_| cluster.get_status(replica).counters.execution_count > 0;
+        let executors: ReplicaSet = ranking.iter().copied().filter(has_executed).collect();
+        executors.iter().for_each(|executor| cluster.allow_overruling(executor));
+        // The executors keep their outcomes, but not the new version.
+        cluster.lose_object(OBJECT);
+        restart_all_workers(&mut cluster);
+        cluster.run_for(5 * SECOND);
+        // Only they have exited.
+        cluster.wait_until_ready(cluster.get_replicas().difference(executors));
+        executors.iter().for_each(|executor| cluster.resume_replica(executor));
+        assert_only_lost(&mut cluster, &[OBJECT]);
+        let entry = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
+        assert_eq!(entry.digest, selex_types::Digest::LOST, "seed {seed}");
+    }
+}
+
+#[test]
+fn requests_for_a_known_loss_are_rejected_promptly_while_a_replica_is_down() {
+    let mut cluster = start_seeded_cluster(1, 1);
+    cluster.lose_object(OBJECT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+    cluster.run_for(SECOND);
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[3], DataLoss::None);
+    cluster.run_for(3 * SECOND);
+    let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+    let requests: Vec<_> =
+        (0..200).map(|_| cluster.submit_operation(CLIENT, transfer.clone())).collect();
+    let duration = cluster.wait_for_all_answers();
+    assert!(duration < 3 * SECOND, "{duration:?}");
+    for request in requests {
+        assert_eq!(*cluster.get_submission(request).get_result(), Err(Failure::ObjectLost(OBJECT)));
+    }
+}
+
+/// Gives each message a random evidence or progress.
+#[derive(Debug)]
+struct RandomStatements;
+
+impl Behavior for RandomStatements {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        use LossEvidence::*;
+        if let PeerMessage::Missing { applied_sequence, .. } = &mut message {
+            applied_sequence.0 += sender.random.random_range(0..2) * 1000;
+        }
+        let all = [Unexecuted, Unanswered, MaybeAnswered, ReceiptSeen, Answered];
+        let stated = *all.choose(sender.random).unwrap();
+        replace_evidence(sender, &mut message, stated);
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn replicas_agree_under_load_despite_random_statements_and_restarts() {
+    for seed in 0..6 {
+        let max_faults = 1 + seed as usize % 2;
+        let mut cluster = start_seeded_cluster(max_faults, seed);
+        for liar in get_ranked(&cluster, 0..max_faults).iter() {
+            cluster.add_behavior(liar, RandomStatements);
+        }
+        cluster.run_workload(SECOND, 30);
+        cluster.wait_for_all_answers();
+        cluster.run_for(SECOND);
+        cluster.lose_object(OBJECT);
+        for _ in 0..2 {
+            let replicas = match seed % 3 {
+                0 => cluster.get_replicas(),
+                1 => cluster.get_maintainers(OBJECT),
+                _ => get_ranked(&cluster, 3..4),
+            };
+            restart_replicas(&mut cluster, replicas, DataLoss::UnsyncedWrites);
+            cluster.run_workload(4 * SECOND, 30);
+        }
+        cluster.wait_for_all_answers();
+        cluster.wait_for_checkpoint();
+    }
+}

@@ -266,11 +266,28 @@ impl Client {
         }
     }
 
-    /// Asks all replicas for their reports, and compares them.
+    /// Asks all replicas for their reports, and compares them. If f + 1 report a newer epoch, it waits
+    /// up to `timeout` for that membership, and asks its members instead.
     pub async fn get_cluster_status(&self, timeout: Duration) -> ClusterStatus {
-        let replicas = self.shared.membership.borrow().quorums().all().iter();
-        let reports = replicas.map(|replica| self.get_replica_status(replica, timeout));
-        ClusterStatus::compare_reports(futures::future::join_all(reports).await)
+        let mut memberships = self.watch_membership();
+        loop {
+            let Membership { epoch, .. } = *memberships.borrow_and_update();
+            let replicas = memberships.borrow().quorums().all().iter();
+            let reports = replicas.map(|replica| self.get_replica_status(replica, timeout));
+            let status = tokio::select! {
+                biased;
+                Ok(()) = memberships.changed() => continue,
+                reports = futures::future::join_all(reports) => ClusterStatus::compare_reports(reports),
+            };
+            if status.epoch <= Some(epoch) {
+                return status;
+            }
+            // It starts the next check of the membership.
+            self.shared.connection_failed.notify_one();
+            if !matches!(tokio::time::timeout(timeout, memberships.changed()).await, Ok(Ok(()))) {
+                return status;
+            }
+        }
     }
 
     /// Returns the current membership and its later changes. Store each change: a client whose

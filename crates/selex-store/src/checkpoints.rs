@@ -15,11 +15,11 @@ use selex_types::{
     StableCheckpoint, create_object_table, decode, iter_object_table, merge_object_tables,
 };
 
-use crate::directory::{Directory, LoadMarker};
+use crate::directory::{Directory, Format, LoadMarker};
 use crate::error::{FailStop, Result, StoreError};
 use crate::journal::Journal;
 
-const FORMAT: &str = "selex checkpoints 2";
+const FORMAT: Format = Format { current: "selex checkpoints 3", earlier: "selex checkpoints 2" };
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Frame {
@@ -87,6 +87,11 @@ impl CheckpointStore {
     /// Returns whether a release up to 0.3, which recorded no cluster, was the last to use the data.
     pub fn has_unbound_data(&self) -> Result<bool> {
         self.directory.has_unbound_data()
+    }
+
+    /// Makes releases up to 0.3 refuse the store, as [`Self::bind_cluster`] does too.
+    pub fn upgrade_format(&self) -> Result<()> {
+        self.directory.upgrade_format()
     }
 
     /// See [`crate::ObjectStore::bind_cluster`].

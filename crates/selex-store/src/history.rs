@@ -16,12 +16,13 @@ use selex_types::{
     StoredHistory, decode,
 };
 
-use crate::directory::{AppendFile, Directory, WriteMode};
+use crate::directory::{AppendFile, Directory, Format, WriteMode};
 use crate::error::{FailStop, IoContext, Result, StoreError};
 use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
 
-const FORMAT: &str = "selex history store 1";
+const FORMAT: Format =
+    Format { current: "selex history store 2", earlier: "selex history store 1" };
 const SEGMENT_EXTENSION: &str = "history";
 const INDEX_EXTENSION: &str = "index";
 /// Keeps every offset within 32 bits.

@@ -63,7 +63,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             member
         } else {
             let epoch = check_other_replicas(client, &arguments).await?;
-            let member = create_output(&arguments, cluster)?;
+            let membership = client.watch_membership().borrow().clone();
+            let member =
+                create_output(&arguments, &ClusterConfig { membership, ..cluster.clone() })?;
             order_replacement(client, &identity, create_command(replica, &member, epoch), false)
                 .await?;
             member
@@ -103,6 +105,14 @@ fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Resu
     let staging = StagingDirectory::create(&arguments.output)?;
     let directory = staging.directory();
     let member = topology.replicas[arguments.replica.index()].save(directory, arguments.replica)?;
+    // A repeated command would take this member for the result of its own earlier attempt.
+    if let Some(owner) = cluster.membership.find_replica(member.key) {
+        bail!(
+            "key {} already belongs to replica {owner}; give replica {} a new key in the host list",
+            member.key,
+            arguments.replica
+        );
+    }
     validate_member(cluster, arguments.replica, &member)?;
     std::fs::write(directory.path().join(MEMBER_FILE_NAME), toml::to_string(&member)?)?;
     staging.publish()?;
@@ -156,15 +166,12 @@ fn validate_member(
     next.validate().map_err(anyhow::Error::msg)
 }
 
-/// Returns the epoch whose members were checked, or `None` with `--force`. The state machine refuses
-/// too, but learns of a fault only once it has led to a demotion.
+/// Waits for the current membership. Returns the epoch whose members were checked, or `None` with
+/// `--force`. The state machine refuses too, but learns of a fault only once it has led to a demotion.
 async fn check_other_replicas(
     client: &Client,
     arguments: &Arguments,
 ) -> anyhow::Result<Option<u64>> {
-    if arguments.force {
-        return Ok(None);
-    }
     let (replica, mut memberships) = (arguments.replica, client.watch_membership());
     let (epoch, status) = loop {
         let epoch = memberships.borrow_and_update().epoch;
@@ -176,6 +183,9 @@ async fn check_other_replicas(
             || format!("the replicas did not report the membership after epoch {epoch}"),
         )??;
     };
+    if arguments.force {
+        return Ok(None);
+    }
     let others = status.replicas.iter().filter(|report| report.replica != replica);
     let faulty: Vec<u8> =
         others.filter(|report| report.state.is_faulty()).map(|report| report.replica.0).collect();

@@ -37,6 +37,8 @@ pub struct Arguments {
 pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (client, timeout) = (administrator.create_client()?, administrator.get_timeout());
+        // It makes the client adopt the current members.
+        client.get_cluster_status(QUERY_TIMEOUT).await;
         let quorums = client.watch_membership().borrow().quorums();
         let all = quorums.all();
         if let Some(index) = indexes.iter().find(|&&index| usize::from(index) >= all.len()) {

@@ -48,6 +48,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             print_status(&status)?;
         }
+        let known_epoch = connection.client.watch_membership().borrow().epoch;
+        if let Some(warning) = format_membership_warning(&status, known_epoch) {
+            eprintln!("{warning}");
+        }
         ensure!(status.health.is_serving(), "the cluster is not known to accept requests");
         Ok(())
     })
@@ -108,6 +112,21 @@ fn format_epoch_warning(report: &ReplicaReport) -> Option<String> {
     Some(format!("WARNING: on replica {}, {cause}.", report.replica))
 }
 
+/// With over f members replaced, too few may be left to confirm the new membership.
+fn format_membership_warning(status: &ClusterStatus, known_epoch: u64) -> Option<String> {
+    let mut epochs = status
+        .replicas
+        .iter()
+        .filter_map(|report| Some((report.replica, report.status.as_ref()?.epoch)));
+    let (replica, epoch) = epochs.find(|&(_, epoch)| epoch > known_epoch)?;
+    (!status.health.is_serving()).then(|| {
+        format!(
+            "warning: replica {replica} reports epoch {epoch}, and this machine knows the members of \
+             epoch {known_epoch}; if replicas were replaced, copy the current cluster.toml here"
+        )
+    })
+}
+
 fn format_disk_warning(report: &ReplicaReport) -> Option<String> {
     let replica = report.replica;
     (report.status.as_ref()?.has_full_disk).then(|| {
@@ -149,6 +168,19 @@ fn describe_repair(status: &ReplicaStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn newer_epoch_of_the_only_reachable_member_is_reported() {
+        let timeout = selex_client::QueryError::Timeout {
+            replica: selex_types::ReplicaId(0),
+            timeout: QUERY_TIMEOUT,
+        };
+        let mut reports = vec![Err(timeout); 3];
+        reports.push(Ok(ReplicaStatus { epoch: 3, ..Default::default() }));
+        let status = ClusterStatus::compare_reports(reports);
+        assert!(format_membership_warning(&status, 0).unwrap().contains("cluster.toml"));
+        assert_eq!(format_membership_warning(&status, 3), None);
+    }
 
     #[test]
     fn clock_warning_names_only_replicas_beyond_the_threshold() {

@@ -48,6 +48,8 @@ impl CoordinatorStores {
              to this cluster; remove it, and the replica fetches the history from its peers",
             history_path.display()
         );
+        // Every release opens this store before the agreement log, so its format protects that too.
+        checkpoint_store.upgrade_format()?;
         // In this order, so that a start after a crash or a full disk passes the last check.
         history_store.bind_cluster(cluster.id)?;
         if !history_store.has_unbound_data()? {

@@ -15,15 +15,40 @@ const FORMAT_FILE_NAME: &str = "FORMAT";
 const CLUSTER_FILE_NAME: &str = "CLUSTER";
 const LOADING_FILE_NAME: &str = "LOADING";
 
+/// The texts that a store's `FORMAT` file may have. They differ in one byte.
+#[derive(Clone, Copy)]
+pub(crate) struct Format {
+    pub current: &'static str,
+    /// The only text that releases up to 0.3 accept.
+    pub earlier: &'static str,
+}
+
 impl Directory {
-    pub(super) fn check_format(&self, expected: &'static str) -> Result<()> {
+    pub(super) fn check_format(&self) -> Result<()> {
+        let expected = self.format.current;
         match self.read_marker(FORMAT_FILE_NAME)? {
-            Some(actual) if actual == expected => Ok(()),
+            Some(actual) if actual == expected || actual == self.format.earlier => Ok(()),
             Some(actual) => {
                 Err(StoreError::UnsupportedFormat { path: self.path.clone(), expected, actual })
             }
             None => self.write_marker(FORMAT_FILE_NAME, expected),
         }
+    }
+
+    /// Makes earlier releases refuse the directory, since they would drop what they cannot decode.
+    /// It changes one byte in place, which is atomic and works on a full disk.
+    pub fn upgrade_format(&self) -> Result<()> {
+        let Format { current, earlier } = self.format;
+        if self.markers.lock().get(FORMAT_FILE_NAME).is_none_or(|actual| actual != earlier) {
+            return Ok(());
+        }
+        let path = self.path.join(FORMAT_FILE_NAME);
+        let result = overwrite_text(&path, current).add_context("write", &path);
+        // A copy-on-write file system needs space even for that.
+        if tolerate_full_disk(result)? {
+            self.markers.lock().insert(FORMAT_FILE_NAME, current.into());
+        }
+        Ok(())
     }
 
     pub fn has_data(&self) -> Result<bool> {
@@ -38,6 +63,7 @@ impl Directory {
     /// Records that the data is that of `expected`. Fails if there is data of another cluster.
     /// On a full disk, unbound data stays unbound until a later call.
     pub fn bind_cluster(&self, expected: ClusterId) -> Result<()> {
+        self.upgrade_format()?;
         match self.read_marker(CLUSTER_FILE_NAME)? {
             Some(actual) if actual == expected.to_string() => Ok(()),
             Some(actual) if self.has_data()? => {
@@ -114,13 +140,7 @@ impl Directory {
     /// Like [`Self::write_marker`], but returns false if the disk is full. A store must open then,
     /// since only a running process frees its space.
     pub fn try_write_marker(&self, name: &'static str, text: &str) -> Result<bool> {
-        match self.write_marker(name, text) {
-            Err(StoreError::DiskFull { path }) => {
-                tracing::warn!("no space is left for {}; the next start writes it", path.display());
-                Ok(false)
-            }
-            result => result.map(|()| true),
-        }
+        tolerate_full_disk(self.write_marker(name, text))
     }
 
     fn write_text(&self, path: &Path, text: &str) -> Result<()> {
@@ -157,6 +177,23 @@ fn read_text(path: &Path) -> io::Result<String> {
     let mut bytes = [0; DIRECT_ALIGNMENT];
     let length = DeviceReader::open(path, 0)?.read(&mut bytes)?;
     Ok(String::from_utf8_lossy(bytes[..length].trim_ascii()).chars().take(64).collect())
+}
+
+/// Returns whether a marker's write has succeeded, and fails unless it has or the disk is full.
+fn tolerate_full_disk(result: Result<()>) -> Result<bool> {
+    match result {
+        Err(StoreError::DiskFull { path }) => {
+            tracing::warn!("no space is left for {}; the next start writes it", path.display());
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    }
+}
+
+fn overwrite_text(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
 }
 
 fn write_atomically(path: &Path, text: &str) -> io::Result<()> {

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+pub(crate) use markers::Format;
 pub use markers::LoadMarker;
 use parking_lot::Mutex;
 use reading::read_with_retries;
@@ -26,6 +27,7 @@ pub(crate) struct Directory {
     path: PathBuf,
     /// Holds the lock.
     handle: File,
+    format: Format,
     written_bytes: AtomicU64,
     /// The expected text of each marker file that the next start needs, by its name.
     markers: Mutex<BTreeMap<&'static str, String>>,
@@ -33,15 +35,15 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Creates `path` if it is absent, locks it, and checks that its files have `format`.
-    pub fn open(path: &Path, format: &'static str) -> Result<Arc<Self>> {
+    pub fn open(path: &Path, format: Format) -> Result<Arc<Self>> {
         let handle = match lock_directory(path) {
             Ok(handle) => handle,
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { path: path.into() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("open", path),
         };
         let (written_bytes, markers) = Default::default();
-        let directory = Self { path: path.into(), handle, written_bytes, markers };
-        directory.check_format(format)?;
+        let directory = Self { path: path.into(), handle, format, written_bytes, markers };
+        directory.check_format()?;
         directory.sync()?;
         Ok(Arc::new(directory))
     }

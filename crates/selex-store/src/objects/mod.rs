@@ -32,7 +32,7 @@ use self::index::Index;
 use self::segments::SegmentReader;
 use self::version::StoredVersion;
 use self::writer::{NewVersion, Writer, describe_version};
-use crate::directory::Directory;
+use crate::directory::{Directory, Format};
 use crate::error::{FailStop, Result};
 use crate::journal::Journal;
 
@@ -44,7 +44,7 @@ const RESERVE_DIVISOR: u64 = 16;
 const WORKING_SPACE_BYTES: u64 = 2 * MAX_STEP_BYTES;
 /// The free space for one object and the journal. A small store needs at most an eighth of its size.
 const MIN_WRITE_SPACE_BYTES: u64 = MAX_STEP_BYTES / 2;
-const FORMAT: &str = "selex objects 1";
+const FORMAT: Format = Format { current: "selex objects 2", earlier: "selex objects 1" };
 /// The marker with the newest version that the store had before it was bound to a cluster.
 const ADOPTED_FILE_NAME: &str = "ADOPTED";
 
@@ -117,6 +117,7 @@ impl ObjectStore {
     /// version that they wrote supersedes none until it is written or confirmed again.
     pub fn bind_cluster(&self, cluster: ClusterId) -> Result<()> {
         let (directory, mut index) = (&self.shared.directory, self.shared.index.write());
+        directory.upgrade_format()?;
         if directory.has_unbound_data()? {
             let versions = index.iter_after(None).flat_map(|(_, versions)| versions);
             let newest = versions.map(|stored| stored.sequence.0).max().unwrap_or(0);

@@ -1,5 +1,7 @@
 //! The cluster of a store, and unfinished loads.
 
+use std::fs;
+
 use selex_types::{ClusterId, ObjectEntry, Sequence};
 use tempfile::tempdir;
 
@@ -112,5 +114,26 @@ fn full_store_of_an_earlier_release_is_usable_and_is_bound_at_a_later_start() {
         open_store(&directory).bind_cluster(CLUSTERS[0]).unwrap();
         let result = open_store(&directory).bind_cluster(CLUSTERS[1]);
         assert!(matches!(result, Err(StoreError::ForeignCluster { .. })));
+    }
+}
+
+/// Each earlier release opens a store only if its `FORMAT` is exactly that release's.
+#[test]
+fn bound_store_has_another_format_than_earlier_releases_even_on_a_full_disk() {
+    for free_bytes in [0, 1 << 20] {
+        let directory = tempdir().unwrap();
+        let store = open_store(&directory);
+        store.write_version(create_key(7, 5), &create_object(&[1])).unwrap();
+        store.sync().unwrap();
+        drop(store);
+        let path = directory.path().join("FORMAT");
+        fs::write(&path, "selex objects 1\n").unwrap();
+        disk::set_limits(free_bytes, usize::MAX);
+        let store = open_store(&directory);
+        assert_eq!(fs::read_to_string(&path).unwrap(), "selex objects 1\n");
+        store.bind_cluster(CLUSTERS[0]).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "selex objects 2\n");
+        assert!(!store.scrub_journal(&mut Default::default(), u64::MAX).unwrap());
+        disk::clear_limits();
     }
 }

@@ -293,8 +293,8 @@ fn locked_directory_and_unknown_format_are_refused() {
     fs::write(directory.path().join("FORMAT"), "selex checkpoints 1\n").unwrap();
     let result = CheckpointStore::open(directory.path());
     assert!(matches!(result, Err(StoreError::UnsupportedFormat { .. })));
-    fs::write(directory.path().join("FORMAT"), "selex objects 2\n").unwrap();
-    assert!(open().err().unwrap().to_string().contains("\"selex objects 2\""));
+    fs::write(directory.path().join("FORMAT"), "selex objects 3\n").unwrap();
+    assert!(open().err().unwrap().to_string().contains("\"selex objects 3\""));
 }
 
 #[test]

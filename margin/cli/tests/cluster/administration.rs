@@ -1,6 +1,7 @@
 //! Changes to the client registry and the membership.
 
 use selex_client::{Client, ClientOptions};
+use selex_config::ClusterConfig;
 use selex_types::{AdminCommand, ClientId, ReplicaId, SecretKey};
 
 use crate::common::deposits::Deposits;
@@ -126,6 +127,63 @@ fn replacement_refuses_the_output_of_another_replacement() {
     std::fs::write(workspace.get_path("hosts.toml"), hosts).unwrap();
     workspace.assert_error("replace --replica 3 --output new --hosts hosts.toml", "other machines");
     assert_eq!(workspace.get_status()["epoch"], 1);
+}
+
+#[test]
+fn replacement_by_the_current_member_fails_each_time() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let initial_config = workspace.get_directory().load_cluster().unwrap();
+    let write_host_list = |key| {
+        let keys = [(); 3].map(|()| SecretKey::generate().public_key()).into_iter().chain([key]);
+        let format_entry =
+            |key| format!("[[replicas]]\ncoordinator = \"127.0.0.9\"\nkeys = [\"{key}\"]\n");
+        let text: String = keys.map(format_entry).collect();
+        std::fs::write(workspace.get_path("hosts.toml"), text).unwrap();
+    };
+    let assert_refused = || {
+        for _ in 0..2 {
+            restore_cluster_file(&workspace, &initial_config);
+            let command = "replace --replica 3 --hosts hosts.toml --output refused --force";
+            workspace.assert_error(command, "already belongs to replica 3");
+        }
+        assert!(!workspace.get_path("refused").exists());
+    };
+    write_host_list(initial_config.membership.members[3].key);
+    assert_refused();
+
+    // The command's machine has not learned of the replacement.
+    write_host_list(SecretKey::generate().public_key());
+    workspace.run_command("replace --replica 3 --hosts hosts.toml --output new --force");
+    assert_refused();
+}
+
+#[test]
+fn commands_with_an_outdated_cluster_file_query_the_current_members() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let initial_config = workspace.get_directory().load_cluster().unwrap();
+    workspace.wait_until_healthy();
+    workspace.run_command("replace --replica 1 --output new");
+    cluster.kill(ReplicaId(1)).unwrap();
+    let _replacement = workspace.start_process("replica --cluster new --replica 1");
+    workspace.wait_for_status("the new epoch", |status| {
+        status["epoch"] == 1 && status["faulty_count"] == 0
+    });
+    for command in ["status", "logic show", "scrub"] {
+        restore_cluster_file(&workspace, &initial_config);
+        let output = workspace.run_command(command);
+        assert!(!output.contains("unreachable") && !output.contains("unknown"), "{output}");
+    }
+}
+
+/// Makes the cluster directory that of a machine which has learned nothing since `config`.
+fn restore_cluster_file(workspace: &Workspace, config: &ClusterConfig) {
+    workspace.get_directory().save_cluster(config).unwrap();
+    let path = workspace.get_path("cluster/membership.toml");
+    if path.exists() {
+        std::fs::remove_file(path).unwrap();
+    }
 }
 
 #[test]

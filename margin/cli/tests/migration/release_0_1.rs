@@ -74,6 +74,26 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
     assert_same_positions(&workspace);
 }
 
+/// Release 0.1 starts on the stores whose `FORMAT` it wrote, and drops the blocks that it cannot decode.
+#[test]
+fn first_start_changes_the_formats_that_the_old_release_checks() {
+    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
+    let process = selex_config::ProcessId::coordinator(selex_types::ReplicaId(0));
+    let data_directory =
+        workspace.get_directory().list_data_directories(process).unwrap().remove(0);
+    let read_formats = || {
+        ["checkpoints/FORMAT", "objects/FORMAT"]
+            .map(|name| std::fs::read_to_string(data_directory.join(name)).unwrap())
+    };
+    let old_formats = read_formats();
+    workspace.run_command("migrate");
+    assert_eq!(read_formats(), old_formats);
+    let _cluster = workspace.start_cluster();
+    for (actual, old) in read_formats().into_iter().zip(old_formats) {
+        assert_ne!(actual, old);
+    }
+}
+
 #[test]
 fn key_that_the_old_gateway_stored_has_no_second_effect() {
     let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use crate::Api;
 use crate::response::{ErrorBody, ErrorCode};
 
+pub(crate) const KEY_HEADER: &str = "idempotency-key";
 /// Covers the whole body, so that a caller cannot hold a connection by sending single bytes.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -21,11 +22,16 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
     type Rejection = ErrorBody;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+        let has_key = request.headers().contains_key(KEY_HEADER);
         match tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
             Ok(Ok(Json(operation))) => Ok(Self(operation)),
-            Ok(Err(rejection)) => Err(convert_rejection(rejection)),
+            Ok(Err(rejection @ JsonRejection::JsonSyntaxError(_))) => {
+                Err(convert_rejection(rejection))
+            }
+            Ok(Err(rejection)) => Err(convert_rejection(rejection).widen_to_key(has_key)),
             Err(_) => Err(ErrorCode::BodyTimeout
-                .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))),
+                .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))
+                .widen_to_key(has_key)),
         }
     }
 }

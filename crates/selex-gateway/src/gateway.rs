@@ -15,7 +15,7 @@ use selex_types::{Digest, IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
 
 use crate::access::{Access, check_access};
-use crate::body::OperationBody;
+use crate::body::{KEY_HEADER, OperationBody};
 use crate::changes::{Changes, get_changes};
 use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
@@ -102,14 +102,8 @@ impl Gateway {
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
         let idempotency_key = key.map(|key| parse_padded_key(key, caller)).transpose()?;
-        let payload = encode_for_cluster::<A>(&mut operation, &self.directory).map_err(
-            |cause| match key {
-                Some(_) => {
-                    ErrorCode::OutcomeUnknown.with_message(Uncertainty::KeyNotLookedUp { cause })
-                }
-                None => ErrorCode::Invalid.with_message(cause),
-            },
-        )?;
+        let payload = encode_for_cluster::<A>(&mut operation, &self.directory)
+            .map_err(|cause| ErrorCode::Invalid.with_message(cause).widen_to_key(key.is_some()))?;
         let timeout = context.timeout.saturating_sub(context.started_at.elapsed());
         if let Some(key) = key
             && let Some(response) = self.repeat_stored_call::<A>(key, &operation, timeout).await
@@ -200,8 +194,8 @@ impl Gateway {
     responses(
         (status = 200, body = ref("#/components/schemas/Reply"), content_type = "application/json", description = "Executed. The reply says whether a write took effect."),
         (status = 400, body = ErrorBody, description = "Malformed or out of range. Not executed."),
-        (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed."),
-        (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
+        (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed, and the key was not looked up."),
+        (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted. An idempotency key was not looked up."),
         (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s. Not executed."),
         (status = 409, body = ErrorBody, description = "The key was used for another operation. Not executed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB. Not executed."),
@@ -219,15 +213,16 @@ async fn call_operation<A: Api>(
     headers: HeaderMap,
     body: OperationBody<Box<serde_json::value::RawValue>>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let key = headers.get("idempotency-key");
+    let key = headers.get(KEY_HEADER);
     let operation = body.parse_operation::<A>(key.is_some())?;
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
+    let timeout = parse_timeout(&headers).map_err(|error| error.widen_to_key(key.is_some()))?;
     let observed_caller = caller.clone();
     let context = CallContext {
         started_at: caller.received_at,
-        timeout: parse_timeout(&headers)?.min(gateway.timeout),
+        timeout: timeout.min(gateway.timeout),
         is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
     };
     let call = gateway.send_operation::<A>(operation, key, &caller, context);
@@ -249,7 +244,7 @@ pub(crate) fn parse_timeout(headers: &HeaderMap) -> Result<Duration, ErrorBody> 
 fn parse_padded_key(value: &HeaderValue, caller: &Caller) -> Result<IdempotencyKey, ErrorBody> {
     let key = parse_key(value.as_bytes())?;
     // A key holds one alias, and that of an earlier call through HTTP takes precedence.
-    let padded = caller.take_padded_key(value.as_bytes()).filter(|_| key.get_alias().is_none());
+    let padded = caller.take_padded_key(value.as_bytes()).filter(|_| !key.has_alias());
     padded.map_or(Ok(key), |padded| parse_key(&padded))
 }
 

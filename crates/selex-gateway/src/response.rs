@@ -4,7 +4,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use selex_client::{Accepted, CallError, Rejection};
+use selex_client::{Accepted, CallError, Rejection, Uncertainty};
 use selex_types::Failure;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -71,6 +71,15 @@ impl ErrorBody {
         ErrorCode::OutcomeUnknown.with_message(
             "outcome unknown: the connection's input ended; keep it open until the response",
         )
+    }
+
+    /// Turns an error that precedes the lookup of a call's key, and is not about its operation, into the
+    /// statement about that key.
+    pub fn widen_to_key(self, has_key: bool) -> Self {
+        if !has_key {
+            return self;
+        }
+        ErrorCode::OutcomeUnknown.with_message(Uncertainty::KeyNotLookedUp { cause: self.message })
     }
 
     /// Turns the refusal of a keyed call's notation into the statement about its key.

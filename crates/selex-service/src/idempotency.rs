@@ -12,8 +12,8 @@ use selex_types::{Failure, IdempotencyKey, Outcome, RequestResult, decode, encod
 use crate::inputs::Inputs;
 use crate::key_slots::{KeySlots, Slot};
 use crate::{
-    Access, AccessMode, Context, Digest, Object, ObjectId, ObjectView, Plan, RetentionTable,
-    Revision, Sequence, Service, TableFull, TableLoss, Timestamp, call_service,
+    Access, AccessMode, ClientId, Context, Digest, Object, ObjectId, ObjectView, Plan,
+    RetentionTable, Revision, Sequence, Service, TableFull, TableLoss, Timestamp, call_service,
 };
 
 /// Before [`Revision::R3`], a shared table without a success retains no failure beyond this size.
@@ -38,7 +38,8 @@ pub(crate) fn execute_once(
     execute: impl FnOnce() -> (RequestResult, Vec<ObjectView>),
 ) -> (RequestResult, Vec<ObjectView>) {
     let Some(key) = context.idempotency_key.map(IdempotencyKey) else { return execute() };
-    let slots = KeySlots::new(service_plan, context.caller.client, key, context.revision);
+    let client = context.caller.client;
+    let slots = KeySlots::new(service_plan, client, key, context.revision);
     let find_output = |slot: Slot| Some((slot, inputs.find_output_index(slot.table)?));
     let mut writable_slots =
         slots.index.into_iter().chain(slots.iter_writable_slots()).filter_map(find_output);
@@ -46,12 +47,13 @@ pub(crate) fn execute_once(
     let fail = |failure| (Err(failure), inputs.create_outputs());
     let now = context.running_time;
     let compute_canonical_fingerprint =
-        |revision| compute_operation_fingerprint(service, payload, revision);
+        |revision| compute_operation_fingerprint(service, client, payload, revision);
     let fingerprint = compute_canonical_fingerprint(context.revision);
     let create_view =
         |slot: Slot| inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
     let is_other_notation = |first_fingerprint: Fingerprint| {
-        let notations = call_service(|| Ok(service.list_notations(payload))).unwrap_or_default();
+        let notations =
+            call_service(|| Ok(service.list_notations(client, payload))).unwrap_or_default();
         notations.iter().any(|notation| compute_fingerprint(notation) == first_fingerprint)
     };
     let mut last_lost_sequence = None;
@@ -76,17 +78,17 @@ pub(crate) fn execute_once(
             };
             let is_ambiguous =
                 || call_service(|| Ok(service.has_ambiguous_earlier_form(payload))) == Ok(true);
-            let may_be_same_operation =
-                slots.index.is_some_and(|index| match table.is_table_node() {
-                    true => !is_indexed(index) && is_ambiguous(),
-                    false => {
-                        table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared)
-                    }
+            let is_from_earlier_revision =
+                slots.index.is_some_and(|index| !table.is_table_node() || !is_indexed(index));
+            let may_be_same_operation = || match table.is_table_node() {
+                true => is_ambiguous(),
+                false => table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared),
+            };
+            if !is_from_earlier_revision || !is_other_notation(first_fingerprint) {
+                return fail(match is_from_earlier_revision && may_be_same_operation() {
+                    true => Failure::IdempotencyKeyUnresolved { sequence },
+                    false => Failure::IdempotencyKeyConflict { sequence },
                 });
-            if !may_be_same_operation {
-                return fail(Failure::IdempotencyKeyConflict { sequence });
-            } else if !is_other_notation(first_fingerprint) {
-                return fail(Failure::IdempotencyKeyUnresolved { sequence });
             }
         }
         // A reply in the index must not confirm a write whose object a restore has omitted.
@@ -120,7 +122,19 @@ pub(crate) fn execute_once(
             .filter(|slot| slot.table.is_legacy_key_table())
             .find_map(find_expired_use)
     });
-    if let Some(sequence) = last_lost_sequence.or(expired_sequence.flatten()) {
+    // A prefix does not prove that the entry is this key's, so its result is not repeated.
+    let find_use_by_prefix = |slot: Slot| {
+        let (table, prefix) = (create_view(slot), &slot.key.0[..IdempotencyKey::PREFIX_BYTES]);
+        let time = if slot.table.is_legacy_key_table() { Timestamp(0) } else { now };
+        let mut entries = RetentionTable::iter_entries(&table, time);
+        entries
+            .find(|(key, ..)| key.0.starts_with(prefix))
+            .map(|(.., value)| decode_evidence(value).1)
+    };
+    let prefix_sequence = (slots.iter_prefix_slots())
+        .filter(|slot| inputs.contains_table(slot.table))
+        .find_map(find_use_by_prefix);
+    if let Some(sequence) = last_lost_sequence.or(expired_sequence.flatten()).or(prefix_sequence) {
         return fail(Failure::IdempotencyKeyUnresolved { sequence });
     }
     // A refusal that precedes the execution is the same for an abort, and for its replay.
@@ -241,7 +255,12 @@ impl<'a> IndexNode<'a> {
         let (Slot { key, .. }, namespace) = (self.slot, self.slot.get_namespace());
         let (mut node, now) = (self.create_view(), context.running_time);
         if namespace.find_value(&node, key, now).is_none() {
-            let fingerprint = compute_operation_fingerprint(service, payload, context.revision);
+            let fingerprint = compute_operation_fingerprint(
+                service,
+                context.caller.client,
+                payload,
+                context.revision,
+            );
             let value = encode(&(fingerprint, context.sequence, result));
             // If the node is full, the request's execution has refused the key too.
             _ = namespace.insert_value(&mut node, key, &value, now, IDEMPOTENCY_KEY_RETENTION);
@@ -252,11 +271,13 @@ impl<'a> IndexNode<'a> {
 
 fn compute_operation_fingerprint(
     service: &dyn Service,
+    client: ClientId,
     payload: &[u8],
     revision: Revision,
 ) -> Fingerprint {
-    let canonicalize =
-        || call_service(|| Ok(service.canonicalize_for_revision(payload, revision))).ok()?;
+    let canonicalize = || {
+        call_service(|| Ok(service.canonicalize_for_revision(client, payload, revision))).ok()?
+    };
     let canonical = (revision >= Revision::R2).then(canonicalize).flatten();
     compute_fingerprint(canonical.as_deref().unwrap_or(payload))
 }

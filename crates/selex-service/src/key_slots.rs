@@ -53,11 +53,15 @@ pub(crate) struct KeySlots {
     fallback: Option<Slot>,
     /// The `primary` and the `fallback` of [`IdempotencyKey::get_scoped_alias`].
     alias_slots: [Option<Slot>; 2],
+    /// See [`IdempotencyKey::split_prefix_alias`].
+    prefix_alias: Option<IdempotencyKey>,
 }
 
 impl KeySlots {
     /// Key tables in `plan` make no difference.
     pub fn new(plan: &Plan, client: ClientId, key: IdempotencyKey, revision: Revision) -> Self {
+        let (key, prefix_alias) =
+            if revision >= Revision::R3 { key.split_prefix_alias() } else { (key, None) };
         let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
         let identity = &key.0.0[..IdempotencyKey::IDENTITY_BYTES];
         let index = (revision >= Revision::R3).then(|| {
@@ -74,6 +78,7 @@ impl KeySlots {
                 primary,
                 fallback: None,
                 alias_slots: [None; 2],
+                prefix_alias,
             };
         }
         let scope = find_scope(plan);
@@ -87,23 +92,30 @@ impl KeySlots {
         let alias = key.get_scoped_alias().filter(|_| revision >= Revision::R3);
         let alias = alias.map(|alias| Self::new(plan, client, alias, Revision::R2));
         let alias_slots = alias.map_or([None; 2], |slots| [Some(slots.primary), slots.fallback]);
-        Self { client, key, revision, index, primary, fallback, alias_slots }
+        Self { client, key, revision, index, primary, fallback, alias_slots, prefix_alias }
     }
 
     /// Iterates over the slots in which an earlier use may be, in the order of their precedence.
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
-        let iter_sharded_slots = |key: Option<IdempotencyKey>| {
-            key.filter(|_| self.revision >= Revision::R2).into_iter().flat_map(|key| {
-                [self.primary.table.is_shared(), true]
-                    .map(|is_shared| get_sharded_slot(self.client, key, is_shared))
-            })
-        };
         // An earlier release may have executed a request for the alias and one for the key.
         (self.alias_slots.into_iter().flatten())
-            .chain(iter_sharded_slots(self.key.get_alias()))
+            .chain(self.iter_sharded_slots(self.key.get_alias()))
             .chain(self.iter_writable_slots())
-            .chain(iter_sharded_slots(Some(self.key)))
+            .chain(self.iter_sharded_slots(Some(self.key)))
+            .chain(self.iter_prefix_slots())
             .chain(self.index)
+    }
+
+    /// Iterates over the slots of whose key only [`IdempotencyKey::PREFIX_BYTES`] are known.
+    pub fn iter_prefix_slots(&self) -> impl Iterator<Item = Slot> {
+        self.iter_sharded_slots(self.prefix_alias)
+    }
+
+    fn iter_sharded_slots(&self, key: Option<IdempotencyKey>) -> impl Iterator<Item = Slot> {
+        key.filter(|_| self.revision >= Revision::R2).into_iter().flat_map(|key| {
+            [self.primary.table.is_shared(), true]
+                .map(|is_shared| get_sharded_slot(self.client, key, is_shared))
+        })
     }
 
     /// Leaves out the index.

@@ -89,15 +89,21 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Returns the canonical form under `revision`, whose digest a key of that revision retains.
-    /// Implement it if [`Self::canonicalize_payload`] has changed with a release.
-    fn canonicalize_for_revision(&self, payload: &[u8], _revision: Revision) -> Option<Vec<u8>> {
+    /// Implement it if [`Self::canonicalize_payload`] has changed with a release, or if a default depends
+    /// on the calling `client`.
+    fn canonicalize_for_revision(
+        &self,
+        _client: ClientId,
+        payload: &[u8],
+        _revision: Revision,
+    ) -> Option<Vec<u8>> {
         self.canonicalize_payload(payload)
     }
 
-    /// Returns other payloads that mean the same request as `payload`. A key of [`Revision::R1`] retains
+    /// Returns other payloads that mean the same request of `client` as `payload`. A key of [`Revision::R1`] retains
     /// only the digest of its payload as it was sent, so its repeat is compared in each of these. Keep
     /// the list short. Like a plan, it is the same in every build, and must not crash or hang.
-    fn list_notations(&self, _payload: &[u8]) -> Vec<Vec<u8>> {
+    fn list_notations(&self, _client: ClientId, _payload: &[u8]) -> Vec<Vec<u8>> {
         Vec::new()
     }
 

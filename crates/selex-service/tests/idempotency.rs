@@ -28,7 +28,7 @@ impl Service for AppendService {
         Some(payload.to_ascii_lowercase())
     }
 
-    fn list_notations(&self, payload: &[u8]) -> Vec<Vec<u8>> {
+    fn list_notations(&self, _: ClientId, payload: &[u8]) -> Vec<Vec<u8>> {
         vec![payload.to_ascii_uppercase()]
     }
 
@@ -303,6 +303,49 @@ fn key_is_the_same_after_its_transfer_in_an_http_header() {
         let reply = server.call(IdempotencyKey::from_text(first).0, b"a").unwrap();
         let repeated = Failure::Repeated { sequence: Sequence(2 * number - 1), reply };
         assert_eq!(server.call(IdempotencyKey::from_text(second).0, b"a"), Err(repeated));
+    }
+}
+
+/// Returns `text` as a string of RFC 8941.
+fn quote_text(text: &str) -> String {
+    format!("{text:?}")
+}
+
+#[test]
+fn key_is_the_same_however_often_it_is_quoted() {
+    let mut server = Server::new(ObjectId(1), 1);
+    for mut text in ["a", "b ", " ", "c\"d"].map(String::from) {
+        let reply = server.call(IdempotencyKey::from_text(&text).0, b"a").unwrap();
+        let repeated = Err(Failure::Repeated { sequence: server.context.sequence, reply });
+        for _ in 0..3 {
+            text = quote_text(&text);
+            let key = IdempotencyKey::parse(&text).unwrap();
+            assert_eq!(server.call(key.0, b"a"), repeated, "{text}");
+        }
+    }
+}
+
+#[test]
+fn quoted_key_that_a_release_stored_does_not_apply_again() {
+    let sequence = Sequence(1);
+    for object in [ObjectId(1), ObjectId::shared(1)] {
+        for inner_text in ["\"a\"", "a ", "\"\""] {
+            let text = quote_text(inner_text);
+            for (revision, stored) in [(Revision::R1, &*text), (Revision::R2, inner_text)] {
+                let mut server = Server::new(object, 1);
+                server.context.revision = revision;
+                let stored_key = Digest::of_value("selex idempotency key", &stored);
+                let reply = server.call(stored_key, b"a").unwrap();
+                server.context.revision = Revision::CURRENT;
+                let expected = match revision {
+                    Revision::R1 => Failure::IdempotencyKeyUnresolved { sequence },
+                    _ => Failure::Repeated { sequence, reply },
+                };
+                let key = IdempotencyKey::parse(&text).unwrap();
+                assert_eq!(server.call(key.0, b"a"), Err(expected), "{text}, {revision:?}");
+                server.call(IdempotencyKey::from_text(&quote_text("\"b\"")).0, b"a").unwrap();
+            }
+        }
     }
 }
 

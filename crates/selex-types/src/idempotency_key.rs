@@ -8,6 +8,9 @@ use crate::Digest;
 
 /// If each byte in this range of a key is one [`AliasKind`], it has an alias.
 const ALIAS_MARKER: Range<usize> = 12..18;
+/// If that range starts with this instead, the key has an [`AliasKind::Unnormalized`] alias, and the
+/// rest of the range holds a *prefix alias*: the start and the last byte of an [`AliasKind::Quoted`] one.
+const PREFIX_MARKER: [u8; 2] = [0xA7, 0x5C];
 const ALIAS_IDENTITY: Range<usize> = 18..30;
 const ALIAS_SHARD_INDEX: usize = 30;
 const SHARD_INDEX: usize = 31;
@@ -32,25 +35,31 @@ pub struct IdempotencyKey(pub Digest);
 
 impl IdempotencyKey {
     pub const IDENTITY_BYTES: usize = 12;
+    /// How many bytes of its identity a prefix alias has.
+    pub const PREFIX_BYTES: usize = 3;
 
-    /// A `text` in double quotes, as the `Idempotency-Key` header has it, names the key inside them.
-    /// Outer whitespace is no part of a key.
+    /// A `text` in double quotes, as the `Idempotency-Key` header has it, names the key inside them,
+    /// which may be quoted again. Outer whitespace is no part of a key.
     pub fn from_text(text: &str) -> Self {
         let compute_key = |text: &str| Self(Digest::of_value("selex idempotency key", &text));
         let (normalized, unquoted) = (normalize_text(text), remove_quotes(text));
         let (key, unnormalized) = (compute_key(&normalized), unquoted.as_deref().unwrap_or(text));
-        if normalized != unnormalized {
-            key.with_alias(compute_key(unnormalized), AliasKind::Unnormalized)
-        } else if unquoted.is_some() {
-            key.with_alias(compute_key(text), AliasKind::Quoted)
-        } else {
-            key
+        let add_unnormalized =
+            || key.with_alias(compute_key(unnormalized), AliasKind::Unnormalized);
+        match (normalized != unnormalized, unquoted.is_some()) {
+            (true, true) => add_unnormalized().with_prefix_alias(compute_key(text)),
+            (true, false) => add_unnormalized(),
+            (false, true) => key.with_alias(compute_key(text), AliasKind::Quoted),
+            (false, false) => key.without_prefix_marker(),
         }
     }
 
     /// Converts a key from a user. An empty one is an error, since it is usually an unset variable.
     pub fn parse(text: &str) -> Result<Self, String> {
-        match normalize_text(text).chars().count() {
+        // Release 0.3 accepted a key that is empty only after further normalization.
+        let normalized = Some(normalize_text(text)).filter(|normalized| !normalized.is_empty());
+        match normalized.or_else(|| remove_quotes(text)).as_deref().unwrap_or(text).chars().count()
+        {
             1..=255 => Ok(Self::from_text(text)),
             length => {
                 Err(format!("the idempotency key has {length} characters; expected 1 to 255"))
@@ -73,6 +82,40 @@ impl IdempotencyKey {
         self.find_alias(AliasKind::Unnormalized)
     }
 
+    /// Returns whether an earlier release read the key's text differently.
+    pub fn has_alias(self) -> bool {
+        self.split_prefix_alias().0.get_alias().is_some()
+    }
+
+    /// Returns the key with a readable alias, and its prefix alias. A text has one if releases 0.2 and
+    /// 0.3 each read it in another way than this release, since two whole aliases do not fit a key.
+    pub fn split_prefix_alias(self) -> (Self, Option<Self>) {
+        let Digest(mut bytes) = self.0;
+        let Some([prefix @ .., shard]) = bytes[ALIAS_MARKER].strip_prefix(&PREFIX_MARKER) else {
+            return (self, None);
+        };
+        let mut alias = [0; 32];
+        alias[..Self::PREFIX_BYTES].copy_from_slice(prefix);
+        alias[SHARD_INDEX] = *shard;
+        bytes[ALIAS_MARKER].fill(AliasKind::Unnormalized as u8);
+        (Self(Digest(bytes)), Some(Self(Digest(alias))))
+    }
+
+    fn with_prefix_alias(self, alias: Self) -> Self {
+        let (Digest(mut bytes), prefix) = (self.0, &alias.0.0[..Self::PREFIX_BYTES]);
+        bytes[ALIAS_MARKER]
+            .copy_from_slice(&[&PREFIX_MARKER, prefix, &[alias.get_shard()]].concat());
+        Self(Digest(bytes))
+    }
+
+    /// Changes a digest that has [`PREFIX_MARKER`] by chance.
+    fn without_prefix_marker(mut self) -> Self {
+        if self.0.0[ALIAS_MARKER].starts_with(&PREFIX_MARKER) {
+            self.0.0[ALIAS_MARKER.start] ^= 1;
+        }
+        self
+    }
+
     fn find_alias(self, kind: AliasKind) -> Option<Self> {
         let (Digest(bytes), mut alias) = (self.0, [u8::MAX; 32]);
         alias[..Self::IDENTITY_BYTES].copy_from_slice(&bytes[ALIAS_IDENTITY]);
@@ -90,15 +133,15 @@ impl IdempotencyKey {
 }
 
 /// Returns one text for all those that an HTTP header cannot distinguish. HTTP removes outer
-/// whitespace, and its libraries send either UTF-8 or Latin-1.
+/// whitespace, and its libraries may quote a text, and send either UTF-8 or Latin-1.
 fn normalize_text(text: &str) -> String {
-    let unquote = |text: &str| remove_quotes(text).unwrap_or_else(|| text.into());
-    let mut normalized = unquote(text.trim_ascii()).trim_ascii().to_owned();
-    while let Some(decoded) = decode_latin1_as_utf8(&normalized) {
-        normalized = decoded;
+    let trimmed = text.trim_ascii();
+    match remove_quotes(trimmed).or_else(|| decode_latin1_as_utf8(trimmed)) {
+        Some(inner) => normalize_text(&inner),
+        // HTTP can carry a blank key only in quotes, which preserve it.
+        None if trimmed.is_empty() => text.into(),
+        None => trimmed.into(),
     }
-    // HTTP can carry a blank key only in quotes, which preserve it.
-    if normalized.is_empty() { unquote(text) } else { normalized }
 }
 
 /// Returns the other text whose UTF-8 encoding is the Latin-1 encoding of `text`.

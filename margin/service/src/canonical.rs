@@ -1,14 +1,15 @@
 //! The form by which the repeat of an idempotency key is compared with its first use.
 
-use selex_service::Revision;
+use selex_service::{ClientId, Revision};
 
 use crate::decimal::MAX_SCALE;
+use crate::market::LINEAR_TYPES;
 use crate::{Decimal, Name, Operation, get_portfolio_object};
 
 impl Operation {
     /// Removes the differences between notations of one request. The result is only compared, never
     /// executed: it lacks the decimal point that states the unit of an amount.
-    pub(crate) fn canonicalize(mut self, revision: Revision) -> Self {
+    pub(crate) fn canonicalize(mut self, client: ClientId, revision: Revision) -> Self {
         // `open_portfolio` stores the name, so its number is another request.
         if revision >= Revision::R3 && !matches!(self, Self::OpenPortfolio { .. }) {
             for portfolio in self.list_portfolios_mut() {
@@ -25,13 +26,48 @@ impl Operation {
             Self::GetGroupMargin { portfolios } => portfolios.sort(),
             _ => {}
         }
-        self
+        if revision < Revision::R3 {
+            return self;
+        }
+        if let Self::UpdatePrices { prices, .. } = &mut self {
+            prices.dedup();
+        }
+        self.list_synonyms(client).swap_remove(0)
     }
 
-    /// Lists the operation and its canonical form, with the numbers padded to each count of decimals.
-    pub(crate) fn list_notations(self) -> Vec<Self> {
+    /// Lists the operation with each value that has the same effect for `client`, the canonical one
+    /// first. The list is never empty.
+    fn list_synonyms(self, client: ClientId) -> Vec<Self> {
+        let own_name = Name::Number(client.0.into());
+        match &self {
+            Self::OpenPortfolio { portfolio, owner } if owner.iter().all(|it| *it == own_name) => {
+                let create_opening =
+                    |owner| Self::OpenPortfolio { portfolio: portfolio.clone(), owner };
+                [None, Some(own_name)].map(create_opening).into()
+            }
+            // The type is only checked, and never stored.
+            Self::ListInstrument { instrument_type, .. }
+                if LINEAR_TYPES.contains(&&**instrument_type) =>
+            {
+                let replace_type = |name: &str| {
+                    let mut listing = self.clone();
+                    if let Self::ListInstrument { instrument_type, .. } = &mut listing {
+                        *instrument_type = name.into();
+                    }
+                    listing
+                };
+                LINEAR_TYPES.map(replace_type).into()
+            }
+            _ => vec![self],
+        }
+    }
+
+    /// Lists the operation and the synonyms of its canonical form, with the numbers padded to each count of
+    /// decimals.
+    pub(crate) fn list_notations(self, client: ClientId) -> Vec<Self> {
         let mut notations = Vec::new();
-        for base in [self.clone().canonicalize(Revision::CURRENT), self] {
+        let synonyms = self.clone().canonicalize(client, Revision::CURRENT).list_synonyms(client);
+        for base in synonyms.into_iter().chain([self]) {
             for scale in 0..=MAX_SCALE {
                 let mut notation = base.clone();
                 for number in notation.list_numbers_mut() {

@@ -89,20 +89,23 @@ impl Service for MarginService {
         error.starts_with(&format!("client {} may not access portfolio ", caller.client))
     }
 
-    fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
-        self.canonicalize_for_revision(payload, Revision::CURRENT)
-    }
-
-    fn canonicalize_for_revision(&self, payload: &[u8], revision: Revision) -> Option<Vec<u8>> {
-        Some(Operation::decode(payload).ok()?.canonicalize(revision).encode().into())
+    fn canonicalize_for_revision(
+        &self,
+        client: ClientId,
+        payload: &[u8],
+        revision: Revision,
+    ) -> Option<Vec<u8>> {
+        Some(Operation::decode(payload).ok()?.canonicalize(client, revision).encode().into())
     }
 
     fn has_ambiguous_earlier_form(&self, payload: &[u8]) -> bool {
         Operation::decode(payload).is_ok_and(|operation| operation.has_ambiguous_portfolios())
     }
 
-    fn list_notations(&self, payload: &[u8]) -> Vec<Vec<u8>> {
-        let notations = Operation::decode(payload).into_iter().flat_map(Operation::list_notations);
+    fn list_notations(&self, client: ClientId, payload: &[u8]) -> Vec<Vec<u8>> {
+        let notations = Operation::decode(payload)
+            .into_iter()
+            .flat_map(|operation| operation.list_notations(client));
         notations.map(|operation| operation.encode().into()).collect()
     }
 

@@ -182,6 +182,26 @@ fn keyed_call_with_a_number_that_release_0_3_accepted_has_an_unknown_outcome() {
 }
 
 #[test]
+fn keyed_call_that_fails_for_its_headers_or_its_transfer_has_an_unknown_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 600");
+    for key in ["", "Idempotency-Key: a\r\n"] {
+        let request = encode_deposit(key, "1");
+        for (request, status_without_key) in [
+            (encode_deposit(&format!("{key}Request-Timeout: 0\r\n"), "1"), 400),
+            (encode_deposit(&format!("{key}Request-Timeout: -0.2\r\n"), "1"), 400),
+            (request.replace("application/json", "text/plain"), 415),
+            (request[..request.len() - 1].into(), 400),
+        ] {
+            let socket = write_request(&gateway, &request);
+            socket.shutdown(Shutdown::Write).unwrap();
+            let expected = if key.is_empty() { status_without_key } else { 504 };
+            assert_eq!(read_status(socket), expected, "{request}");
+        }
+    }
+}
+
+#[test]
 fn later_input_does_not_restart_the_timeout_of_a_request_to_a_paused_gateway() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();

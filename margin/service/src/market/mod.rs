@@ -27,7 +27,7 @@ use crate::{Currency, Decimal, MarginError, Name};
 pub const MARKET_OBJECT: ObjectId = ObjectId::shared(0);
 
 /// The names and usual abbreviations of instruments whose value is linear in their price.
-const LINEAR_TYPES: [&str; 11] = [
+pub(crate) const LINEAR_TYPES: [&str; 11] = [
     "future", "futures", "fut", "forward", "fwd", "stock", "stk", "equity", "spot", "cfd", "linear",
 ];
 

@@ -27,7 +27,12 @@ fn canonicalize_with_number(number: Value) -> Vec<Vec<u8>> {
 
 fn canonicalize_operation(operation: Value) -> Vec<u8> {
     let payload = serde_json::from_value::<Operation>(operation).unwrap().encode();
-    Fixture::with_empty_portfolios().service.canonicalize_payload(&payload).unwrap()
+    canonicalize_payload(&payload)
+}
+
+fn canonicalize_payload(payload: &[u8]) -> Vec<u8> {
+    let service = Fixture::with_empty_portfolios().service;
+    service.canonicalize_for_revision(HOUSE.client, payload, Revision::CURRENT).unwrap()
 }
 
 #[test]
@@ -47,6 +52,9 @@ fn order_of_prices_matters_only_within_one_instrument() {
         canonicalize_operation(json!({"operation": "update_prices", "prices": prices}))
     };
     assert_eq!(canonicalize_prices([(0, 5), (1, 6)]), canonicalize_prices([(1, 6), (0, 5)]));
+    let price = json!({"instrument": 0, "price": 5});
+    let single = canonicalize_operation(json!({"operation": "update_prices", "prices": [price]}));
+    assert_eq!(canonicalize_prices([(0, 5), (0, 5)]), single);
     assert_ne!(canonicalize_prices([(0, 5), (0, 6)]), canonicalize_prices([(0, 6), (0, 5)]));
 }
 
@@ -83,10 +91,22 @@ fn repeat_deposit(
     repeated_name: &Name,
     amount: &str,
 ) -> (Bytes, RequestResult) {
+    let create_deposit =
+        |portfolio, amount| Operation::AdjustCollateral { portfolio, amount: parse(amount) };
+    let first = create_deposit(parse("GSI-HOUSE-01"), "5.00");
+    repeat_operation(first_revision, first, create_deposit(repeated_name.clone(), amount))
+}
+
+/// Returns the reply to `first`, and the result of `repeat` with the same key.
+fn repeat_operation(
+    first_revision: Revision,
+    first: Operation,
+    repeat: Operation,
+) -> (Bytes, RequestResult) {
     let mut fixture = Fixture::with_futures();
     let (key, client) = (IdempotencyKey::from_text("key"), HOUSE.client);
-    let mut send_deposit = |revision, portfolio, amount| {
-        let payload = Operation::AdjustCollateral { portfolio, amount: parse(amount) }.encode();
+    let mut send_operation = |revision, operation: Operation| {
+        let payload = operation.encode();
         let mut plan = fixture.service.plan_for_revision(&payload, revision).unwrap();
         add_key_tables(&mut plan, client, key, revision).unwrap();
         let inputs = plan.accesses.iter().map(|it| fixture.objects.get(&it.object).cloned());
@@ -97,8 +117,38 @@ fn repeat_deposit(
         fixture.objects.extend(plan.iter_writes().zip(outputs));
         outcome.result
     };
-    let reply = send_deposit(first_revision, parse("GSI-HOUSE-01"), "5.00").unwrap();
-    (reply, send_deposit(Revision::CURRENT, repeated_name.clone(), amount))
+    let reply = send_operation(first_revision, first).unwrap();
+    (reply, send_operation(Revision::CURRENT, repeat))
+}
+
+#[test]
+fn keyed_repeat_may_state_its_default_owner_or_another_linear_type() {
+    let create_opening = |owner: Option<u32>| -> Operation {
+        let operation = json!({"operation": "open_portfolio", "portfolio": "NEW", "owner": owner});
+        serde_json::from_value(operation).unwrap()
+    };
+    let create_listing = |instrument_type: &str| -> Operation {
+        let operation = json!({"operation": "list_instrument", "instrument": "NEW", "price": "10.0",
+            "type": instrument_type, "currency": "USD", "multiplier": "5.0", "risk_class": "FX"});
+        serde_json::from_value(operation).unwrap()
+    };
+    let (caller, sequence) = (HOUSE.client.0, Sequence(1));
+    for revision in [Revision::R1, Revision::R2, Revision::CURRENT] {
+        for (first, repeat) in [
+            (create_opening(None), create_opening(Some(caller))),
+            (create_opening(Some(caller)), create_opening(None)),
+            (create_listing("fut"), create_listing("Future")),
+        ] {
+            let (reply, result) = repeat_operation(revision, first, repeat.clone());
+            let expected = Err(Failure::Repeated { sequence, reply });
+            assert_eq!(result, expected, "{repeat:?} after {revision:?}");
+        }
+    }
+    for revision in [Revision::R2, Revision::CURRENT] {
+        let (_, result) =
+            repeat_operation(revision, create_opening(None), create_opening(Some(caller + 1)));
+        assert_eq!(result, Err(Failure::IdempotencyKeyConflict { sequence }));
+    }
 }
 
 #[test]
@@ -112,10 +162,10 @@ fn notations_have_each_count_of_decimals_and_one_meaning() {
         serde_json::from_value::<Operation>(operation).unwrap().encode().to_vec()
     };
     let payload = encode_prices(["250.5000", "7.0"]);
-    let notations = service.list_notations(&payload);
+    let notations = service.list_notations(HOUSE.client, &payload);
     for prices in [["250.5", "7"], ["250.5", "7.0"], ["250.50", "7.00"]] {
         assert!(notations.contains(&encode_prices(prices)), "{prices:?}");
     }
-    let expected = service.canonicalize_payload(&payload);
-    assert!(notations.iter().all(|notation| service.canonicalize_payload(notation) == expected));
+    let expected = canonicalize_payload(&payload);
+    assert!(notations.iter().all(|notation| canonicalize_payload(notation) == expected));
 }

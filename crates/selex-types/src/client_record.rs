@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -128,12 +129,14 @@ impl BorshDeserialize for ClientRecord {
     }
 }
 
-/// Proves that an evicted session's later requests had no effect.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+/// Proves that an evicted session's unordered requests had no effect.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SessionEviction {
     pub session: SessionId,
     /// No request with this number or a higher one has written anything.
     pub first_unused: RequestNumber,
+    /// Nor has one in these ranges below it, in ascending order.
+    pub unused_ranges: Vec<Range<RequestNumber>>,
     pub time: Timestamp,
 }
 

@@ -108,6 +108,29 @@ fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() 
 }
 
 #[test]
+fn unordered_request_of_an_evicted_session_is_proven_so_between_ordered_ones() {
+    let mut cluster = start_cluster(1);
+    let requests = [(); 6]
+        .map(|()| cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default()));
+    let is_ordered = [false, true, false, false, true, true];
+    for (request, _) in requests.iter().zip(is_ordered).filter(|&(_, is_ordered)| is_ordered) {
+        let handle = cluster.send_request(request, Duration::MAX);
+        assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    }
+    for _ in 0..2 * MAX_SESSION_COUNT {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    }
+    cluster.wait_for_checkpoint();
+    cut_power(&mut cluster);
+    for (request, is_ordered) in requests.iter().zip(is_ordered) {
+        let expected = if is_ordered { Answer::SessionExpired } else { Answer::SessionClosed };
+        let handle = cluster.send_request(request, Duration::MAX);
+        assert_eq!(cluster.wait_for_answer(handle).get_answer(), Some(&expected));
+    }
+}
+
+#[test]
 fn burst_of_new_sessions_evicts_none_until_they_are_idle() {
     let mut cluster = start_cluster(1);
     let call_in_new_session = |cluster: &mut Cluster| {

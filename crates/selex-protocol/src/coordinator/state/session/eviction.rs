@@ -4,8 +4,10 @@
 //! key. Sessions with such a reply are therefore evicted last.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
+use selex_types::limits::SESSION_WINDOW;
 use selex_types::{
     Answer, ClientRecord, RequestId, RequestNumber, Revision, Session, SessionEviction, SessionId,
     SessionRules, Timestamp,
@@ -20,6 +22,8 @@ const IDLE_QUOTA_DIVISOR: u64 = 4;
 const MAX_QUOTA_MULTIPLE: u64 = 2;
 /// The latest records of evictions are kept whatever their age.
 const MIN_EVICTION_RECORD_COUNT: usize = 256;
+/// The limit on [`SessionEviction::unused_ranges`] in all records of a client. One session has no more.
+const MAX_UNUSED_RANGE_COUNT: usize = SESSION_WINDOW as usize / 2;
 
 /// Why a session may be evicted. The least one is evicted first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -117,11 +121,19 @@ impl Evictor<'_> {
             record.eviction_record_floor.get_or_insert(record.session_floor);
         }
         match first_unused.filter(|_| is_recorded).map(RequestNumber) {
-            Some(first_unused) => record.evictions.push_back(SessionEviction {
-                session: id,
-                first_unused,
-                time: self.time,
-            }),
+            Some(first_unused) => {
+                let (unused_ranges, time) = (list_unused_ranges(&session), self.time);
+                let has_ranges = !unused_ranges.is_empty();
+                record.evictions.push_back(SessionEviction {
+                    session: id,
+                    first_unused,
+                    unused_ranges,
+                    time,
+                });
+                if has_ranges {
+                    prune_unused_ranges(record);
+                }
+            }
             None => raise_record_floor(record, id),
         }
         record.session_floor = record.session_floor.max(SessionId(id.0.saturating_add(1)));
@@ -135,6 +147,27 @@ impl Evictor<'_> {
             let Some(oldest) = record.evictions.pop_front_if(is_pruned) else { return };
             raise_record_floor(record, oldest.session);
         }
+    }
+}
+
+/// Lists the numbers without a reply, from the acknowledged one to the last reply. The session would
+/// have ordered a request with any of them as a new one.
+fn list_unused_ranges(session: &Session) -> Vec<Range<RequestNumber>> {
+    let mut start = session.acknowledged;
+    let ranges = session.replies.iter().map(|(number, _)| {
+        let next = start.max(RequestNumber(number.0.saturating_add(1)));
+        std::mem::replace(&mut start, next)..number
+    });
+    ranges.filter(|range| !range.is_empty()).collect()
+}
+
+/// Keeps the ranges of the latest evictions.
+fn prune_unused_ranges(record: &mut ClientRecord) {
+    let mut free_count = MAX_UNUSED_RANGE_COUNT;
+    for SessionEviction { unused_ranges, .. } in record.evictions.iter_mut().rev() {
+        unused_ranges.truncate(free_count);
+        unused_ranges.shrink_to_fit();
+        free_count -= unused_ranges.len();
     }
 }
 
@@ -153,7 +186,11 @@ fn raise_record_floor(record: &mut ClientRecord, session: SessionId) {
 pub(super) fn answer_below_floor(record: &ClientRecord, id: RequestId) -> Answer {
     let is_unordered =
         match record.evictions.iter().rfind(|eviction| eviction.session == id.session) {
-            Some(eviction) => id.number >= eviction.first_unused,
+            Some(SessionEviction { first_unused, unused_ranges, .. }) => {
+                let index = unused_ranges.partition_point(|range| range.end <= id.number);
+                id.number >= *first_unused
+                    || unused_ranges.get(index).is_some_and(|range| range.contains(&id.number))
+            }
             // The session was never opened, if its eviction would be on record.
             None => record.eviction_record_floor.is_some_and(|floor| id.session >= floor),
         };

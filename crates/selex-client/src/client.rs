@@ -14,7 +14,7 @@ use selex_types::{
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver, Shared};
-use crate::waiter::get_ordering_timeout;
+use crate::waiter::{MAX_TIMEOUT, get_ordering_timeout};
 use crate::{
     CallContext, CallError, ClusterStatus, Identity, PreparedRequest, QueryError, Rejection,
     Statistics, Uncertainty, Waiter,
@@ -160,6 +160,7 @@ impl Client {
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
+        let mut queued_at = context.started_at;
         loop {
             request = self.select_request(request)?;
             // A sample from after `now` would make the deadline late.
@@ -170,15 +171,17 @@ impl Client {
             }
             request.record_call(context.started_at);
             let mut waiter = Waiter::from_context(sender, context.clone());
+            waiter.queued_at = queued_at;
             let _guard = request.start_call();
             waiter.check_caller();
             if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now))
                 && !sample.is_too_old(waiter.timeout, now)
             {
-                request.sign_attempt(sample.get_signing_time(waiter.timeout, now), lifetime);
+                let time = sample.get_signing_time(waiter.timeout, now);
+                request.sign_attempt(time, sample.limit_lifetime(lifetime, time, waiter.ends_at));
             }
             match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
-                Err(_) if request.get_successor().is_some() => {}
+                Err(_) if request.get_successor().is_some() => queued_at = Instant::now(),
                 result => return result.map_err(|error| widen_error(request, error)),
             }
         }
@@ -224,8 +227,10 @@ impl Client {
     pub fn sign_request(&self, request: &PreparedRequest, timeout: Duration) {
         let (sample, now) = (*self.shared.time_sample.lock(), Instant::now());
         if let Some(sample) = sample.filter(|sample| !sample.is_too_old(timeout, now)) {
-            request
-                .sign_attempt(sample.get_signing_time(timeout, now), get_ordering_timeout(timeout));
+            let (time, lifetime) =
+                (sample.get_signing_time(timeout, now), get_ordering_timeout(timeout));
+            let ends_at = now + timeout.min(MAX_TIMEOUT);
+            request.sign_attempt(time, sample.limit_lifetime(lifetime, time, ends_at));
         }
     }
 

@@ -6,10 +6,11 @@
 //!
 //! Under overload, a report may wait in queues for longer than a call's timeout, and every attempt
 //! would then expire. So a replica's previous report stays in use as far as that delay explains the difference.
+//! It loses the whole possible slew, since the delay may also be on the way to the replica.
 //!
-//! That time can be ahead of the block clocks, which slew back and which a block may precede. The margin
-//! between a call's last deadline and its timeout covers this. For a short call it does not, so its
-//! deadlines also respect the earliest time that the block clocks can have.
+//! That time can be ahead of the block clocks, which slew back and which a block may precede. So no deadline
+//! is later than the earliest time that the block clocks can have at its call's timeout. With recent
+//! reports, the margin before that timeout covers the difference, unless the call is short.
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
@@ -26,9 +27,7 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The least interval of requests that a distant link alone causes.
 const MIN_DISTANT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// The monotonic clock is assumed to gain at most one part in this many.
-const DRIFT_DIVISOR: u32 = 1000;
-/// How far the cluster's time can be ahead of the block clocks. They slew back by up to 100 ms between
+/// How far a recent time can be ahead of the block clocks. They slew back by up to 100 ms between
 /// two refreshes, and a leader may date its block 100 ms ahead.
 const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
 
@@ -61,8 +60,19 @@ impl TimeSample {
     }
 
     fn get_earliest_block_clock(self, now: Instant) -> Timestamp {
+        self.block_clock + self.get_min_advance(now)
+    }
+
+    /// Returns how far the block clocks have at least advanced since the report.
+    fn get_min_advance(self, now: Instant) -> Duration {
         let age = now.saturating_duration_since(self.received_at);
-        self.block_clock + (age - age / BLOCK_CLOCK_SLEW_DIVISOR)
+        age - age / BLOCK_CLOCK_SLEW_DIVISOR
+    }
+
+    /// Shortens the `lifetime` of an attempt that counts from `time`, so that the block clocks have
+    /// reached its deadline at `ends_at`.
+    pub fn limit_lifetime(self, lifetime: Duration, time: Timestamp, ends_at: Instant) -> Duration {
+        lifetime.min(self.get_earliest_block_clock(ends_at).duration_since(time))
     }
 
     /// Returns the time from which the attempts of a call with `timeout` count their lifetime.
@@ -149,8 +159,7 @@ impl ClusterClock {
         // Only the first of several reports in flight has a known wait.
         let round_trip = wait.or(previous.map(|previous| previous.round_trip)).unwrap_or_default();
         if let Some((previous, wait)) = previous.zip(wait) {
-            let age = now - previous.received_at;
-            time = (previous.time + (age - age / DRIFT_DIVISOR)).clamp(time, time + wait);
+            time = (previous.time + previous.get_min_advance(now)).clamp(time, time + wait);
             block_clock =
                 (previous.get_earliest_block_clock(now)).clamp(block_clock, block_clock + wait);
         }
@@ -238,7 +247,7 @@ mod tests {
     #[test]
     fn only_a_prompt_report_moves_the_time_back() {
         const SECOND: Duration = Duration::from_secs(1);
-        for (delay, expected_ms) in [(2 * SECOND, 6993), (Duration::ZERO, 3000)] {
+        for (delay, expected_ms) in [(2 * SECOND, 6860), (Duration::ZERO, 3000)] {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
             clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), start);

@@ -63,6 +63,8 @@ pub struct Waiter<S> {
     pub(crate) ends_at: Instant,
     /// No attempt that is signed for this call expires later. `None` if it signs none.
     pub(crate) order_by: Option<Instant>,
+    /// The call's start, or when its request moved to a new session.
+    pub(crate) queued_at: Instant,
     is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub(crate) guard: Option<CallGuard>,
 }
@@ -77,7 +79,15 @@ impl<S> Waiter<S> {
     /// Returns a waiter for [`Client::resolve_request`](crate::Client::resolve_request).
     pub fn for_resolving(sender: S, timeout: Duration, now: Instant) -> Self {
         let ends_at = now + timeout.min(MAX_TIMEOUT);
-        Self { sender, timeout, ends_at, order_by: None, is_cancelled: None, guard: None }
+        Self {
+            sender,
+            timeout,
+            ends_at,
+            order_by: None,
+            queued_at: now,
+            is_cancelled: None,
+            guard: None,
+        }
     }
 
     pub(crate) fn from_context(sender: S, context: CallContext) -> Self {
@@ -109,9 +119,9 @@ impl<S> Waiter<S> {
         self.ends_at - self.timeout.min(MAX_TIMEOUT)
     }
 
-    /// Returns whether a call that has not started has used over an eighth of its timeout.
+    /// Returns whether a call has waited for the driver for over an eighth of its timeout.
     pub(crate) fn has_queued_too_long(&self, now: Instant) -> bool {
-        self.order_by.is_some() && self.ends_at - now < self.timeout.min(MAX_TIMEOUT) / 8 * 7
+        self.order_by.is_some() && now - self.queued_at > self.timeout / 8
     }
 
     /// Returns how long from `now` an attempt for this call may last.

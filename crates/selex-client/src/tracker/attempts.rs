@@ -141,12 +141,14 @@ impl<S: ResultSender> Tracker<S> {
         let last_waiter = pending.waiters.iter().max_by_key(|waiter| waiter.order_by);
         let time =
             self.get_signing_time(last_waiter.map_or(Duration::MAX, |last| last.timeout), now);
+        let ends_at = last_waiter.map_or(now, |last| last.ends_at);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
                 let called_at = pending.waiters.iter().map(Waiter::get_start_time).max();
                 let delay = self.measure_attempt_delay(&pending.request, called_at.unwrap_or(now));
                 let lifetime = pending.compute_lifetime(delay, now);
-                pending.request.extend_attempt(time, lifetime.min(order_by - now));
+                let lifetime = self.limit_lifetime(lifetime.min(order_by - now), time, ends_at);
+                pending.request.extend_attempt(time, lifetime);
             }
             if !pending.over_quota.is_empty() {
                 pending.request.update_acknowledgement(time);

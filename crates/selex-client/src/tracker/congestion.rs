@@ -49,7 +49,8 @@ impl<S: ResultSender> Tracker<S> {
                 })
         };
         let is_first_sending = !request.was_sent() && waiter.order_by.is_some();
-        match request.get_flow().filter(|flow| is_first_sending && is_full(flow)) {
+        let must_wait = |flow: &FlowId| is_first_sending && is_full(flow) && !request.must_move();
+        match request.get_flow().filter(must_wait) {
             None => self.send_request(request, waiter, now),
             Some(_) if has_no_time_to_retry(&waiter, now) => refuse_call(waiter),
             Some(flow) => {

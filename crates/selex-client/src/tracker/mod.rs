@@ -156,6 +156,17 @@ impl<S: ResultSender> Tracker<S> {
         Some(self.get_time_sample()?.get_signing_time(timeout, now))
     }
 
+    /// Shortens the `lifetime` of an attempt that counts from `time`, so that it is not ordered after `ends_at`.
+    pub fn limit_lifetime(
+        &self,
+        lifetime: Duration,
+        time: Timestamp,
+        ends_at: Instant,
+    ) -> Duration {
+        self.get_time_sample()
+            .map_or(lifetime, |sample| sample.limit_lifetime(lifetime, time, ends_at))
+    }
+
     pub(crate) fn get_time_sample(&self) -> Option<TimeSample> {
         self.clock.get_median()
     }
@@ -195,11 +206,19 @@ impl<S: ResultSender> Tracker<S> {
         }
         let time = self.get_signing_time(waiter.timeout, now);
         let proof_delay = self.get_expiry_proof_delay();
-        if let Some((time, remaining)) = time.zip(waiter.get_lifetime(now)) {
+        // Such a request only awaits the proof of its expiry, and its successor needs the window.
+        let must_move = !request.was_sent() && request.must_move();
+        let needs_attempt = !must_move || request.get_encoded_attempt().is_none();
+        if let Some((time, remaining)) =
+            time.zip(waiter.get_lifetime(now)).filter(|_| needs_attempt)
+        {
             let age = now.saturating_duration_since(waiter.get_start_time());
             let delay = self.measure_attempt_delay(&request, waiter.get_start_time());
             let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
-            request.extend_attempt(time, lifetime.min(remaining));
+            request.extend_attempt(
+                time,
+                self.limit_lifetime(lifetime.min(remaining), time, waiter.ends_at),
+            );
         }
         let Some(attempt) = request.get_encoded_attempt() else {
             return self.defer_request(request, waiter, now);
@@ -209,9 +228,10 @@ impl<S: ResultSender> Tracker<S> {
         let is_deferred = !request.was_sent() && self.try_defer_attempt(&attempt);
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
             let poll_due_at = now + MIN_SILENCE_DELAY;
-            added_flow = request.get_flow();
             let mut pending =
                 Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at));
+            pending.flow.take_if(|_| must_move);
+            added_flow = pending.flow;
             pending.outbox_offset = self.outbox.get_offset();
             match is_deferred {
                 true => pending.refusing = self.quorums.all(),

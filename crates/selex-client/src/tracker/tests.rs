@@ -538,6 +538,27 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     assert!((TIMEOUT * 3 / 4..=TIMEOUT * 49 / 50).contains(&lifetime), "{lifetime:?}");
 }
 
+#[test]
+fn last_deadline_allows_for_the_slew_since_an_old_report() {
+    for timeout in [SECOND, 5 * SECOND, 25 * SECOND] {
+        let mut fixture = Fixture::new();
+        let reported_at = fixture.now;
+        fixture.now += 30 * SECOND;
+        let (request, ends_at) =
+            (fixture.identity.prepare_request(Bytes::new()), fixture.now + timeout);
+        let digest = fixture.send_request(&request, timeout);
+        let get_deadline =
+            || request.get_encoded_attempt().unwrap().deadline.duration_since(Timestamp(0));
+        while fixture.now < ends_at {
+            fixture.deliver_refusals(0..4, digest, Refusal::NotReady);
+            fixture.advance_clock(100);
+        }
+        let earliest_block_clock = (ends_at - reported_at) * 49 / 50;
+        let expected = earliest_block_clock - SECOND / 10..=earliest_block_clock;
+        assert!(expected.contains(&get_deadline()), "{:?} is not in {expected:?}", get_deadline());
+    }
+}
+
 mod backlog;
 mod reply_quota;
 mod reuse;

@@ -245,6 +245,26 @@ async fn request_moves_to_a_new_session_only_if_a_weak_quorum_has_closed_its_own
     }
 }
 
+#[tokio::test]
+async fn calls_that_move_together_after_a_long_wait_are_not_overloaded() {
+    let mut first_session = None;
+    let cluster = MockCluster::start(move |_, message| {
+        let Submit(request, _) = message else { return Response::Nothing };
+        let session = request.body.id.session;
+        match *first_session.get_or_insert(session) == session {
+            true => Response::Answers(vec![Answer::SessionClosed]),
+            false => reply_with("right"),
+        }
+    })
+    .await;
+    cluster.wait_for_cluster_time().await;
+    // The calls fill one batch of the client's commands.
+    let mut calls = join_all((0..64).map(|_| cluster.call(LONG_TIMEOUT)));
+    assert!(futures::poll!(&mut calls).is_pending());
+    tokio::time::sleep(LONG_TIMEOUT / 7).await;
+    assert_eq!(calls.await.into_iter().find_map(Result::err), None);
+}
+
 fn create_keyed_options() -> RequestOptions {
     RequestOptions { idempotency_key: Some(IdempotencyKey::from_text("a")), ..Default::default() }
 }

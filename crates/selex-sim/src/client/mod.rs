@@ -288,7 +288,9 @@ impl Cluster {
         let now = self.get_instant();
         let time = self.clients.tracker.get_signing_time(timeout, now).unwrap_or(self.now());
         let lifetime = Waiter::for_sending((), timeout, now).get_lifetime(now);
-        prepared.sign_attempt(time, lifetime.expect("a sending waiter signs attempts"));
+        let (lifetime, ends_at) =
+            (lifetime.expect("a sending waiter signs attempts"), now + timeout.min(YEAR));
+        prepared.sign_attempt(time, self.clients.tracker.limit_lifetime(lifetime, time, ends_at));
         prepared.get_attempt().expect("the request is signed")
     }
 

@@ -155,3 +155,26 @@ fn call_is_not_ordered_after_its_timeout_while_clocks_slew() {
 fn call_with_a_short_timeout_is_not_ordered_after_it_while_clocks_slew() {
     delay_calls_while_clocks_slew(100 * MILLISECOND);
 }
+
+/// The oracle checks the time of each request's block.
+#[test]
+fn call_on_a_slow_link_is_not_ordered_after_its_timeout_while_clocks_slew() {
+    let mut cluster = start_cluster(1);
+    let (replicas, mut skew) = (cluster.get_replicas(), 3 * SECOND);
+    replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, skew));
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.set_client_link_delay(1250 * MILLISECOND);
+    let mut handles = Vec::new();
+    for step in 1..=1200 {
+        cluster.run_for(100 * MILLISECOND);
+        skew -= 2 * MILLISECOND;
+        replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, skew));
+        if step % 100 == 0 {
+            let request = prepare_write(&mut cluster, CLIENT);
+            handles.push(cluster.send_request(&request, 800 * MILLISECOND));
+        }
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.wait_for_checkpoint();
+    assert!(handles.iter().all(|&handle| cluster.wait_for_answer(handle).get_error().is_some()));
+}

@@ -62,6 +62,26 @@ fn moved_request_does_not_hold_back_the_acknowledgement_of_its_old_session() {
 }
 
 #[test]
+fn queued_calls_of_an_exhausted_session_move_without_waiting_for_the_congestion_window() {
+    let mut fixture = Fixture::new();
+    let [_kept, refused, open] = [(); 3].map(|()| fixture.prepare_request());
+    let digests = [&refused, &open].map(|request| fixture.send_request(request, Duration::MAX));
+    fixture.deliver_refusals(0..4, digests[0], Refusal::Overloaded);
+    let queued = [(); 20].map(|()| fixture.prepare_request());
+    let attempts = queued.each_ref().map(sign_attempt);
+    queued.iter().for_each(|request| _ = fixture.send_request(request, Duration::MAX));
+    assert_eq!(fixture.tracker.pending.len(), 2);
+    for _ in 0..2 {
+        fixture.deliver_quota_refusal(digests[1]);
+        fixture.advance_clock(600);
+    }
+    fixture.deliver_expiry(0..2, digests[1], 20 * SECOND);
+    assert!(queued.iter().all(|request| request.get_successor().is_none()));
+    attempts.iter().for_each(|attempt| fixture.deliver_expiry(0..2, attempt.digest, SECOND));
+    assert_eq!(queued.iter().filter(|request| request.get_successor().is_some()).count(), 20);
+}
+
+#[test]
 fn retired_session_is_acknowledged_after_a_long_backlog() {
     let mut fixture = Fixture::new();
     let digest = fixture.send_request(&fixture.prepare_request(), Duration::MAX);

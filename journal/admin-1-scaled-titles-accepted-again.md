@@ -6,7 +6,7 @@
 
 **Cause.** The exceptions for ordinary titles were wider than their reasons: any long ending, any word before `-1000`, any last letter.
 
-**Fix.** Each exception needs evidence: a proper name, a code in upper case, or a word such as `Firm` before the letter. `implied` counts anywhere in the title, and `hundred` is a stem.
+**Fix.** Each exception needs evidence: a proper name, a word before `-1000` that names no factor, or a letter that continues a phrase. `implied` counts anywhere in the title, and `hundred` is a stem.
 [interfaces-2](interfaces-2-further-scales.md) remains.
 
 **Test.** `title_with_a_scale_or_another_currency_is_refused`.

@@ -173,7 +173,8 @@ fn title_with_a_scale_or_another_currency_is_refused() {
                   2 decimals implied|Amounts in USD, figures are hundredths|Amounts: x-1000|\
                   Collateral (USD) as of close, hundredths|Factor-1000|All amounts are K|\
                   Collateral summary - K|Bedragen in miljoenen|Bedragen in duizendtallen|\
-                  Belopp i tusentals|Bedragen In Miljoenen Getoond";
+                  Belopp i tusentals|Bedragen In Miljoenen Getoond|FACTOR-1000|2 dp implied|\
+                  Amounts are tenths|BEDRAGEN MILJOENEN GETOOND";
     for title in titles.split('|') {
         let expected = format!("the title {title:?} may state the unit");
         assert_error(import_title(title, " (USD)"), &expected);
@@ -219,6 +220,12 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "Amounts rounded to 2 decimals",
         "Millionaire Capital LLC",
         "Account HOUSE-1000",
+        "Balances for members A and B",
+        "Closing prices as of T",
+        "Collateral report B",
+        "Portfolio P-1000",
+        "Report for Desk-1000",
+        "450 Tenth Avenue, New York",
         "Run a41e6, 10 Exchange Square",
     ] {
         assert_eq!(import_title(title, " (USD)"), import_title("", " (USD)"), "{title}");

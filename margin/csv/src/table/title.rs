@@ -5,19 +5,19 @@ use super::unit::Unit;
 
 /// Each may also end with `s`.
 #[rustfmt::skip]
-const SCALE_WORDS: [&str; 24] = [
-    "tenth", "lakh", "crore", "millier", "tsd", "thou", "mio", "mil", "mln", "mrd",
+const SCALE_WORDS: [&str; 23] = [
+    "lakh", "crore", "millier", "tsd", "thou", "mio", "mil", "mln", "mrd",
     "bln", "cent", "penny", "pence", "percent", "gbx", "mill", "bil", "lac", "mn", "bn", "tn",
     "scale", "scaled",
 ];
 /// These count with any ending, except that a long one in a proper name does not.
 const SCALE_STEMS: &str = "\
     thousand tausend duizend tusen tusind migliai tysiąc million millon millón milion miljo milhõ \
-    milliard miliard miljard billion trillion ths hundred";
+    milliard miliard miljard billion trillion ths hundred tenths";
 /// These are also initials, so they count only where a unit is expected. Each may also end with `s`.
 const SCALE_ABBREVIATIONS: [&str; 10] = ["k", "t", "m", "b", "c", "mm", "mn", "bn", "tn", "cr"];
-/// A letter after one of these is an identifier.
-const IDENTIFIED_WORDS: &str = "account book file firm member page portfolio";
+/// After any other word that is not plain, `-1000` ends an identifier.
+const FACTOR_WORDS: &str = "x times factor multiplier divisor";
 /// In upper case these are also US states, and count only as abbreviations.
 const STATE_CODES: [&str; 2] = ["MN", "TN"];
 /// The Chinese and Japanese numerals from 100 on.
@@ -82,8 +82,12 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
         let previous = index.checked_sub(1).map_or("", |previous| tokens[previous]);
         let next = tokens.get(index + 1).copied().unwrap_or_default();
         let (before, after) = split_around(title, token);
-        let is_identifier = token.len() == 1 && is_listed(IDENTIFIED_WORDS, previous);
+        // A letter that continues a phrase names something, as in `Firm B`.
+        let is_identifier = token.len() == 1
+            && before.trim_end().ends_with(previous)
+            && !is_listed("is are", previous);
         let is_proper_name = !previous.eq_ignore_ascii_case("in")
+            && token.contains(char::is_lowercase)
             && [token, next].iter().all(|word| word.starts_with(char::is_uppercase));
         let has_context = previous.eq_ignore_ascii_case("in")
             || [previous, next].into_iter().any(is_currency)
@@ -101,7 +105,7 @@ pub(super) fn find_scale_word(title: &str) -> Option<String> {
                     .strip_prefix(stem)
                     .is_some_and(|ending| ending.len() <= 3 || !is_proper_name)
             })
-            || is_form_of(token, "decimal")
+            || is_listed("decimal decimals dp", token)
                 && tokens.iter().any(|word| is_listed("implied implicit assumed", word))
             || token.ends_with(SCALE_NUMERALS)
             || is_scaled_currency(token)
@@ -185,9 +189,7 @@ fn find_factor(title: &str) -> Option<&str> {
         let has_prefix = |prefix| title.to_lowercase().contains(&format!("{prefix}{number}"));
         let before = split_around(title, number).0;
         let is_identifier = before.strip_suffix('-').is_some_and(|name| {
-            let is_code = |word: &str| {
-                word.len() > 1 && !word.contains(char::is_lowercase) && !is_plain(word)
-            };
+            let is_code = |word: &str| !is_listed(FACTOR_WORDS, word) && !is_plain(word);
             name.ends_with(char::is_alphabetic) && split_tokens(name).pop().is_some_and(is_code)
         });
         matches!(&digits[..], "000" | "1000" | "000000" | "1000000") && !is_identifier

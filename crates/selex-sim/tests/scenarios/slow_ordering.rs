@@ -248,3 +248,24 @@ fn blocks_that_wait_for_log_writes_leave_the_byte_window_open() {
         assert!(failure_count < 300, "{failure_count} of 6000 calls failed");
     }
 }
+
+#[test]
+fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() {
+    for seed in 1..=3 {
+        let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
+        let agreement = AgreementKind::Simplex;
+        let options = Options { seed, agreement, hardware, object_count: 1000, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.run_for(3 * SECOND);
+        cluster.shorten_attempts(CLIENT);
+        delay_log_writes(&mut cluster, 400 * MILLISECOND);
+        // The links carry about 100 calls per second.
+        let (calls, _) = send_calls(&mut cluster, 6000, SECOND / 400, 90 * SECOND);
+        let mut times: Vec<_> =
+            calls.iter().filter_map(|call| Some(call.accepted.as_ref()?.1)).collect();
+        times.sort_unstable();
+        let gap = times.windows(2).map(|pair| pair[1].duration_since(pair[0])).max().unwrap();
+        assert!(gap < 5 * SECOND, "no result for {gap:?} with seed {seed}");
+        assert_eq!(times.len(), calls.len());
+    }
+}

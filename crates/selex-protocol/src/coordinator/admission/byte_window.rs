@@ -23,7 +23,8 @@ const INITIAL_BYTES: usize = 64 << 10;
 const MIN_BYTES: usize = 8 << 10;
 /// A block can raise the base delay only if neither its size nor the limit at its proposal exceeds this.
 const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
-/// Keeps the old blocks that a replica applies after an outage from counting as timely.
+/// Keeps the old blocks that a replica applies after an outage from counting as timely. Twice the ordering
+/// delay, which one outage does not raise, applies if it is longer.
 const MAX_BASE_DELAY: Duration = Duration::from_secs(3);
 /// A round trip that exceeds the base round trip by this much halves the least limit.
 const MAX_LINK_QUEUE_DELAY: Duration = Duration::from_millis(500);
@@ -49,7 +50,13 @@ pub(super) struct ByteWindow {
 
 impl ByteWindow {
     /// Records a block that became final `delay` after its proposal.
-    pub fn record_final_block(&mut self, byte_count: usize, delay: Duration, now: LocalTime) {
+    pub fn record_final_block(
+        &mut self,
+        byte_count: usize,
+        delay: Duration,
+        ordering_delay: Duration,
+        now: LocalTime,
+    ) {
         let queueing_delay = delay.saturating_sub(self.base_delay);
         let sum = self.get_limit_bytes(now) + apply_decay(byte_count, queueing_delay, DECAY_TIME);
         let is_sample = byte_count <= MAX_SAMPLE_BYTES && self.large_until + delay <= now;
@@ -57,7 +64,7 @@ impl ByteWindow {
         // A vote waits for one or two log writes, so delays without queueing vary by that factor.
         self.base_delay = self.base_delay.min(delay * 2);
         if is_sample && prevents_growth {
-            self.base_delay = delay.min(MAX_BASE_DELAY);
+            self.base_delay = delay.min(MAX_BASE_DELAY.max(ordering_delay * 2));
         }
         if sum > MAX_SAMPLE_BYTES {
             let ratio = sum as f64 / MAX_SAMPLE_BYTES as f64;

@@ -85,7 +85,12 @@ impl Admission {
         })?;
         self.review_heavy_clients(context);
         let delay = context.block_clock.duration_since(block.time);
-        self.byte_window.record_final_block(block.payload.len(), delay, context.now);
+        self.byte_window.record_final_block(
+            block.payload.len(),
+            delay,
+            context.ordering_delay,
+            context.now,
+        );
         Ok(self.unapplied_blocks.pop_front().expect("the block was just set"))
     }
 

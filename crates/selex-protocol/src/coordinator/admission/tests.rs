@@ -80,6 +80,7 @@ impl Fixture {
         self.admission.byte_window.record_final_block(
             self.final_bytes_per_tick,
             Duration::ZERO,
+            Duration::ZERO,
             self.context.now,
         );
         self.admission.handle_tick(&self.context, &mut self.outbox);
@@ -434,6 +435,7 @@ fn only_verified_requests_count_against_the_limit_on_forbidden_ones() {
 fn order_burst(base_delay: Duration, bytes_per_second: f64) -> Vec<Duration> {
     const REQUEST_BYTES: usize = 50_000;
     let mut fixture = Fixture::new();
+    fixture.context.ordering_delay = base_delay;
     (fixture.final_bytes_per_tick, fixture.lifetime) = (0, 50_000 * MILLISECOND);
     fixture.advance_clock(10_000 * MILLISECOND);
     let admitted_count = fixture.submit_modified_writes(BUSY, 0..90, |planned| {
@@ -469,7 +471,7 @@ fn proposed_bytes_follow_the_speed_of_the_links() {
 
 #[test]
 fn proposed_bytes_grow_while_log_writes_are_slow() {
-    for base_delay in [1000 * MILLISECOND, 2000 * MILLISECOND] {
+    for base_delay in [1000 * MILLISECOND, 2000 * MILLISECOND, 5000 * MILLISECOND] {
         let delays = order_burst(base_delay, 1e9);
         assert!(delays.len() <= 9, "{delays:?}");
     }

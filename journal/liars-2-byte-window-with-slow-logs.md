@@ -47,6 +47,54 @@ lost 0 to 2 of 6,000 calls instead of 18 to 1,461. That undoes the fix of [leads
 **Fix.** Partial. The least limit counts only blocks that a quorum has not [acknowledged](order2-1-overload-of-slow-replica-links.md), so blocks that wait for log writes leave it open.
 Six seeds now lose 0 to 138 of 6,000 calls instead of 42 to 1,257. This was measured only in the simulator.
 
-**Still open.** With 4 MiB always open, those seeds lose no call, so the window still causes the rest. An acknowledgement of each block, instead of one per 250 ms, is untried.
-`every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` is the expected failure. If links of 1 Mbit/s are overloaded as well, all calls of up to 11 s fail in a row (before: 14 s).
-`results_continue_while_logs_are_slow_and_links_are_overloaded` is the expected failure for that.
+## Slow logs with overloaded links
+
+**Symptom.** With writes of 400 ms, links of 1 Mbit/s and a backlog of 6,000 calls with timeouts of 90 s, four of twelve seeds had no result for 27 to 42 s. The other eight had gaps of 5.3 to 9.5 s.
+These simulated measurements, and all that follow, set `max_disk_delay` to zero. The tests keep its default.
+
+**Cause.** The base delay took in the link's queue, up to 3 s, and the limit then held the final bytes of 5 to 7 s. A leader sent that in one burst, although its acknowledgements were late. The blocks
+arrived too old for a vote, and each next leader sent them again. That leader's least limit had also recovered, because its link was idle while it did not lead.
+
+**Fix.** While the least limit is reduced, unacknowledged blocks may only have that size, or the final bytes of one second. No block is proposed for less than 4 KiB of that, since it uses a view of the
+lookahead. The least limit does not recover under another leader's load. The base delay may also exceed 3 s, up to two ordering delays.
+
+**Test.** `backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded`, and `proposed_bytes_grow_while_log_writes_are_slow` with 5 s. Eleven of the twelve seeds now accept every call, with
+gaps of 2.5 to 4.2 s. On real processes on a busy machine, the backlog took 48 and 50 s, with gaps of 4.4 and 5.2 s. Before, it took 56 to 78 s with gaps of 3.8 to 9.3 s (three runs), so those runs showed
+no long halt. With fast logs it takes 41 s. The case of leads-13 still has a longest gap of 3 s.
+
+**Cost.** With slow logs, a pause also limits the bursts until the least limit has recovered. After a pause of 2 s on fast links, the median call took 2.8 to 3.6 s (four seeds), against 2.9 to 3.0 s without one.
+
+**Faulty replicas.** This follows from the source. Only acknowledgements start the new limit, and f replicas [cannot move those](order2-1-overload-of-slow-replica-links.md) outside the range of the correct ones.
+No leader can raise the ordering delay. A faulty leader can delay the recovery during its own terms.
+
+**Failed attempts**, each with two to four seeds:
+
+| Attempt | Result |
+|---|---|
+| An acknowledgement for each block | 99 to 117 of 6,000 calls missed 5 s on fast links, against 0 to 148. The leader uses its lookahead within milliseconds, and then waits for votes anyway |
+| Blocks within the lookahead a sixth of the ordering delay apart | 0 or 1 of 4,000 calls missed 5 s. But the view timeout then decayed to 2 s, and a term failed on slow links |
+| A limit that grows with the acknowledged bytes | No gain in either case |
+| Half of each block for the newest requests of a backlog | Runs of 3,657 to 10,728 failed calls, against 4,472 to 6,164 |
+
+## The cost of slow logs
+
+In the simulator, with fast links, 6,000 calls at 400 per second, attempts of 1 s and three seeds:
+
+| Log write | Median call | Slowest call | Longest time without a result |
+|---|---|---|---|
+| 200 ms | 1.4 to 1.5 s | 3.8 to 4.4 s | 1.0 s |
+| 400 ms | 2.9 to 3.0 s | 4.8 to 6.7 s | 2.0 s |
+| 800 ms | 6.5 to 7.3 s (before: 7.9 to 12.7 s) | 19 to 23 s | 4.0 s |
+| 1.6 s | 30 to 44 s | 1,454 to 2,106 calls missed 80 s | 8.0 to 9.6 s |
+| 3.2 s | 82 to 120 s | 1,766 to 2,910 calls missed 160 s | 16 to 19 s |
+
+So results pause for five or six writes, and never stop. Up to 800 ms the median is proportional too. A timeout of 5 s is 12.5 writes of 400 ms, which up to 148 of 6,000 calls miss (six seeds).
+
+## Still open
+
+- `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` remains an expected failure.
+- With writes of 1.6 s, only about 50 requests per second are ordered. The cause of that is not fully known.
+- `results_continue_while_logs_are_slow_and_links_are_overloaded` remains one too. Requests are ordered throughout, but a result needs over 3 s, and a pool serves its oldest calls first.
+  Those are near their timeout of 5 s, so about 6,000 calls in a row can fail. Admission estimates the wait from the executors' speed, and misses that the links are the bottleneck.
+- With seed 9 of the backlog's measurement, ordering stops for good near the end. One replica's receipts exceed its link, its peers repeat their queries, and its receipts grow from 130 to 590 KB/s, on a link
+  of 125 KB/s. The other links follow. The simulator has one unbounded queue for receipts and votes. This was not seen on real processes, and no fix was tried.

@@ -125,7 +125,8 @@ impl Pacemaker {
         if finalized > self.finalized {
             let view_count = finalized.view.saturating_sub(self.finalized.view);
             (self.finalized, self.unfinalized_since) = (finalized, None);
-            self.view_timeout.record_finalization(view_count, now);
+            let round = self.vote_round.durations.get_lasting_duration();
+            self.view_timeout.record_finalization(view_count, round, now);
             self.vote_round.record_finalization(finalized, now);
         }
         if position != self.view.position {

@@ -81,7 +81,9 @@ impl ViewTimeout {
         }
     }
 
-    pub fn record_finalization(&mut self, view_count: u64, now: Instant) {
+    /// The backoff does not decay below its multiple of `round`, the duration of a round of votes. Blocks
+    /// in a pipeline become final at much shorter intervals than the first block of a term does.
+    pub fn record_finalization(&mut self, view_count: u64, round: Duration, now: Instant) {
         self.timely_view_count += view_count;
         self.is_failing = false;
         let interval = now - std::mem::replace(&mut self.finalized_at, now);
@@ -91,7 +93,8 @@ impl ViewTimeout {
             && (now >= self.delayed_at + DECAY_INTERVAL
                 || self.timely_view_count >= DECAY_VIEW_COUNT)
         {
-            self.backoff = (self.backoff / 2).max(self.timeouts.view);
+            let needed = (round * VIEW_DURATION_FACTOR).min(self.backoff);
+            self.backoff = (self.backoff / 2).max(needed).max(self.timeouts.view);
             self.vote_delay = Duration::ZERO;
             self.changed_at = now;
         }

@@ -50,7 +50,7 @@ Six seeds now lose 0 to 138 of 6,000 calls instead of 42 to 1,257. This was meas
 ## Slow logs with overloaded links
 
 **Symptom.** With writes of 400 ms, links of 1 Mbit/s and a backlog of 6,000 calls with timeouts of 90 s, four of twelve seeds had no result for 27 to 42 s. The other eight had gaps of 5.3 to 9.5 s.
-These simulated measurements, and all that follow, set `max_disk_delay` to zero. The tests keep its default.
+Unless stated, the simulated measurements from here on set `max_disk_delay` to zero. The tests keep its default.
 
 **Cause.** The base delay took in the link's queue, up to 3 s, and the limit then held the final bytes of 5 to 7 s. A leader sent that in one burst, although its acknowledgements were late. The blocks
 arrived too old for a vote, and each next leader sent them again. That leader's least limit had also recovered, because its link was idle while it did not lead.
@@ -75,6 +75,10 @@ No leader can raise the ordering delay. A faulty leader can delay the recovery d
 | Blocks within the lookahead a sixth of the ordering delay apart | 0 or 1 of 4,000 calls missed 5 s. But the view timeout then decayed to 2 s, and a term failed on slow links |
 | A limit that grows with the acknowledged bytes | No gain in either case |
 | Half of each block for the newest requests of a backlog | Runs of 3,657 to 10,728 failed calls, against 4,472 to 6,164 |
+
+**The view timeout.** After unrelated changes to the client, that test failed with a gap of 5.2 s. Earlier traces had shown a likely cause: small blocks in a pipeline become final often, so the view timeout
+decayed to 2 s, which the first block of a term then missed. It now decays only to six rounds of votes. With that, and the default `max_disk_delay`, all twelve seeds accept every call, with gaps of 2.4 to 4.2 s.
+A faulty leader's term on a slow cluster lasts correspondingly longer. All other numbers here precede this change.
 
 ## The cost of slow logs
 

@@ -5,8 +5,8 @@ use std::cell::{Cell, RefCell};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use selex_sim::Operation;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
+use selex_sim::{Ending, Operation};
 use selex_types::{AccessMode, Failure, LossEvidence, PeerMessage, Receipt, Sequence};
 
 use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence, restart_all_workers};
@@ -167,6 +167,34 @@ fn voter_certifies_no_replaced_result_with_the_late_receipt_of_a_liar() {
         assert_only_lost(&mut cluster, &[OBJECT]);
         let entry = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
         assert_eq!(entry.digest, selex_types::Digest::LOST, "seed {seed}");
+    }
+}
+
+/// The f replicas that keep their receipts could rebuild [`OTHER_OBJECT`], and the others cannot.
+#[test]
+fn cluster_continues_if_only_f_coordinators_keep_the_receipts_of_requests_that_changed_nothing() {
+    for (max_faults, first_rank) in [(1, 3), (1, 2), (1, 1), (1, 0), (2, 5), (2, 0)] {
+        for ending in [Ending::Error, Ending::ReplyWithoutWrites] {
+            let mut cluster = start_seeded_cluster(max_faults, first_rank as u64);
+            let survivors = get_ranked(&cluster, first_rank..first_rank + max_faults);
+            survivors.iter().for_each(|survivor| cluster.allow_overruling(survivor));
+            let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+            for operation in [Operation { ending, ..transfer }, Operation::write(OTHER_OBJECT)] {
+                let request = cluster.submit_operation(CLIENT, operation);
+                cluster.wait_for_answer(request);
+            }
+            cluster.run_for(SECOND);
+            cluster.lose_object(OBJECT);
+            restart_all_workers(&mut cluster);
+            let restarted = cluster.get_replicas().difference(survivors);
+            restart_replicas(&mut cluster, restarted, DataLoss::None);
+            cluster.run_for(15 * SECOND);
+            // Only the survivors have exited. They are started once.
+            cluster.wait_until_ready(restarted);
+            survivors.iter().for_each(|survivor| cluster.resume_replica(survivor));
+            assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT]);
+            cluster.wait_until_ready(survivors);
+        }
     }
 }
 

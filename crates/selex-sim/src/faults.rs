@@ -224,6 +224,15 @@ impl Cluster {
         }
     }
 
+    /// Puts the copies of `object` from the last [`Self::back_up`] on the disks of `replica`.
+    pub fn restore_object(&mut self, replica: ReplicaId, object: ObjectId) {
+        let Node { disks, backup, .. } = self.get_node_mut(replica);
+        for (&worker, store) in &backup.as_ref().expect("the replica has a backup").stores {
+            let copies = store.versions.iter().filter(|(key, _)| key.object == object);
+            disks.get_store(worker).versions.extend(copies.map(|(&key, copy)| (key, copy.clone())));
+        }
+    }
+
     /// Returns a worker of `replica` that has a version of `object` on disk.
     pub fn find_storing_worker(&self, replica: ReplicaId, object: ObjectId) -> Option<WorkerId> {
         let mut stores = self.get_node(replica).disks.stores.iter();

@@ -19,9 +19,12 @@ pub struct AbortEvidence {
 /// What a replica knows about earlier results of a request whose input is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LossEvidence {
-    /// No correct replica had one: each lacked the input before it had the request, or the replica
-    /// had certified [`crate::Failure::ObjectLost`] before its restart.
+    /// No correct replica had one, since the replica had certified [`crate::Failure::ObjectLost`]
+    /// before its restart.
     Unexecuted,
+    /// The replica never had one, and every replica lacked the input before it had the request.
+    /// Others may have got a copy back since then.
+    LostBefore,
     /// The replica never had one.
     Unanswered,
     /// The replica may have had one before its restart.

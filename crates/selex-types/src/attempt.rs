@@ -175,13 +175,14 @@ pub enum NoResultCause {
 }
 
 impl NoResultCause {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Interrupted(AbortEvidence { is_unanswered: false, is_reproducible: true }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: false }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: true }),
         Self::InputLost(ObjectId(0), LossEvidence::Unanswered),
         Self::InputLost(ObjectId(0), LossEvidence::MaybeAnswered),
         Self::InputLost(ObjectId(0), LossEvidence::Unexecuted),
+        Self::InputLost(ObjectId(0), LossEvidence::LostBefore),
     ];
 }
 

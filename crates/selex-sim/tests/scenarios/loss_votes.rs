@@ -216,6 +216,83 @@ fn requests_for_a_known_loss_are_rejected_promptly_while_a_replica_is_down() {
     }
 }
 
+/// The f + 1 replicas that it returns have got their copies of the lost [`OBJECT`] back, and have
+/// restarted. The others still know the loss.
+fn start_cluster_with_returned_object(max_faults: usize, seed: u64) -> (Cluster, ReplicaSet) {
+    let mut cluster = start_seeded_cluster(max_faults, seed);
+    let restored = get_ranked(&cluster, 0..max_faults + 1);
+    restored.iter().for_each(|replica| cluster.back_up(replica));
+    cluster.lose_object(OBJECT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+    cluster.wait_for_checkpoint();
+    for replica in restored.iter() {
+        cluster.restore_object(replica, OBJECT);
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::None);
+        cluster.wait_until_ready(ReplicaSet::single(replica));
+    }
+    cluster.run_for(SECOND);
+    (cluster, restored)
+}
+
+/// The `restored` replicas execute the write only after the others have voted.
+fn assert_delayed_write_succeeds(cluster: &mut Cluster, restored: ReplicaSet) {
+    restored
+        .iter()
+        .for_each(|replica| cluster.crash_worker(replica, cluster.get_workers(replica)[0]));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(SECOND / 2);
+    restored.iter().for_each(|replica| cluster.resume_replica(replica));
+    let result = cluster.wait_for_answer(request).get_result();
+    assert!(result.is_ok(), "the returned object gives {result:?}");
+}
+
+#[test]
+fn replicas_that_know_a_loss_reject_no_write_that_others_execute_with_returned_copies() {
+    for (max_faults, seed) in [1, 2].into_iter().cycle().zip(1..=8) {
+        let (mut cluster, restored) = start_cluster_with_returned_object(max_faults, seed);
+        let others = cluster.get_replicas().difference(restored);
+        others.iter().for_each(|replica| cluster.allow_overruling(replica));
+        if seed <= 4 {
+            assert_delayed_write_succeeds(&mut cluster, restored);
+        } else {
+            cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        }
+        cluster.run_for(7 * SECOND);
+        // They have exited, and so forget the loss.
+        others.iter().for_each(|replica| cluster.resume_replica(replica));
+        cluster.wait_until_ready(cluster.get_replicas());
+        assert_eq!(cluster.sum_statuses(|status| status.lost_object_count), 0);
+        cut_power(&mut cluster);
+        assert_only_lost(&mut cluster, &[]);
+    }
+}
+
+/// Denies its result in its votes.
+#[derive(Debug)]
+struct DeniedResult;
+
+impl Behavior for DeniedResult {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        replace_evidence(sender, &mut message, LossEvidence::LostBefore);
+        send_at_once(message)
+    }
+}
+
+/// Shows the open part of journal/verdicts-1-returned-copy-of-a-lost-object.md.
+#[test]
+#[should_panic(expected = "contradiction about")]
+fn accepted_write_of_a_returned_object_is_not_rejected_if_an_executor_denies_its_result() {
+    let (mut cluster, restored) = start_cluster_with_returned_object(1, 1);
+    cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], DeniedResult);
+    assert_delayed_write_succeeds(&mut cluster, restored);
+    cluster.wait_for_checkpoint();
+}
+
 /// Gives each message a random evidence or progress.
 #[derive(Debug)]
 struct RandomStatements;
@@ -231,7 +308,7 @@ impl Behavior for RandomStatements {
         if let PeerMessage::Missing { applied_sequence, .. } = &mut message {
             applied_sequence.0 += sender.random.random_range(0..2) * 1000;
         }
-        let all = [Unexecuted, Unanswered, MaybeAnswered, ReceiptSeen, Answered];
+        let all = [Unexecuted, LostBefore, Unanswered, MaybeAnswered, ReceiptSeen, Answered];
         let stated = *all.choose(sender.random).unwrap();
         replace_evidence(sender, &mut message, stated);
         send_at_once(message)

@@ -10,7 +10,9 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::LossEvidence::{Answered, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted};
+use selex_types::LossEvidence::{
+    Answered, LostBefore, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted,
+};
 use selex_types::{
     AbortVote, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Quorums, Receipt,
     ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
@@ -43,10 +45,13 @@ impl LossDecision {
         };
         // A worker names the lost inputs itself, so this one matters only if they have all returned.
         let &(_, object, _) = statements.first()?;
-        if find_voters(&[Unexecuted]).len() >= quorums.weak() {
+        // Too few replicas remain to certify a result with a copy that has returned.
+        let is_excluded = find_voters(&[LostBefore]).len() >= quorums.weak()
+            && find_voters(&[LostBefore, Unanswered]).len() >= quorums.strong();
+        if is_excluded || find_voters(&[Unexecuted]).len() >= quorums.weak() {
             return Some(Self::Reject(object));
         }
-        let voters = find_voters(&[Unexecuted, Unanswered, MaybeAnswered, ReceiptSeen, Answered]);
+        let voters = ReplicaSet::from_iter(statements.iter().map(|statement| statement.0));
         // With f + 1 results, their receipts certify the request.
         if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
             return None;

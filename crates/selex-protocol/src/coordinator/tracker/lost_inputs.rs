@@ -11,7 +11,7 @@ use selex_types::{
 use super::log::{Execution, Purpose};
 use super::{RequestLog, RequestTracker, StoredRequest};
 use crate::coordinator::loss_detector::LostVersions;
-use crate::coordinator::{Context, Outbox};
+use crate::coordinator::{Action, Context, Outbox};
 
 #[derive(Clone, Copy)]
 pub(super) struct LostInput {
@@ -70,6 +70,7 @@ impl RequestTracker {
             // A peer may know of a loss that this replica does not need to search for.
             return self.send_loss_vote(context, outbox, BTreeMap::new());
         }
+        self.check_for_returned_inputs(context, outbox, lost);
         self.lost_inputs =
             self.lost_inputs.split_off(&context.state.base.position().sequence.next());
         let find_lost_input = |stored: &StoredRequest| {
@@ -94,7 +95,7 @@ impl RequestTracker {
             }
             // A chain of such writes would otherwise need one block for each.
             if input.precedes_request {
-                statements.insert(sequence, (input.object, LossEvidence::Unexecuted));
+                statements.insert(sequence, (input.object, LossEvidence::LostBefore));
             }
             if !self.log.are_inputs_certified(stored) {
                 continue;
@@ -117,6 +118,32 @@ impl RequestTracker {
             self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
         self.send_loss_vote(context, outbox, statements);
+    }
+
+    /// Restarts this replica if a request has succeeded after the loss of its input, so that a copy
+    /// has returned. Its workers would otherwise neither use nor store the object.
+    fn check_for_returned_inputs(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        lost: &LostVersions,
+    ) {
+        let checked = &mut self.last_checked_for_return;
+        *checked = context.state.base.position().sequence.max(*checked);
+        while let Some(stored) = self.log.get(checked.next())
+            && stored.tally.is_certified()
+        {
+            *checked = stored.sequence;
+            if stored.tally.get_trusted().is_some_and(|outcome| outcome.result.is_ok())
+                && let Some((object, last_applied)) = lost.find_lost_input(stored)
+                && last_applied < stored.sequence
+            {
+                return outbox.push(Action::Restart(format!(
+                    "request {checked} has succeeded with a copy of the lost object {object}; \
+                     a restart forgets the loss"
+                )));
+            }
+        }
     }
 
     /// A write of a lost object that has failed leaves no version on which a later request can be

@@ -61,6 +61,8 @@ pub(super) struct RequestTracker {
     interruptions: BTreeMap<Sequence, interruptions::Interruption>,
     next_interruption_check_at: LocalTime,
     lost_inputs: BTreeMap<Sequence, lost_inputs::LostInput>,
+    /// The last request that [`Self::check_for_returned_inputs`] has checked.
+    last_checked_for_return: Sequence,
     loss_votes: loss_votes::LossVotes,
     aborts: aborts::Aborts,
     vote_state: vote_state::VoteState,
@@ -87,6 +89,7 @@ impl RequestTracker {
             interruptions: BTreeMap::new(),
             next_interruption_check_at: LocalTime::default(),
             lost_inputs: BTreeMap::new(),
+            last_checked_for_return: Sequence(0),
             loss_votes: loss_votes::LossVotes::default(),
             aborts: aborts::Aborts::default(),
             vote_state: vote_state::VoteState::default(),

@@ -3,6 +3,7 @@
 //! A claim about another replica counts when f + 1 reports make it. A figure for the cluster is the
 //! (f + 1)-th highest reported value, which some correct replica has reached.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::{
@@ -194,7 +195,7 @@ impl ClusterStatus {
             }),
             oldest_request_age_ms: reports
                 .get_confirmed_value(|status| status.progress.oldest_request_age_ms),
-            lost_object_count: reports.get_confirmed_value(|status| status.lost_object_count),
+            lost_object_count: reports.count_lost_objects(),
             over_share_client_count: reports
                 .get_confirmed_value(|status| status.history.over_share_client_count),
             events: reports.list_events(),
@@ -269,6 +270,16 @@ impl Reports<'_> {
         let mut values: Vec<_> = self.statuses.iter().map(|status| get_value(status)).collect();
         values.sort_unstable();
         values.into_iter().nth_back(self.quorums.max_faults())
+    }
+
+    /// Only a bucket's maintainers are sure to find its losses, so each bucket is confirmed alone.
+    fn count_lost_objects(&self) -> Option<u64> {
+        let buckets = self.statuses.iter().flat_map(|status| status.lost_counts_by_bucket.keys());
+        let counts = buckets.collect::<BTreeSet<_>>().into_iter().filter_map(|bucket| {
+            self.get_confirmed_value(|status| status.lost_counts_by_bucket.get(bucket).copied())?
+        });
+        let total = self.get_confirmed_value(|status| status.lost_object_count)?;
+        Some(counts.fold(0, u64::saturating_add).max(total))
     }
 
     /// One correct replica that sees progress proves it. One that sees none may itself be cut off,

@@ -1,11 +1,13 @@
 //! A replica's report on itself. A faulty replica may lie, so readers compare reports.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FaultKind, Height, HistoryStatus, LogicVersion, ObjectId, ReplicaId, ReplicaSet,
-    Sequence, StageHistograms, Timestamp,
+    BucketId, Digest, FaultKind, Height, HistoryStatus, LogicVersion, ObjectId, ReplicaId,
+    ReplicaSet, Sequence, StageHistograms, Timestamp,
 };
 
 #[derive(
@@ -39,6 +41,9 @@ pub struct ReplicaStatus {
     /// Objects of which no replica has a copy, and the first few of them.
     pub lost_object_count: u64,
     pub lost_objects: Vec<ObjectId>,
+    /// The parts of `lost_object_count`. A replica may know only the losses in the buckets that it maintains.
+    #[serde(skip)]
+    pub lost_counts_by_bucket: BTreeMap<BucketId, u64>,
     /// The first few requests that have ended a process of this replica, and have no outcome yet.
     pub interrupted_requests: Vec<Sequence>,
     /// Those of `interrupted_requests` of which this replica has never had a result.

@@ -218,3 +218,17 @@ async fn membership_is_adopted_through_a_slow_link() {
     let mut changes = cluster.client.watch_membership();
     tokio::time::timeout(LONG_TIMEOUT, changes.changed()).await.unwrap().unwrap();
 }
+
+#[test]
+fn lost_objects_are_confirmed_for_each_bucket() {
+    // The last replica lies.
+    let reports = [[(1, 3), (2, 4)], [(1, 3), (3, 5)], [(2, 4), (3, 5)], [(1, 90), (4, 90)]];
+    let reports = reports.map(|counts| {
+        Ok(ReplicaStatus {
+            lost_object_count: counts.iter().map(|(_, count)| count).sum(),
+            lost_counts_by_bucket: counts.map(|(bucket, count)| (BucketId(bucket), count)).into(),
+            ..create_status()
+        })
+    });
+    assert_eq!(ClusterStatus::compare_reports(reports.into()).lost_object_count, Some(12));
+}

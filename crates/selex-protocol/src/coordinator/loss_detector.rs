@@ -14,11 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    Backoff, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion, PeerMessage,
-    ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
+    Backoff, BucketId, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion,
+    PeerMessage, ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
 use super::monitor::MAX_LISTED_COUNT;
+use super::superseded_losses::SupersededLosses;
 use super::tracker::StoredRequest;
 use super::{Context, Outbox, RequestLog};
 use crate::PeerError;
@@ -54,20 +55,27 @@ struct Lookup {
 /// The lost versions of each object, each with its [`Search::last_applied`]. A version with the
 /// same digest as a lost one may still exist.
 #[derive(Default)]
-pub(super) struct LostVersions(BTreeMap<ObjectId, BTreeMap<Sequence, Sequence>>);
+pub(super) struct LostVersions {
+    objects: BTreeMap<ObjectId, BTreeMap<Sequence, Sequence>>,
+    counts_by_bucket: BTreeMap<BucketId, u64>,
+}
 
 impl LostVersions {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.objects.is_empty()
     }
 
     pub fn count_objects(&self) -> usize {
-        self.0.len()
+        self.objects.len()
+    }
+
+    pub fn get_counts_by_bucket(&self) -> &BTreeMap<BucketId, u64> {
+        &self.counts_by_bucket
     }
 
     /// Returns the first few lost objects.
     pub fn list_objects(&self) -> Vec<ObjectId> {
-        self.0.keys().copied().take(MAX_LISTED_COUNT).collect()
+        self.objects.keys().copied().take(MAX_LISTED_COUNT).collect()
     }
 
     /// Returns the input of `stored` that was lost first, and the last request that a replica may
@@ -85,7 +93,7 @@ impl LostVersions {
     }
 
     fn find_last_applied(&self, key: ObjectVersion) -> Option<Sequence> {
-        self.0.get(&key.object)?.get(&key.version).copied()
+        self.objects.get(&key.object)?.get(&key.version).copied()
     }
 
     fn contains(&self, key: ObjectVersion) -> bool {
@@ -117,7 +125,12 @@ impl LostVersions {
         last_applied: Sequence,
     ) {
         if !self.contains(key) {
-            self.0.entry(key.object).or_default().insert(key.version, last_applied);
+            let versions = self.objects.entry(key.object).or_insert_with(|| {
+                let bucket = context.state.placement.get_bucket(key.object);
+                *self.counts_by_bucket.entry(bucket).or_default() += 1;
+                BTreeMap::new()
+            });
+            versions.insert(key.version, last_applied);
             for worker in context.workers.iter_ids() {
                 outbox.send_to_worker(worker, WorkerCommand::DeclareLost(key));
             }
@@ -131,6 +144,7 @@ pub(super) struct LossDetector {
     stable_height: Height,
     round: Round,
     lost: LostVersions,
+    superseded: SupersededLosses,
     /// When a worker first reported each version as unavailable. It outlasts `round`, since checkpoints
     /// continue if only a repair needs the version.
     first_reports: BTreeMap<ObjectVersion, LocalTime>,
@@ -158,7 +172,7 @@ impl LossDetector {
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
         // The running lookups have not asked it.
         self.round.lookups.clear();
-        for (&object, versions) in &self.lost.0 {
+        for (&object, versions) in &self.lost.objects {
             for &version in versions.keys() {
                 outbox.send_to_worker(
                     worker,
@@ -188,7 +202,12 @@ impl LossDetector {
     ) -> bool {
         self.drop_stale_round(context);
         self.open_search(context, log, key, Duration::ZERO);
-        self.lost.contains(key)
+        self.lost.contains(key) || self.superseded.contains(key)
+    }
+
+    /// Discards the losses that concern only checkpoints before `pruned_sequence`.
+    pub fn prune_losses(&mut self, pruned_sequence: Sequence) {
+        self.superseded.prune_versions(pruned_sequence);
     }
 
     /// Asks this replica's workers for `versions`, on behalf of `sender`.
@@ -412,11 +431,21 @@ impl LossDetector {
             self.first_reports.retain(|&key, &mut reported_at| {
                 context.now < reported_at + REPORT_TTL && !self.lost.contains(key)
             });
-            self.lost.0.retain(|&object, versions| {
+            self.lost.objects.retain(|&object, versions| {
                 let Some(entry) = context.state.base.find_object(object) else { return true };
-                *versions = versions.split_off(&entry.version);
+                let current = versions.split_off(&entry.version);
+                for version in std::mem::replace(versions, current).into_keys() {
+                    let stable_sequence = context.state.base.position().sequence;
+                    self.superseded
+                        .record_version(ObjectVersion { object, version }, stable_sequence);
+                }
                 // The checkpoint may have ended the search for a version without bytes.
-                !versions.is_empty() || entry.digest == Digest::LOST
+                let is_lost = !versions.is_empty() || entry.digest == Digest::LOST;
+                if !is_lost {
+                    let bucket = context.state.placement.get_bucket(object);
+                    self.lost.counts_by_bucket.entry(bucket).and_modify(|count| *count -= 1);
+                }
+                is_lost
             });
         }
     }

@@ -41,6 +41,7 @@ mod replicator;
 mod routing;
 mod state;
 mod state_sync;
+mod superseded_losses;
 #[cfg(test)]
 mod testing;
 mod tracker;

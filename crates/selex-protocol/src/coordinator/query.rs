@@ -111,6 +111,11 @@ impl TrackingHalf {
             scrub,
             lost_object_count: self.loss_detector.get_lost_versions().count_objects() as u64,
             lost_objects: self.loss_detector.get_lost_versions().list_objects(),
+            lost_counts_by_bucket: self
+                .loss_detector
+                .get_lost_versions()
+                .get_counts_by_bucket()
+                .clone(),
             interrupted_requests: self.tracker.list_interrupted_requests(),
             unanswered_requests: self.tracker.list_unanswered_requests(),
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,

@@ -166,6 +166,54 @@ fn lost_objects_do_not_block_the_repair_of_other_buckets() {
 }
 
 #[test]
+fn status_counts_the_lost_objects_that_only_their_maintainers_know() {
+    let mut cluster =
+        Cluster::start(Options { bucket_count: 64, max_standby_count: 0, ..Options::new(1) });
+    cluster.wait_until_settled();
+    let objects: Vec<_> =
+        cluster.get_stable_snapshot().iter_objects().map(|entry| entry.object).collect();
+    objects.iter().for_each(|&object| cluster.lose_object(object));
+    // Each replica's repair searches its buckets at another time.
+    for replica in cluster.get_replicas().iter() {
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+        cluster.run_for(40 * SECOND);
+    }
+    let expected = objects.len() as u64;
+    let counts = cluster.get_replicas().iter().map(|id| cluster.get_status(id).lost_object_count);
+    assert!(counts.filter(|&count| count == expected).count() <= 1);
+    assert_eq!(cluster.get_cluster_status().lost_object_count, Some(expected));
+}
+
+#[test]
+fn leased_version_stays_confirmed_as_lost_after_failed_writes() {
+    let mut cluster = start_cluster(1);
+    cluster.wait_for_checkpoint();
+    cluster.lose_object(OBJECT);
+    let send_failing_write = |cluster: &mut Cluster| {
+        let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
+        assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+        cluster.wait_for_checkpoint();
+    };
+    send_failing_write(&mut cluster);
+    let leased = cluster.get_stable_snapshot().clone();
+    let key = leased.find_object(OBJECT).unwrap().key();
+    let query_all = |cluster: &mut Cluster, query: Query, expected: QueryResponse| {
+        for replica in cluster.get_replicas().iter() {
+            assert_eq!(query_as_administrator(cluster, replica, query.clone()), expected);
+        }
+    };
+    let lease = Query::LeaseObjects(leased.position().height);
+    query_all(&mut cluster, lease, QueryResponse::LeaseObjects { is_granted: true });
+    (0..5).for_each(|_| send_failing_write(&mut cluster));
+    let search = Query::SearchVersion(key);
+    query_all(&mut cluster, search.clone(), QueryResponse::SearchVersion { is_lost: true });
+
+    // The record ends with the lease.
+    cluster.run_for(70 * SECOND);
+    query_all(&mut cluster, search, QueryResponse::SearchVersion { is_lost: false });
+}
+
+#[test]
 fn added_worker_repairs_buckets_that_only_their_former_owner_has() {
     let options = Options { object_count: 400, mean_object_bytes: Some(40_000), ..Options::new(1) };
     let mut cluster = Cluster::start(options);

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
     BucketId, BucketSet, DiskSpace, ExecutionMode, Height, LocalTime, PersistJobId, ReplicaSet,
-    WorkerId,
+    Sequence, WorkerId,
 };
 
 use super::{Context, Outbox, RequestLog};
@@ -152,6 +152,11 @@ impl Replicator {
             check.finish_job(id);
         }
         self.inventory.finish_job(id);
+    }
+
+    /// Returns the last request of the oldest checkpoint that is leased, or still can be.
+    pub fn get_pruned_sequence(&self) -> Sequence {
+        self.retention.get_pruned_sequence()
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.

@@ -88,6 +88,10 @@ impl Retention {
         self.prune_times.remove(&worker);
     }
 
+    pub fn get_pruned_sequence(&self) -> Sequence {
+        self.pruned.sequence
+    }
+
     pub fn has_object_leases(&self) -> bool {
         !self.object_leases.is_empty()
     }

@@ -62,6 +62,7 @@ impl TrackingHalf {
     }
 
     pub(crate) fn advance_loss_detection(&mut self) {
+        self.loss_detector.prune_losses(self.replicator.get_pruned_sequence());
         let Self { context, outbox, tracker, loss_detector, .. } = self;
         let has_new_losses = loss_detector.handle_tick(context, outbox, tracker.get_log());
         tracker.handle_lost_inputs(

@@ -102,6 +102,11 @@ pub struct SessionRules {
 }
 
 impl SessionRules {
+    /// Returns the size of the reserve beyond `quota`. See [`Self::is_within_reserve`].
+    pub fn get_reserve_bytes(quota: u64) -> u64 {
+        quota / 4
+    }
+
     /// Returns whether a client that retains `retained_bytes` may exceed `quota` for a reply of
     /// `reply_bytes`, whose number is `lead` beyond its session's acknowledgement.
     ///
@@ -109,7 +114,7 @@ impl SessionRules {
     /// it only if as many bytes remain for each of those, and later requests cannot fill the reserve.
     /// This affects checkpoints, so another rule needs a new revision.
     pub fn is_within_reserve(quota: u64, retained_bytes: u64, reply_bytes: u64, lead: u64) -> bool {
-        let free_bytes = (quota + quota / 4).saturating_sub(retained_bytes);
+        let free_bytes = (quota + Self::get_reserve_bytes(quota)).saturating_sub(retained_bytes);
         lead.saturating_add(1).saturating_mul(reply_bytes) <= free_bytes
     }
 }

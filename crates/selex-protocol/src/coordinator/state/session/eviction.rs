@@ -18,7 +18,8 @@ use selex_types::{
 const UNREPEATABLE_REPLY_TTL: Duration = Duration::from_secs(3600);
 /// Such sessions may hold the quota divided by this, while the client needs it.
 const IDLE_QUOTA_DIVISOR: u64 = 4;
-/// The requests that are exempt from the quota may raise a client's replies to this multiple of it.
+/// The requests that are exempt from the quota may raise a client's replies to this multiple of it,
+/// plus its reserve.
 const MAX_QUOTA_MULTIPLE: u64 = 2;
 /// The latest records of evictions are kept whatever their age.
 const MIN_EVICTION_RECORD_COUNT: usize = 256;
@@ -86,8 +87,12 @@ impl Evictor<'_> {
             });
         let is_over_idle_share = extra_bytes > self.quota / IDLE_QUOTA_DIVISOR;
         let is_over_base = record.sessions.len() - extra_count > base_count;
+        let reserve_bytes =
+            if revision >= Revision::R3 { SessionRules::get_reserve_bytes(self.quota) } else { 0 };
         // Short-lived processes leave many sessions, which must not displace one that is in use.
-        let exceeds = |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes);
+        // Neither must the replies that the reserve has admitted.
+        let exceeds =
+            |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes + reserve_bytes);
         let rank_session = |session: &Session| match (is_idle(session), is_protected(session)) {
             (true, false) => (is_over_base || lacks_bytes).then_some(Rank::Idle),
             (true, true) if (lacks_bytes || byte_count > self.quota) && is_over_idle_share => {
@@ -269,6 +274,30 @@ mod tests {
             let evictor = Evictor { rules, current, quota: 1000, required_bytes: None, time };
             evictor.evict_sessions(&mut record, Revision::CURRENT);
             assert_eq!(record.sessions.len(), 200, "last used at {last_used}");
+        }
+    }
+
+    #[test]
+    fn replies_in_the_reserve_displace_no_active_session() {
+        let (rules, time) = (&Rules::default().sessions, Timestamp(100_000_000));
+        let is_evicted = |revision, unrepeatable_count, reserved_bytes| {
+            let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
+            let mut record = ClientRecord::new(profile);
+            for id in (0..100).map(SessionId) {
+                let session = record.sessions.get_or_insert_with(id, Session::default);
+                (session.last_used, session.unrepeatable_count) = (time, unrepeatable_count);
+            }
+            let current = SessionId(0);
+            record.sessions.get_mut(current).unwrap().reserved_bytes = reserved_bytes;
+            let evictor = Evictor { rules, current, quota: 1000, required_bytes: None, time };
+            evictor.evict_sessions(&mut record, revision);
+            record.sessions.len() < 100
+        };
+        for (revision, unrepeatable_count, max_bytes) in
+            [(Revision::R2, 0, 1000), (Revision::R3, 0, 1250), (Revision::R3, 1, 2250)]
+        {
+            assert!(!is_evicted(revision, unrepeatable_count, max_bytes), "{max_bytes} bytes");
+            assert!(is_evicted(revision, unrepeatable_count, max_bytes + 1), "{max_bytes} bytes");
         }
     }
 }

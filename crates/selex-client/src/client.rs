@@ -178,7 +178,8 @@ impl Client {
                 && !sample.is_too_old(waiter.timeout, now)
             {
                 let time = sample.get_signing_time(waiter.timeout, now);
-                request.sign_attempt(time, sample.limit_lifetime(lifetime, time, waiter.ends_at));
+                request
+                    .presign_attempt(time, sample.limit_lifetime(lifetime, time, waiter.ends_at));
             }
             match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
                 Err(_) if request.get_successor().is_some() => queued_at = Instant::now(),
@@ -230,7 +231,7 @@ impl Client {
             let (time, lifetime) =
                 (sample.get_signing_time(timeout, now), get_ordering_timeout(timeout));
             let ends_at = now + timeout.min(MAX_TIMEOUT);
-            request.sign_attempt(time, sample.limit_lifetime(lifetime, time, ends_at));
+            request.presign_attempt(time, sample.limit_lifetime(lifetime, time, ends_at));
         }
     }
 

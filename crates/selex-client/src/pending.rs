@@ -149,18 +149,22 @@ impl<S: ResultSender> Pending<S> {
         self.link_probe.extend_lifetime(self.request.get_max_lifetime())
     }
 
-    /// Returns the lifetime of an attempt that is signed at `now`. See [`scale_lifetime`].
-    pub fn compute_lifetime(&self, delay: Duration, now: Instant) -> Duration {
-        let lifetime = scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at);
+    /// Returns the lifetime that `waiter` allows an attempt that is signed at `now`. See [`scale_lifetime`].
+    pub fn compute_lifetime(&self, waiter: &Waiter<S>, delay: Duration, now: Instant) -> Duration {
+        let lifetime = scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at)
+            .min(waiter.get_lifetime(now).unwrap_or_default());
         if !self.request.is_reused() {
             return lifetime;
         }
         // Each caller knows only the age of its own call.
-        let get_limit = |waiter: &Waiter<S>| {
-            let age = now.saturating_duration_since(waiter.get_start_time());
-            Some(waiter.get_lifetime(now)?.min(age.max(self.request.get_max_lifetime())))
-        };
-        lifetime.min(self.waiters.iter().filter_map(get_limit).max().unwrap_or_default())
+        let age = now.saturating_duration_since(waiter.get_start_time());
+        lifetime.min(age.max(self.request.get_max_lifetime()))
+    }
+
+    /// Returns whether a call that is still present needs a further attempt after the current one.
+    pub fn awaits_renewal(&mut self, quorums: Quorums, now: Instant) -> bool {
+        self.waiters.iter_mut().for_each(Waiter::check_caller);
+        self.get_order_by(quorums) > Some(self.expires_at.max(now) + MIN_DEADLINE_EXTENSION)
     }
 
     /// If `delay` exceeds an attempt's lifetime, the proof of its expiry comes late. So the next attempt

@@ -134,6 +134,14 @@ impl PreparedRequest {
         self.extend_attempt(time, lifetime.min(self.get_max_lifetime()));
     }
 
+    /// Does what [`Self::sign_attempt`] does, unless the request was sent. Then only its tracker knows
+    /// whether a new attempt would postpone a longer one.
+    pub fn presign_attempt(&self, time: Timestamp, lifetime: Duration) {
+        if !self.was_sent() {
+            self.sign_attempt(time, lifetime);
+        }
+    }
+
     /// Returns the longest lifetime of an attempt on a fast link.
     pub(crate) fn get_max_lifetime(&self) -> Duration {
         let Some(Contents { session, .. }) = &self.0.contents else { return Duration::ZERO };

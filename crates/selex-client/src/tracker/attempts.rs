@@ -135,19 +135,32 @@ impl<S: ResultSender> Tracker<S> {
         self.clock.get_ordering_delay().max(2 * self.outbox.round_trip.get_estimate())
     }
 
+    /// Returns the signing time and the lifetime of the latest deadline that one of the calls allows.
+    fn select_longest_attempt(
+        &mut self,
+        pending: &Pending<S>,
+        now: Instant,
+    ) -> Option<(Timestamp, Duration)> {
+        let attempts = pending.waiters.iter().filter_map(|waiter| {
+            let time = self.get_signing_time(waiter.timeout, now)?;
+            let delay = self.measure_attempt_delay(&pending.request, waiter.get_start_time());
+            let lifetime = pending.compute_lifetime(waiter, delay, now);
+            let lifetime = self.limit_lifetime(lifetime, time, waiter.ends_at);
+            (!lifetime.is_zero()).then_some((time, lifetime))
+        });
+        attempts.max_by_key(|&(time, lifetime)| time + lifetime)
+    }
+
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
     pub(super) fn renew_attempt(&mut self, pending: &mut Pending<S>, now: Instant) -> bool {
         pending.waiters.iter_mut().for_each(Waiter::check_caller);
         let last_waiter = pending.waiters.iter().max_by_key(|waiter| waiter.order_by);
         let time =
             self.get_signing_time(last_waiter.map_or(Duration::MAX, |last| last.timeout), now);
-        let ends_at = last_waiter.map_or(now, |last| last.ends_at);
         if let Some(time) = time {
-            if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
-                let called_at = pending.waiters.iter().map(Waiter::get_start_time).max();
-                let delay = self.measure_attempt_delay(&pending.request, called_at.unwrap_or(now));
-                let lifetime = pending.compute_lifetime(delay, now);
-                let lifetime = self.limit_lifetime(lifetime.min(order_by - now), time, ends_at);
+            if pending.get_order_by(self.quorums) > Some(now)
+                && let Some((time, lifetime)) = self.select_longest_attempt(pending, now)
+            {
                 pending.request.extend_attempt(time, lifetime);
             }
             if !pending.over_quota.is_empty() {

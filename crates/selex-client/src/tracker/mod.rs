@@ -209,11 +209,15 @@ impl<S: ResultSender> Tracker<S> {
         // Such a request only awaits the proof of its expiry, and its successor needs the window.
         let must_move = !request.was_sent() && request.must_move();
         let needs_attempt = !must_move || request.get_encoded_attempt().is_none();
+        // An attempt for a new call is short, and would postpone the longer one of an earlier call.
+        let awaits_renewal = (request.get_encoded_attempt())
+            .and_then(|attempt| self.pending.get_mut(&attempt.digest))
+            .is_some_and(|pending| pending.awaits_renewal(self.quorums, now));
+        let delay = self.measure_attempt_delay(&request, waiter.get_start_time());
         if let Some((time, remaining)) =
-            time.zip(waiter.get_lifetime(now)).filter(|_| needs_attempt)
+            time.zip(waiter.get_lifetime(now)).filter(|_| needs_attempt && !awaits_renewal)
         {
             let age = now.saturating_duration_since(waiter.get_start_time());
-            let delay = self.measure_attempt_delay(&request, waiter.get_start_time());
             let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
             request.extend_attempt(
                 time,
@@ -241,10 +245,13 @@ impl<S: ResultSender> Tracker<S> {
             }
             pending
         });
-        if pending.adopt_attempt(attempt, expires_at) {
+        let is_extended = pending.adopt_attempt(attempt, expires_at);
+        if is_extended {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
-        pending.schedule_renewal(proof_delay, now);
+        if is_extended || !awaits_renewal {
+            pending.schedule_renewal(proof_delay, now);
+        }
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
         if let Some(flow) = added_flow {

@@ -290,7 +290,8 @@ impl Cluster {
         let lifetime = Waiter::for_sending((), timeout, now).get_lifetime(now);
         let (lifetime, ends_at) =
             (lifetime.expect("a sending waiter signs attempts"), now + timeout.min(YEAR));
-        prepared.sign_attempt(time, self.clients.tracker.limit_lifetime(lifetime, time, ends_at));
+        prepared
+            .presign_attempt(time, self.clients.tracker.limit_lifetime(lifetime, time, ends_at));
         prepared.get_attempt().expect("the request is signed")
     }
 

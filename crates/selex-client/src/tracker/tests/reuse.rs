@@ -108,8 +108,94 @@ fn attempt_on_a_slow_link_is_limited_by_the_age_of_the_remaining_call() {
     fixture.advance_clock(10_000);
     assert_eq!(fixture.send_keyed_call("deposit", 60 * SECOND), digest);
     let pending = fixture.tracker.pending.get_mut(&digest).unwrap();
-    assert_eq!(pending.compute_lifetime(4 * SECOND, fixture.now), 8 * SECOND);
+    let get_lifetime = |pending: &Pending<_>| {
+        let waiters = pending.waiters.iter();
+        waiters.map(|waiter| pending.compute_lifetime(waiter, 4 * SECOND, fixture.now)).max()
+    };
+    assert_eq!(get_lifetime(pending), Some(8 * SECOND));
     fixture.receivers[0].close();
     pending.waiters.iter_mut().for_each(Waiter::check_caller);
-    assert_eq!(pending.compute_lifetime(4 * SECOND, fixture.now), SECOND);
+    assert_eq!(get_lifetime(pending), Some(SECOND));
+}
+
+/// Repeats a keyed call with a timeout of 10 s every `interval_ms`, on a link that only answers markers
+/// and reports the time. Returns the lifetime of each attempt within that timeout, with when it was sent.
+fn list_attempts_of_repeats(
+    round_trip_ms: u64,
+    interval_ms: u64,
+    are_earlier_calls_cancelled: bool,
+) -> Vec<(Duration, u64)> {
+    const FIRST_CALL_MS: u64 = 20_000;
+    let mut fixture = Fixture::new();
+    fixture.identity.shorten_attempts();
+    let (started_at, mut attempts, mut in_flight) = (fixture.now, Vec::new(), VecDeque::new());
+    for elapsed_ms in (0..FIRST_CALL_MS + 10_000).step_by(10) {
+        let now = started_at + Duration::from_millis(elapsed_ms);
+        fixture.now = now;
+        let call_ms = elapsed_ms.checked_sub(FIRST_CALL_MS);
+        if call_ms.is_some_and(|call_ms| call_ms % interval_ms == 0) {
+            fixture.receivers.retain(|_| !are_earlier_calls_cancelled);
+            let (request, (sender, receiver)) =
+                (fixture.prepare_keyed_request("deposit"), oneshot::channel());
+            fixture.receivers.push(receiver);
+            request.presign_attempt(fixture.tracker.get_cluster_time(now).unwrap(), 9 * SECOND);
+            let waiter = Waiter::for_sending(sender, 10 * SECOND, now);
+            fixture.tracker.submit_request(request, waiter, now);
+        }
+        let tracker = &mut fixture.tracker;
+        while tracker.get_next_timeout() <= now {
+            tracker.handle_timeouts(now);
+        }
+        let time = Timestamp(0) + (now - started_at);
+        for (_, frame) in std::mem::take(&mut tracker.outbox.frames) {
+            match decode(&frame).unwrap() {
+                ClientMessage::Submit(request, _) => {
+                    let lifetime = request.body.get_deadline().unwrap().duration_since(time);
+                    attempts.push((lifetime, call_ms.unwrap()));
+                }
+                message => in_flight.push_back((elapsed_ms + round_trip_ms, message)),
+            }
+        }
+        while let Some((_, message)) = in_flight.pop_front_if(|(due_ms, _)| *due_ms <= elapsed_ms) {
+            for replica in ReplicaSet::all(4).iter() {
+                if let ClientMessage::Poll { request_digest, .. } = message
+                    && let Some(offset) = parse_marker(request_digest)
+                {
+                    tracker.outbox.record_marker_response(replica, offset, now);
+                } else if message == ClientMessage::GetTime {
+                    tracker.handle_time(replica, time, time, now);
+                }
+            }
+        }
+    }
+    attempts
+}
+
+#[test]
+fn overlapping_repeats_postpone_no_longer_attempt() {
+    for round_trip_ms in [1100, 1400, 2200] {
+        let get_first_long_attempt = |interval_ms| {
+            let attempts = list_attempts_of_repeats(round_trip_ms, interval_ms, false);
+            let round_trip = Duration::from_millis(round_trip_ms);
+            attempts.into_iter().find(|&(lifetime, _)| lifetime > round_trip)
+        };
+        let without_repeats = get_first_long_attempt(60_000);
+        assert!(without_repeats.is_some(), "{round_trip_ms} ms");
+        for interval_ms in [10, 100, 550, 800, 1000, 1200, 2000] {
+            let attempt = get_first_long_attempt(interval_ms);
+            assert_eq!(attempt, without_repeats, "{round_trip_ms} ms, every {interval_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn repeat_inherits_no_lifetime_from_cancelled_calls() {
+    for interval_ms in [100, 800, 2500] {
+        let attempts = list_attempts_of_repeats(1400, interval_ms, true);
+        assert!(attempts.len() >= 4, "{attempts:?}");
+        for (lifetime, sent_ms) in attempts {
+            let age = Duration::from_millis(sent_ms % interval_ms);
+            assert!(lifetime <= age.max(SECOND), "{lifetime:?} at {sent_ms} ms");
+        }
+    }
 }

@@ -81,4 +81,5 @@ With four replicas, no liar and one pause of 25 s, three pairs of runs showed no
 **Cost.** A client can retain a quarter more. The pool indexes the requests of backlogged clients by their identifiers.
 
 **Open.** The original run still fails on an overloaded machine. Each replica then got 0.22 cores, and the cluster answered about 400 requests/s, where the limit needs 480.
-That run logged no quota refusals, so their share in its slow periods is unknown. No test shows it.
+That run logged no quota refusals, so their share in its slow periods is unknown.
+`throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` is the expected failure for the slow recovery at the quota: the model stays below 100 answers/s for 9 s. No test shows the 45 s of that run.

@@ -26,7 +26,7 @@ a call [needs its own confirmation](interfaces-3-outdated-round-trip.md#an-outag
 On real processes with 0.8 s of delay on all links, the first eight calls of a gateway that had been idle for 15 s took 9.0 to 12.0 s before, and 6.0 to 9.1 s with the fix. Later calls take 6 s. These are single runs.
 
 **Open.** A call that starts together with the gateway takes up to 16.9 s, before and after. The handshake and the first report precede its signature, and the link's measurement overlaps its first attempts.
-No test shows this, since the simulator has no handshake.
+`call_of_a_connecting_client_on_slow_links_meets_the_default_timeout` is the expected failure. It models the handshake as two round trips, and passes without one.
 
 ## The outage during those first calls
 

@@ -40,6 +40,8 @@ pub(crate) struct Submitted {
 pub(super) struct Links {
     /// The member and the process that each connection leads to.
     peers: Vec<(NodeId, Option<ProcessId>)>,
+    /// No connection is established earlier.
+    connect_at: Timestamp,
     timeout_at: Timestamp,
     /// The digests of the whole attempts whose signatures are valid.
     signed: BTreeSet<Digest>,
@@ -53,6 +55,7 @@ impl Links {
         let peers = (0..quorums.replica_count).map(|node| (node, None)).collect();
         Self {
             peers,
+            connect_at: Timestamp(0),
             timeout_at: Timestamp(u64::MAX),
             signed: BTreeSet::new(),
             outbound: WorkQueue::default(),
@@ -109,6 +112,15 @@ impl Cluster {
         }
     }
 
+    /// Starts the clients' tracker anew, without measurements. It connects after `handshake_delay`.
+    /// No call may be open.
+    pub fn restart_client_tracker(&mut self, handshake_delay: Duration) {
+        let quorums = self.placement.quorums();
+        self.clients.tracker = selex_client::Tracker::new(quorums, self.get_instant());
+        self.clients.links.peers = Links::new(quorums).peers;
+        self.clients.links.connect_at = self.now() + handshake_delay;
+    }
+
     /// Limits what the clients send to all replicas together.
     pub fn set_client_link_speed(&mut self, bytes_per_second: u64) {
         self.clients.links.outbound_bytes_per_second = bytes_per_second;
@@ -149,6 +161,9 @@ impl Cluster {
     }
 
     fn update_connections(&mut self) {
+        if self.now() < self.clients.links.connect_at {
+            return;
+        }
         let now = self.get_instant();
         for replica in self.get_replicas().iter() {
             let node = self.members[replica.index()];

@@ -58,6 +58,21 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
     assert_eq!(sequence.0, 1, "no checkpoint covers the request");
 }
 
+/// See journal/delays-2-late-effect-of-abandoned-calls.md.
+#[test]
+#[should_panic(expected = "the call of a connecting client failed")]
+fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
+    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    cluster.run_for(40 * SECOND);
+    let count_failures =
+        |cluster: &mut Cluster| count_errors(send_calls(cluster, 1, SECOND, 10 * SECOND).0);
+    assert_eq!(count_failures(&mut cluster), 0);
+    // The handshake takes two round trips.
+    cluster.restart_client_tracker(4 * 800 * MILLISECOND);
+    assert!(count_failures(&mut cluster) == 0, "the call of a connecting client failed");
+}
+
 /// See journal/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]

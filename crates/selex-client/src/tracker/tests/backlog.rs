@@ -146,7 +146,18 @@ fn count_slow_seconds(answer_counts: &[usize]) -> usize {
 /// Doubling from one request per session takes 3 s here.
 #[test]
 fn throttled_backlog_beyond_the_reply_quota_keeps_its_rate() {
-    let answer_counts = Backlog::new(2000, SECOND / 2).drain_calls();
+    assert_backlog_keeps_its_rate(SECOND / 2);
+}
+
+/// Shows the open part of journal/K18-client-at-its-reply-quota.md.
+#[test]
+#[should_panic(expected = "s below 100 answers/s")]
+fn throttled_backlog_keeps_its_rate_while_ordering_takes_2_s() {
+    assert_backlog_keeps_its_rate(2 * SECOND);
+}
+
+fn assert_backlog_keeps_its_rate(ordering_delay: Duration) {
+    let answer_counts = Backlog::new(2000, ordering_delay).drain_calls();
     let slow_count = count_slow_seconds(&answer_counts);
     assert!(slow_count <= 4, "{slow_count} s below 100 answers/s: {answer_counts:?}");
 }

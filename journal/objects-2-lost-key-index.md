@@ -13,17 +13,36 @@ A failure changed nothing, so its outputs are its inputs. That now also applies 
 
 **Cost.** A further task mode between a coordinator and its workers. It runs without the watchdog, since the same call has returned on a correct replica.
 
-**What remains.** If the coordinators restart too, no receipt is left, and the request gets `OutcomeLost`. An execution with an empty node could apply a request that its key had rejected.
-A restore with the archive brings the objects back.
+## If the coordinators restart too
 
-**Expected to fail:** `object_survives_the_loss_of_a_key_index_and_of_all_receipts`.
+No receipt is left then, so the request got `OutcomeLost`, and lost its objects. An execution with an empty node could apply a request that its key had rejected.
 
-## An attempt with fingerprints, which failed
+**Fix.** A fingerprint now says whether its outcome was a success. A replica that lacks only the key index states that in its vote, with the checksum of a success, and
+[a block decides](objects-7-equivocal-statements-of-a-loss.md). With f + 1 equal statements, `TaskMode::Recover` gives the outputs:
+
+- A success is executed with empty nodes, and kept only if it has the checksum.
+- A failure is not executed. It becomes `OutcomeLost`, since only the index had its cause, and leaves its objects unchanged. A restore does not execute it either.
+- The written node gets `Digest::LOST`, even if only its ancestor was lost. Otherwise the outcome would depend on which losses a replica knows.
+
+**Tests.** The scenarios in `lost_key_index.rs`, all of which but the expected failure fail without the recovery. The one with random liars and restarts passed 1,000 further seeds, and the random simulation
+passed 1,000. The oracle now accepts `Digest::LOST` for the node in a success, and `OutcomeLost` for a later use of a key. It checks that no success turns into unchanged objects.
+
+On real processes, about 100 nodes were damaged under keyed load, and the coordinators restarted. Without the fix, 28 of 40 portfolios were lost. With it none was, in three runs with a pause of
+0.3 s before the fault, and 2 of 40 in one without. Audits, restores and repeats of the keys were right in each.
+
+**Cost.** One byte per fingerprint. Those of release 0.3 and earlier are still compared, but recover nothing. Votes and tasks have a further kind. The recovering call runs without the watchdog.
+
+**What remains.** A request of which at most f correct replicas have a fingerprint loses its objects. Fingerprints are written within about 20 ms, and not synced. Without one, nothing shows whether
+the key was new, so a fix would need a sync before each reply. A restore with the archive brings the objects back.
+
+**Expected to fail:** `object_survives_the_loss_of_a_key_index_and_of_all_fingerprints`.
+
+## An earlier attempt without a block, which failed
 
 **Design.** Each replica states its outcome fingerprint, a CRC-32 that omits the index. Once all replicas have made a statement and f + 1 fingerprints are equal, a further task mode executes the request
 with an empty node, and keeps the outcome only if it has that fingerprint. Otherwise the request gets `OutcomeLost`. The node gets `Digest::LOST`, and a restore adopts the recorded size classes of such an outcome.
 
-**With a liar that tells everyone the same,** the test above passed, as did one with a repeat, a conflict and three power losses. So did all 279 scenarios of the simulator,
+**With a liar that tells everyone the same,** the test of a keyed write passed, as did one with a repeat, a conflict and three power losses. So did all 279 scenarios of the simulator,
 whose oracle had to accept `Digest::LOST` for a lost node in any outcome, and `OutcomeLost` for a later use of a key.
 
 **With a liar that tells only some, correct replicas disagree.** The test has four replicas and an accepted keyed write. Its index node is lost, and all replicas restart. Some lose their
@@ -42,12 +61,5 @@ one fingerprint too few, the liar decides for each recipient whether it is reach
 
 **It executes requests that never ran.** In a second test, a key conflict had been answered without a call of the service. After the restart, three replicas called the service for it, without a watchdog
 or a crash record. A hang or crash in that call would repeat at every start, and no abort applies to it. The result was then discarded and the object lost, since no execution with an empty node gives a conflict.
-
-**What a fix needs.** Only the first part exists, and its votes carry no fingerprint:
-
-- A block must decide between the two outcomes, from signed statements, as it [decides an abort](ordered-aborts.md). That has fixed [objects-7](objects-7-equivocal-statements-of-a-loss.md).
-- A fingerprint must say whether its outcome was a success. Only a success has returned from the service before, and a failure needs no execution.
-
-The second changes the stored fingerprints of every cluster, for a loss that takes more than f faults and that a restore undoes. A request whose fingerprints were all lost would still lose its objects.
 
 A related loss is fixed: [objects-6](objects-6-rejection-with-a-lost-input.md).

@@ -35,6 +35,6 @@ It lost 9.5 objects on average, and 13.8 without the two fixes (150 seeds).
 
 - A keyed success stores its reply in the table of its first object, so that table node is lost, with the objects of later requests that used it. The service may have changed
   the same node, which a coordinator cannot tell from the digests. A version that it wrongly took for rebuildable would stop checkpoints.
-- If the coordinators restart too, no receipt is left. The request then gets `OutcomeLost`, and loses all that it writes, for the reasons in objects-2.
+- If the coordinators restart too, no receipt is left. The request then gets `OutcomeLost`, and loses all that it writes, unless only the key index is lost (objects-2).
 
 A restore with the archive brings these objects back.

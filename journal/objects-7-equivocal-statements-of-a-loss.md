@@ -42,4 +42,4 @@ receipts that arrive during it wait for its deadline: 5 s at first, and up to 80
 | 200 at once | 380 to 400 ms | 320 to 340 ms |
 | The next answer after a power loss, behind 100 lost outcomes of one object | 6.3 to 7.3 s | 8.5 to 8.7 s |
 
-**What it does not fix.** [objects-2](objects-2-lost-key-index.md) also needs other fingerprints. In [K13](leads-5-new-request-after-start.md) and the rest of keys-1, the correct replicas agree, but cannot know whether the request was executed.
+**What it does not fix.** [objects-2](objects-2-lost-key-index.md) also needed other fingerprints. In [K13](leads-5-new-request-after-start.md) and the rest of keys-1, the correct replicas agree, but cannot know whether the request was executed.

@@ -18,8 +18,8 @@ Before, it stored no further version of the object, and kept listing it as lost.
 | 2f + 1 times `LostBefore` | A liar's false progress turned rejections into `OutcomeLost`, and an existing test failed |
 | A replica never uses a version that it has reported as missing | Within f faults, it reports versions that it fetches later |
 
-**Test.** `replicas_that_know_a_loss_reject_no_write_that_others_execute_with_returned_copies` fails without the fix. The tester's script lost a deposit in 1 of 3 runs
-before it, and passed 8 runs and 3 controls with it.
+**Test.** `replicas_that_know_a_loss_reject_no_write_that_others_execute_with_returned_copies` fails without the fix. The tester's script lost a deposit in 1 of 4 runs
+before it, and passed 8 runs and 4 controls with it.
 
 **Cost.** None within f faults. A request for a known loss waits for a write of `abort-votes`, and while a replica is down, all others must know the loss. Votes have a further kind of statement.
 

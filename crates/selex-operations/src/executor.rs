@@ -138,8 +138,14 @@ impl Executor {
         let find_lost_digest = |object| {
             lost_inputs.iter().find_map(|&(lost, digest)| (lost == object).then_some(digest))
         };
+        let has_intact_output = || {
+            let mut writes = plan.iter_writes().zip(&record.outcome.write_digests);
+            writes.any(|(object, &digest)| !object.is_key_index_node() && digest != Digest::LOST)
+        };
         let failure = match &record.outcome.result {
             Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => Some(failure.clone()),
+            // The request had failed, and only its key index is lost.
+            Err(Failure::OutcomeLost) if has_intact_output() => Some(Failure::OutcomeLost),
             _ => find_loss_failure(context, lost_inputs.iter().map(|&(object, _)| object))
                 .or_else(|| rejection.as_deref().cloned()),
         };
@@ -199,6 +205,9 @@ impl Executor {
 fn adopt_recorded_losses(outcome: &mut Outcome, recorded: &Outcome) {
     if recorded.result == Err(Failure::OutcomeLost) {
         outcome.result = Err(Failure::OutcomeLost);
+    }
+    let is_recovered = recorded.result.is_ok() && recorded.has_lost_output();
+    if recorded.result == Err(Failure::OutcomeLost) || is_recovered {
         outcome.size_classes = recorded.size_classes.clone();
     }
     for (digest, &recorded) in outcome.write_digests.iter_mut().zip(&recorded.write_digests) {

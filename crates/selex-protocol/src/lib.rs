@@ -4,6 +4,7 @@
 //! return values, so the production driver and the seeded simulation run the same code.
 
 pub mod coordinator;
+mod outcome_checksum;
 mod peer_error;
 mod tuning;
 pub mod worker;

@@ -26,7 +26,7 @@ impl FingerprintLog {
         for (number, length) in directory.list_files(EXTENSION)? {
             let start = fingerprints.len();
             replay_file(&directory.get_file_path(number, EXTENSION), length, |_, payload| {
-                fingerprints.extend(decode::<Vec<OutcomeFingerprint>>(payload).unwrap_or_default());
+                fingerprints.extend(decode_frame(payload));
             })?;
             files.push((number, find_last_sequence(&fingerprints[start..])));
         }
@@ -66,6 +66,29 @@ impl FingerprintLog {
     }
 }
 
+/// An entry of release 0.3 or earlier is one field shorter, so no payload has both formats.
+fn decode_frame(payload: &[u8]) -> Vec<OutcomeFingerprint> {
+    decode(payload).unwrap_or_else(|_| {
+        let entries: Vec<(Sequence, u32)> = decode(payload).unwrap_or_default();
+        let convert_entry =
+            |(sequence, checksum)| OutcomeFingerprint { sequence, checksum, is_success: None };
+        entries.into_iter().map(convert_entry).collect()
+    })
+}
+
 fn find_last_sequence(fingerprints: &[OutcomeFingerprint]) -> Sequence {
     fingerprints.iter().map(|fingerprint| fingerprint.sequence).max().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_of_an_earlier_release_keeps_its_checksums() {
+        let entries = vec![(Sequence(1), 7u32), (Sequence(2), 0)];
+        let decoded = decode_frame(&selex_types::encode(&entries));
+        let fields = decoded.iter().map(|entry| (entry.sequence, entry.checksum, entry.is_success));
+        assert_eq!(Vec::from_iter(fields), [(Sequence(1), 7, None), (Sequence(2), 0, None)]);
+    }
 }

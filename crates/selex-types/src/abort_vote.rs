@@ -33,6 +33,17 @@ pub enum LossEvidence {
     ReceiptSeen,
     /// The replica trusts an outcome.
     Answered,
+    /// The replica had certified this before its restart, and only nodes of the key index are lost.
+    Certified(CertifiedResult),
+}
+
+/// What an [`crate::OutcomeFingerprint`] shows of a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CertifiedResult {
+    /// The key was new, and the service has returned the outcome with this checksum.
+    Success { checksum: u32 },
+    /// It has changed at most the key index. The service may never have been called.
+    Failure,
 }
 
 impl LossEvidence {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AbortEvidence, Failure, LossEvidence, ObjectId, Outcome};
+use crate::{AbortEvidence, CertifiedResult, Failure, LossEvidence, ObjectId, Outcome};
 
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,10 @@ pub enum TaskMode {
     /// Like `RebuildFailure`, for a success. It calls the service, which has returned from the same call
     /// on a correct replica, unless another input than the key index is lost.
     RebuildSuccess(Box<Outcome>),
+    /// Produce the outputs of this result without the key index, whose written node gets
+    /// [`crate::Digest::LOST`]. A success is executed, and loses its outputs if it has another checksum
+    /// or lacks another input. A failure becomes [`Failure::OutcomeLost`] with unchanged objects.
+    Recover(CertifiedResult),
 }
 
 impl TaskMode {
@@ -139,6 +143,7 @@ impl AttemptHistory {
             TaskMode::Retry => self.is_abandoned,
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
+            | TaskMode::Recover(_)
             | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
             | TaskMode::RebuildSuccess(_) => false,
@@ -154,6 +159,7 @@ impl AttemptHistory {
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
+            | TaskMode::Recover(_)
             | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
             | TaskMode::RebuildSuccess(_) => false,

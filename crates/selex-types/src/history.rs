@@ -257,6 +257,8 @@ pub struct HistoryEntry {
 pub struct OutcomeFingerprint {
     pub sequence: Sequence,
     pub checksum: u32,
+    /// `None` for [`crate::Failure::OutcomeLost`], and if release 0.3 or earlier wrote it.
+    pub is_success: Option<bool>,
 }
 
 /// What a history store has when it is opened.

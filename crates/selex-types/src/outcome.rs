@@ -92,6 +92,11 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// Returns whether a written version has [`Digest::LOST`], which no execution gives.
+    pub fn has_lost_output(&self) -> bool {
+        self.write_digests.contains(&Digest::LOST)
+    }
+
     /// Returns the outcome of a request that accessed no object.
     pub fn from_result(result: RequestResult) -> Self {
         Self { result, write_digests: Vec::new(), size_classes: SizeClasses::default() }

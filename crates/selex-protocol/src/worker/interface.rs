@@ -5,10 +5,12 @@ use selex_service::{
     run_request,
 };
 use selex_types::{
-    BucketId, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectPatch,
-    ObjectVersion, Outcome, Revision, Sequence, SizeClass, SizeClasses, Task, TaskMode,
-    WorkerAddress, WorkerCommand, WorkerEvent,
+    BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry,
+    ObjectId, ObjectPatch, ObjectVersion, Outcome, Revision, Sequence, SizeClass, SizeClasses,
+    Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
+
+use crate::outcome_checksum::compute_checksum;
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -205,6 +207,7 @@ impl Execution {
             &TaskMode::FailOrLose(object) => {
                 find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
             }
+            &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)
             | TaskMode::RebuildFailure(outcome)
             | TaskMode::RebuildSuccess(outcome) => {
@@ -270,7 +273,7 @@ impl Execution {
                 Some(abort_request(service, context, payload, plan, &self.inputs, failure))
             }
             // The key of a success was new, as it is in an empty index.
-            Ok(_) if self.lost_inputs.iter().all(|(lost, _)| lost.is_key_index_node()) => {
+            Ok(_) if self.lacks_only_key_index() => {
                 Some(run_request(service, context, payload, plan, &self.inputs))
             }
             Ok(_) => None,
@@ -298,6 +301,59 @@ impl Execution {
             {
                 *digest = output.digest();
                 versions.push((ObjectVersion { object, version: sequence }, output));
+            }
+        }
+        self.create_imposed_output(outcome, versions)
+    }
+
+    fn lacks_only_key_index(&self) -> bool {
+        self.lost_inputs.iter().all(|(lost, _)| lost.is_key_index_node())
+    }
+
+    /// The written node of the key index is lost even if only its ancestor was, without which no request
+    /// can use it. So the outcome does not depend on which nodes this replica lacks.
+    fn recover_outputs(
+        &self,
+        service: &dyn Service,
+        context: &Context,
+        result: CertifiedResult,
+    ) -> ExecutionOutput {
+        let Task { ref payload, ref plan, .. } = self.task;
+        let (mut outcome, outputs) = match result {
+            CertifiedResult::Success { checksum } => {
+                let execution = (self.lacks_only_key_index())
+                    .then(|| run_request(service, context, payload, plan, &self.inputs));
+                let is_certified = |(outcome, _): &(Outcome, _)| {
+                    outcome.result.is_ok() && compute_checksum(plan, outcome) == checksum
+                };
+                match execution.filter(is_certified) {
+                    Some(execution) => execution,
+                    None => return self.lose_outputs(service, context),
+                }
+            }
+            CertifiedResult::Failure => {
+                let accesses = plan.accesses.iter().zip(&self.inputs);
+                let writes = accesses.filter(|(access, _)| access.is_write());
+                let outputs: Vec<_> = writes.map(|(_, input)| input.clone()).collect();
+                let write_digests = outputs.iter().map(Object::digest).collect();
+                (
+                    Outcome { write_digests, ..Outcome::from_result(Err(Failure::OutcomeLost)) },
+                    outputs,
+                )
+            }
+        };
+        let nodes = plan.iter_writes().filter(|object| object.is_table_node());
+        for (node, size_class) in nodes.zip(&mut outcome.size_classes.0) {
+            if node.is_key_index_node() {
+                *size_class = SizeClass::UNKNOWN;
+            }
+        }
+        let ExecutionOutput { mut outcome, mut versions, .. } =
+            self.omit_lost_outputs(outcome, outputs);
+        versions.retain(|(key, _)| !key.object.is_key_index_node());
+        for (object, digest) in plan.iter_writes().zip(&mut outcome.write_digests) {
+            if object.is_key_index_node() {
+                *digest = Digest::LOST;
             }
         }
         self.create_imposed_output(outcome, versions)

@@ -68,6 +68,10 @@ impl Oracle {
                 DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
             let identity = (client, key.0.0[..12].to_vec());
             if let Some(first_use) = first_uses.get(&identity) {
+                // It contradicts no outcome. The model checks that an input is lost.
+                if *result == Err(Failure::OutcomeLost) {
+                    continue;
+                }
                 assert_eq!(
                     *result,
                     Err(first_use.predict_repeat(&operation)),

@@ -216,9 +216,28 @@ impl Oracle {
         }
         // It contradicts no outcome. The model checks that an input is lost.
         if outcome.result == Err(Failure::OutcomeLost) && sequence > self.modeled_sequence {
+            if let Record { task: Some(task), result: Some(Ok(_)), .. } = record {
+                let mut writes = task.plan.iter_writes().zip(&outcome.write_digests);
+                let is_lost = writes
+                    .all(|(object, &digest)| object.is_key_index_node() || digest == Digest::LOST);
+                assert!(
+                    is_lost,
+                    "request {sequence} has succeeded, and now leaves an object unchanged"
+                );
+            }
             record.result = None;
             record.write_digests = None;
             record.receipt_digest = None;
+        }
+        // The model checks that a success gives this digest only to a key index that is lost.
+        if outcome.result.is_ok() && sequence > self.modeled_sequence {
+            for (known, stated) in
+                record.write_digests.iter_mut().flatten().zip(&outcome.write_digests)
+            {
+                if *stated == Digest::LOST && known != stated {
+                    (*known, record.receipt_digest) = (Digest::LOST, None);
+                }
+            }
         }
         check_agreement(&mut record.result, &outcome.result, sequence);
         check_agreement(&mut record.write_digests, &outcome.write_digests, sequence);
@@ -313,7 +332,9 @@ impl Oracle {
         let record = self.records.get(&self.modeled_sequence);
         if let Some(task) = record.and_then(|record| record.task.as_ref()) {
             let stated_failure = record.and_then(|record| record.result.as_ref()?.as_ref().err());
-            let outcome = self.model.execute_task(task, stated_failure);
+            let stated_digests = record.and_then(|record| record.write_digests.as_deref());
+            let outcome =
+                self.model.execute_task(task, stated_failure, stated_digests.unwrap_or_default());
             self.record_outcome(self.modeled_sequence, &outcome);
         }
     }

@@ -40,7 +40,13 @@ impl Model {
 
     /// Executes the next task on the latest versions, which must be the ones that it names.
     /// `stated_failure` tells whether the replicas gave an outcome without a call of the service.
-    pub fn execute_task(&mut self, task: &Task, stated_failure: Option<&Failure>) -> Outcome {
+    /// `stated_digests` tell whether they recovered it without a lost key index.
+    pub fn execute_task(
+        &mut self,
+        task: &Task,
+        stated_failure: Option<&Failure>,
+        stated_digests: &[Digest],
+    ) -> Outcome {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
             plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
@@ -97,6 +103,18 @@ impl Model {
             }
             _ => Some(failure) == loss_failure.as_ref(),
         });
+        let lacks_key_index = plan.accesses.iter().any(|access| {
+            access.object.is_key_index_node() && self.lost_objects.contains(&access.object)
+        });
+        let is_recovered = lacks_key_index
+            && stated_digests.contains(&Digest::LOST)
+            && (plan.iter_writes().zip(stated_digests))
+                .any(|(object, &digest)| !object.is_key_index_node() && digest != Digest::LOST)
+            && matches!(imposed_failure, None | Some(Failure::OutcomeLost));
+        if is_recovered {
+            self.lost_objects
+                .extend(plan.iter_writes().filter(|object| object.is_key_index_node()));
+        }
         let (mut outcome, mut outputs) =
             match imposed_failure.or(task.rejection.as_deref()).cloned() {
                 Some(failure) => {
@@ -123,10 +141,15 @@ impl Model {
         for ((object, output), digest) in
             plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)
         {
-            self.objects.entry(object).or_default().push((sequence, output));
-            if is_outcome_lost
-                && (!object.is_key_index_node() || self.lost_objects.contains(&object))
-            {
+            let is_lost = match object.is_key_index_node() {
+                true => (is_outcome_lost || is_recovered) && self.lost_objects.contains(&object),
+                false => is_outcome_lost && !is_recovered,
+            };
+            let versions = self.objects.entry(object).or_default();
+            // A lost node keeps its size.
+            let previous = versions.last().map(|(_, bytes)| bytes.clone()).unwrap_or_default();
+            versions.push((sequence, if is_recovered && is_lost { previous } else { output }));
+            if is_lost {
                 self.lost_objects.insert(object);
                 self.first_unknown_versions.entry(object).or_insert(sequence);
             } else if may_lack_input && imposed_failure.is_none() && !object.is_key_index_node() {

@@ -320,17 +320,21 @@ fn restart_in_two_halves(cluster: &mut Cluster) {
     }
 }
 
+pub fn find_index_root(key: &str) -> ObjectId {
+    let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
+    add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT).unwrap();
+    plan.iter_writes().next().unwrap().get_root_node()
+}
+
 /// Also returns the node of the key index for the new `key`. It has other keys in the stable checkpoint.
-fn start_cluster_with_key_index(key: &str) -> (Cluster, ObjectId) {
+pub fn start_cluster_with_key_index(key: &str) -> (Cluster, ObjectId) {
     let mut cluster = Cluster::start(Options { checkpoint_interval_ms: 20_000, ..Options::new(1) });
     for index in 0..1000 {
         cluster.submit_with_key(CLIENT, Operation::write(ObjectId(3)), &format!("earlier {index}"));
     }
     cluster.wait_for_all_answers();
     cluster.wait_for_checkpoint();
-    let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
-    add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT).unwrap();
-    let index_node = plan.iter_writes().next().unwrap().get_root_node();
+    let index_node = find_index_root(key);
     assert!(cluster.get_stable_snapshot().find_object(index_node).is_some());
     (cluster, index_node)
 }
@@ -493,7 +497,7 @@ fn aborted_repeat_is_not_rejected_if_its_key_table_is_lost() {
 
 /// Sends a write of each of `objects` with one key, of which the first is accepted. Then the key's index
 /// node is lost.
-fn lose_key_index_after_writes(objects: &[ObjectId]) -> Cluster {
+pub fn lose_key_index_after_writes(objects: &[ObjectId]) -> Cluster {
     let (mut cluster, index_node) = start_cluster_with_key_index("key");
     for (index, &object) in objects.iter().enumerate() {
         let handle = cluster.submit_with_key(CLIENT, Operation::write(object), "key");
@@ -565,17 +569,6 @@ fn objects_of_certified_requests_survive_the_loss_of_their_key_index() {
     let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
     cluster.call_operation(CLIENT, transfer).unwrap();
     cluster.wait_for_checkpoint();
-}
-
-/// Shows the open part of journal/objects-2-lost-key-index.md.
-#[test]
-#[should_panic(expected = "the intact object gives Err(ObjectLost")]
-fn object_survives_the_loss_of_a_key_index_and_of_all_receipts() {
-    let mut cluster = lose_key_index_after_writes(&[OBJECT]);
-    cut_power(&mut cluster);
-    cluster.wait_for_checkpoint();
-    let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
-    assert!(result.is_ok(), "the intact object gives {result:?}");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod idempotency;
 mod known_issues;
 mod late_certificates;
 mod loss_votes;
+mod lost_key_index;
 mod lost_outcomes;
 mod overload;
 mod repair;

@@ -103,8 +103,11 @@ fn store_opens_and_frees_space_on_a_full_disk() {
 fn fingerprints_are_kept_until_the_restart_sequence_passes_them() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = HistoryStore::open(directory.path()).unwrap();
-    let create_fingerprint =
-        |number: u32| OutcomeFingerprint { sequence: Sequence(number.into()), checksum: !number };
+    let create_fingerprint = |number: u32| OutcomeFingerprint {
+        sequence: Sequence(number.into()),
+        checksum: !number,
+        is_success: Some(true),
+    };
     for number in 1..=1000 {
         let fingerprints = vec![create_fingerprint(number)];
         let restart_sequence = Sequence(number.saturating_sub(100).into());

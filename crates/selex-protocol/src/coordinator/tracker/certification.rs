@@ -59,7 +59,7 @@ impl RequestTracker {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
             return self.record_wrong_receipts(outbox, ReplicaSet::single(sender));
         }
-        let Some(receipt) = self.admit_receipt(sender, receipt) else { return };
+        let Some(receipt) = self.admit_receipt(context, outbox, sender, receipt) else { return };
         self.count_receipt(
             context,
             outbox,
@@ -196,7 +196,7 @@ impl RequestTracker {
         if has_changed && outcome.result == Err(Failure::Aborted) {
             tracing::error!(%sequence, "an abort has replaced a certified outcome");
             self.fingerprints.discard_from(sequence);
-        } else if has_changed && !is_imposed {
+        } else if has_changed && !is_imposed && !outcome.has_lost_output() {
             return outbox.push(Action::Halt(format!(
                 "request {sequence} has another outcome than before the restart, so the service's \
                  logic has changed without a new logic version; start the previous binary"

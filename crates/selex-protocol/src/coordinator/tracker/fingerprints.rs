@@ -7,21 +7,23 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Failure, Outcome, OutcomeFingerprint, Plan, Sequence, encode};
+use selex_types::{CertifiedResult, Failure, Outcome, OutcomeFingerprint, Plan, Sequence};
+
+use crate::outcome_checksum::compute_checksum;
 
 /// Of every outcome with [`Failure::ObjectLost`], so that one is recognized without an execution.
 const OBJECT_LOST_CHECKSUM: u32 = u32::from_le_bytes(*b"lost");
 
 #[derive(Default)]
 pub(super) struct Fingerprints {
-    /// The checksums from before this start that are not yet compared.
-    recorded: BTreeMap<Sequence, u32>,
+    /// The fingerprints from before this start that are not yet compared.
+    recorded: BTreeMap<Sequence, OutcomeFingerprint>,
     unwritten: Vec<OutcomeFingerprint>,
 }
 
 impl Fingerprints {
     pub fn new(recorded: Vec<OutcomeFingerprint>) -> Self {
-        let recorded = recorded.into_iter().map(|entry| (entry.sequence, entry.checksum)).collect();
+        let recorded = recorded.into_iter().map(|entry| (entry.sequence, entry)).collect();
         Self { recorded, unwritten: Vec::new() }
     }
 
@@ -34,12 +36,22 @@ impl Fingerprints {
     pub fn is_equal(&self, sequence: Sequence, plan: &Plan, outcome: &Outcome) -> bool {
         self.recorded
             .get(&sequence)
-            .is_some_and(|&checksum| checksum == compute_checksum(plan, outcome))
+            .is_some_and(|entry| entry.checksum == compute_checksum(plan, outcome))
     }
 
     /// Returns whether this release certified [`Failure::ObjectLost`] before this start.
     pub fn is_object_lost(&self, sequence: Sequence) -> bool {
-        self.recorded.get(&sequence) == Some(&OBJECT_LOST_CHECKSUM)
+        self.recorded.get(&sequence).is_some_and(|entry| entry.checksum == OBJECT_LOST_CHECKSUM)
+    }
+
+    /// Returns the result that was certified before this start, if its fingerprint shows its kind.
+    pub fn find_result(&self, sequence: Sequence) -> Option<CertifiedResult> {
+        let &OutcomeFingerprint { checksum, is_success, .. } = self.recorded.get(&sequence)?;
+        Some(if is_success? {
+            CertifiedResult::Success { checksum }
+        } else {
+            CertifiedResult::Failure
+        })
     }
 
     pub fn record_certified(&mut self, sequence: Sequence, plan: &Plan, outcome: &Outcome) {
@@ -47,8 +59,11 @@ impl Fingerprints {
             Err(Failure::ObjectLost(_)) => OBJECT_LOST_CHECKSUM,
             _ => compute_checksum(plan, outcome),
         };
-        if self.recorded.remove(&sequence) != Some(checksum) {
-            self.unwritten.push(OutcomeFingerprint { sequence, checksum });
+        let is_lost = matches!(outcome.result, Err(Failure::OutcomeLost));
+        let is_success = (!is_lost).then_some(outcome.result.is_ok());
+        let fingerprint = OutcomeFingerprint { sequence, checksum, is_success };
+        if self.recorded.remove(&sequence) != Some(fingerprint) {
+            self.unwritten.push(fingerprint);
         }
     }
 
@@ -65,18 +80,4 @@ impl Fingerprints {
     pub fn take_unwritten(&mut self) -> Vec<OutcomeFingerprint> {
         std::mem::take(&mut self.unwritten)
     }
-}
-
-fn compute_checksum(plan: &Plan, outcome: &Outcome) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    match &outcome.result {
-        Ok(reply) => hasher.update(reply),
-        Err(failure) => hasher.update(&encode(failure)),
-    }
-    // A key index also changes if an unrelated request with a key in it has lost its outcome.
-    let writes = plan.iter_writes().zip(&outcome.write_digests);
-    let writes = writes.filter(|(object, _)| !object.is_key_index_node());
-    // A prefix of a digest is as good as a checksum of it.
-    writes.for_each(|(_, digest)| hasher.update(&digest.0[..4]));
-    hasher.finalize()
 }

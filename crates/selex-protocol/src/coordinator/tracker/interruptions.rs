@@ -131,6 +131,11 @@ impl RequestTracker {
             Some(Err(failure)) if failure.is_imposed() || self.aborts.is_ordered(sequence) => {
                 trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
             }
+            Some(Ok(_))
+                if let Some(outcome) = trusted.filter(|outcome| outcome.has_lost_output()) =>
+            {
+                Some(TaskMode::RebuildSuccess(Box::new(outcome.clone())))
+            }
             None if let Some(decision) = self.aborts.find_decision(sequence) => {
                 Some(decision.get_task_mode())
             }

@@ -132,11 +132,14 @@ impl StoredRequest {
         Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
     }
 
-    /// Returns the shortest receipt that this replica may send. A failure is never abbreviated, because
-    /// after the decision on a lost input, only receipts with its kind of failure count.
+    /// Returns the shortest receipt that this replica may send. A failure or a lost output is never
+    /// abbreviated, because after the decision on a lost input, only receipts of its kind count.
     pub(super) fn create_shortest_receipt(&self, context: &Context) -> Option<Receipt> {
         let (outcome, digest) = (self.tally.get_trusted()?, self.tally.get_trusted_digest()?);
-        if outcome.result.is_err() || !self.may_abbreviate(context, context.config.replica) {
+        if outcome.result.is_err()
+            || !self.may_abbreviate(context, context.config.replica)
+            || outcome.has_lost_output()
+        {
             return self.create_receipt();
         }
         let content = ReceiptContent::Abbreviated(digest);

@@ -3,7 +3,8 @@
 //! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
 //! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
 //! [`Failure::OutcomeLost`], which loses the objects that it writes. If those are lost anyway, one such
-//! replica suffices for that, since the other f may deny their results.
+//! replica suffices for that, since the other f may deny their results. If only the key index is lost,
+//! f + 1 equal fingerprints show what the request did to its objects.
 //!
 //! A faulty replica can sign several votes, but all replicas decide from those in one block.
 //! docs/poison-requests.md has the argument.
@@ -11,11 +12,11 @@
 use std::collections::BTreeMap;
 
 use selex_types::LossEvidence::{
-    Answered, LostBefore, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted,
+    Answered, Certified, LostBefore, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted,
 };
 use selex_types::{
-    AbortVote, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Quorums, Receipt,
-    ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
+    AbortVote, CertifiedResult, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Outcome,
+    Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
 };
 
 use super::RequestTracker;
@@ -31,6 +32,8 @@ pub(super) enum LossDecision {
     /// Only these replicas, which are at most f, may have had one.
     RejectOrLose(ObjectId, ReplicaSet),
     Lose,
+    /// A correct replica had certified this result, and lacks only the key index.
+    Recover(CertifiedResult),
 }
 
 impl LossDecision {
@@ -56,6 +59,18 @@ impl LossDecision {
         if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
             return None;
         }
+        let mut certified = statements
+            .iter()
+            .filter_map(|statement| match statement.2 {
+                Certified(result) => Some(result),
+                _ => None,
+            })
+            .peekable();
+        if certified.peek().is_some() {
+            let is_confirmed =
+                |&result: &_| find_voters(&[Certified(result)]).len() >= quorums.weak();
+            return Some(certified.find(is_confirmed).map_or(Self::Lose, Self::Recover));
+        }
         let uncertain = find_voters(&[MaybeAnswered]);
         if uncertain.len() >= quorums.weak() || !find_voters(&[ReceiptSeen, Answered]).is_empty() {
             return Some(Self::Lose);
@@ -71,6 +86,16 @@ impl LossDecision {
             Self::Reject(object) => TaskMode::Fail(Box::new(Failure::ObjectLost(object))),
             Self::RejectOrLose(object, _) => TaskMode::FailOrLose(object),
             Self::Lose => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
+            Self::Recover(result) => TaskMode::Recover(result),
+        }
+    }
+
+    /// Returns whether up to f replicas may trust `outcome`, although this replaces it.
+    fn replaces_outcome(self, outcome: &Outcome) -> bool {
+        match self {
+            Self::Reject(_) | Self::RejectOrLose(..) => false,
+            Self::Lose => outcome.result != Err(Failure::OutcomeLost),
+            Self::Recover(_) => !outcome.has_lost_output(),
         }
     }
 
@@ -79,10 +104,8 @@ impl LossDecision {
         match (self, content) {
             (Self::Reject(_), _) => false,
             (Self::RejectOrLose(_, uncertain), _) => uncertain.contains(sender),
-            (Self::Lose, ReceiptContent::Full { outcome, .. }) => {
-                outcome.result != Err(Failure::OutcomeLost)
-            }
-            (Self::Lose, ReceiptContent::Abbreviated(_)) => true,
+            (_, ReceiptContent::Full { outcome, .. }) => self.replaces_outcome(outcome),
+            (_, ReceiptContent::Abbreviated(_)) => true,
         }
     }
 }
@@ -97,6 +120,8 @@ pub(super) struct LossVotes {
     next_repeat_at: LocalTime,
     /// Each peer's first receipt that has arrived during a promise.
     deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt>,
+    /// See [`RequestTracker::count_lost_outcome`].
+    lost_outcome_senders: BTreeMap<Sequence, ReplicaSet>,
 }
 
 impl RequestTracker {
@@ -171,26 +196,30 @@ impl RequestTracker {
     ) {
         let tally = &mut self.log[sequence].tally;
         match (tally.get_trusted(), decision) {
-            (Some(outcome), LossDecision::Lose) if outcome.result != Err(Failure::OutcomeLost) => {
-                return outbox.push(Action::Restart(format!(
-                    "request {sequence} has lost an input, and at most f replicas have its outcome; \
-                     a restart discards this replica's"
-                )));
+            (Some(outcome), _) if decision.replaces_outcome(outcome) => {
+                return discard_outcome(outbox, sequence);
             }
             (Some(_), _) => return,
             // Its receipts may be for the replaced result. A query repeats the others.
-            (None, LossDecision::Lose) => *tally = Tally::default(),
+            (None, LossDecision::Lose | LossDecision::Recover(_)) => *tally = Tally::default(),
             (None, _) => {}
         }
         self.execute_decision(context, outbox, sequence);
     }
 
     /// Returns a peer's `receipt`, unless a block has replaced its outcome or still may.
-    pub(super) fn admit_receipt(&mut self, sender: ReplicaId, receipt: Receipt) -> Option<Receipt> {
+    pub(super) fn admit_receipt(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        receipt: Receipt,
+    ) -> Option<Receipt> {
         match self.aborts.find_decision(receipt.sequence) {
             Some(Decision::Loss(decision)) if decision.may_replace(sender, &receipt.content) => {
                 None
             }
+            Some(Decision::Loss(_)) => self.count_lost_outcome(context, outbox, sender, receipt),
             None if self.vote_state.has_loss_vote(receipt.sequence) => {
                 let key = (receipt.sequence, sender);
                 self.loss_votes.deferred_receipts.entry(key).or_insert(receipt);
@@ -200,10 +229,42 @@ impl RequestTracker {
         }
     }
 
+    /// Returns `receipt`, unless it is for [`Failure::OutcomeLost`] and this replica trusts another
+    /// outcome of the decision. After a further loss, peers that have restarted can reach only the
+    /// former, and the tally counts just their first receipts.
+    fn count_lost_outcome(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        receipt: Receipt,
+    ) -> Option<Receipt> {
+        let is_lost = |outcome: &Outcome| outcome.result == Err(Failure::OutcomeLost);
+        if !matches!(&receipt.content, ReceiptContent::Full { outcome, .. } if is_lost(outcome))
+            || self.log[receipt.sequence].tally.get_trusted().is_none_or(is_lost)
+        {
+            return Some(receipt);
+        }
+        let senders = self.loss_votes.lost_outcome_senders.entry(receipt.sequence).or_default();
+        if senders.insert(sender) && senders.len() == context.quorums.weak() {
+            discard_outcome(outbox, receipt.sequence);
+        }
+        None
+    }
+
     /// Counts the receipts whose promises the last block has ended, before any vote renews them.
     pub(super) fn release_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
+        (self.loss_votes.lost_outcome_senders)
+            .retain(|&sequence, _| self.aborts.is_ordered(sequence));
         for ((_, sender), receipt) in std::mem::take(&mut self.loss_votes.deferred_receipts) {
             self.handle_receipt(context, outbox, sender, receipt);
         }
     }
+}
+
+fn discard_outcome(outbox: &mut Outbox, sequence: Sequence) {
+    outbox.push(Action::Restart(format!(
+        "request {sequence} has lost an input, and at most f replicas have its outcome; \
+         a restart discards this replica's"
+    )));
 }

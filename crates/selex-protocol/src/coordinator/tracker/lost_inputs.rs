@@ -101,10 +101,11 @@ impl RequestTracker {
                 continue;
             }
             let evidence =
-                (!input.precedes_request).then(|| self.find_loss_evidence(context, stored));
+                (!input.precedes_request).then(|| self.find_loss_evidence(context, stored, input));
             if let Some(evidence) = evidence {
-                let has_receipt =
-                    evidence.needs_promise() && !stored.tally.get_senders().is_empty();
+                let has_receipt = evidence.needs_promise()
+                    && !matches!(evidence, LossEvidence::Certified(_))
+                    && !stored.tally.get_senders().is_empty();
                 let evidence = if has_receipt { LossEvidence::ReceiptSeen } else { evidence };
                 statements.insert(sequence, (input.object, evidence));
             }
@@ -167,7 +168,12 @@ impl RequestTracker {
         self.log[sequence].find_rebuild_mode(self.lost_inputs.get(&sequence)?.lacks_service_input)
     }
 
-    fn find_loss_evidence(&self, context: &Context, stored: &StoredRequest) -> LossEvidence {
+    fn find_loss_evidence(
+        &self,
+        context: &Context,
+        stored: &StoredRequest,
+        input: LostInput,
+    ) -> LossEvidence {
         let mut inputs = stored.iter_inputs().filter_map(|key| self.log.find_entry(context, key));
         let follows_loss = inputs
             .any(|input| self.vote_state.is_lost_before(input, stored.sequence))
@@ -187,10 +193,14 @@ impl RequestTracker {
             self.fingerprints.is_equal(stored.sequence, &stored.request.plan, &outcome)
         };
         if stored.iter_inputs().any(is_recorded_failure) {
-            LossEvidence::Unexecuted
-        } else {
-            LossEvidence::MaybeAnswered
+            return LossEvidence::Unexecuted;
         }
+        let plan = &stored.request.plan;
+        let is_recoverable = !input.lacks_service_input
+            && plan.iter_writes().any(ObjectId::is_key_index_node)
+            && !plan.iter_writes().all(ObjectId::is_key_index_node);
+        let result = self.fingerprints.find_result(stored.sequence).filter(|_| is_recoverable);
+        result.map_or(LossEvidence::MaybeAnswered, LossEvidence::Certified)
     }
 
     /// Returns the write digests of an outcome that changes nothing. The inputs are certified.

@@ -9,6 +9,8 @@ The proof of an evicted session's gaps lowered that to 3,079 of about 245,000 re
 
 **Fix.** From revision 3 on, both limits for evicting an active session are higher by the reserve. So only exempt requests can exceed them, as before the reserve.
 
-**Test.** `replies_in_the_reserve_displace_no_active_session` failed without it. On real processes with a debug build, two runs of that load had no unknown outcome in 94,000 and 135,000 calls, and neither had the control with 50 light sessions.
+**Test.** `replies_in_the_reserve_displace_no_active_session` failed without it. On real processes with a debug build, four runs of that load had no unknown outcome, and neither had the control with 50 light sessions.
+Four runs with only this change reverted had 2,186 to 3,534 each.
 
-**Cost.** A client with over 64 sessions can retain 2.25 quotas instead of two.
+**Cost.** A client with over 64 sessions can retain 2.25 quotas instead of two. Its backlog is slower, probably because evictions no longer free the quota.
+In two simultaneous pairs of runs, the heavy sessions got 200,000 replies instead of 376,479, and 90,000 instead of 140,359. The light ones got 24% and 32% more.

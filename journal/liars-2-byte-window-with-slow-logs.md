@@ -100,5 +100,5 @@ So results pause for five or six writes, and never stop. Up to 800 ms the median
 - With writes of 1.6 s, only about 50 requests per second are ordered. The cause of that is not fully known.
 - `results_continue_while_logs_are_slow_and_links_are_overloaded` remains one too. Requests are ordered throughout, but a result needs over 3 s, and a pool serves its oldest calls first.
   Those are near their timeout of 5 s, so about 6,000 calls in a row can fail. Admission estimates the wait from the executors' speed, and misses that the links are the bottleneck.
-- With seed 9 of the backlog's measurement, ordering stops for good near the end. One replica's receipts exceed its link, its peers repeat their queries, and its receipts grow from 130 to 590 KB/s, on a link
-  of 125 KB/s. The other links follow. The simulator has one unbounded queue for receipts and votes. This was not seen on real processes, and no fix was tried.
+
+In one seed of the backlog's measurement, repeated receipts stopped ordering. That is [liars-9](liars-9-repeats-saturate-links.md).

@@ -84,6 +84,11 @@ pub struct Heartbeat {
     pub recovery: crate::RecoveryStatus,
     /// The sender waits for a block that has this nonce.
     pub start_nonce: Option<crate::StartNonce>,
+    /// The sender's local time.
+    pub sent_at_us: u64,
+    /// `sent_at_us` of the last heartbeat that the sender has from the recipient, or 0. It acknowledges
+    /// the recipient's earlier messages.
+    pub echo_us: u64,
 }
 
 /// The sender's statement of one request's outcome. f + 1 matching receipts certify it.

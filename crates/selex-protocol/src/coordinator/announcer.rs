@@ -66,8 +66,10 @@ impl Announcer {
                 ordering_delay_ms: ordering_delay.as_millis() as u32,
                 recovery,
                 start_nonce,
+                sent_at_us: context.now.0,
+                echo_us: 0,
             };
-            outbox.broadcast(PeerMessage::Heartbeat(heartbeat), false);
+            outbox.broadcast_heartbeat(heartbeat);
             self.publish_directory(context, outbox);
         }
         if context.now >= self.next_announcement_at {

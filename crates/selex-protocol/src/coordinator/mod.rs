@@ -37,6 +37,7 @@ mod outbox;
 mod peers;
 mod prefetching;
 mod query;
+mod repeat_window;
 mod replicator;
 mod routing;
 mod state;
@@ -178,6 +179,7 @@ impl TrackingHalf {
         let Self { context, outbox, .. } = self;
         context.now = self.clock.advance_to(now.local);
         context.block_clock = now.block;
+        outbox.now = context.now;
         match input {
             Input::Tick => self.handle_tick(),
             Input::Ordering(events) => {

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    CoordinatorCounters, LocalTime, ObjectVersion, PeerErrorCount, PeerMessage, QueryResponse,
-    Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand,
-    WorkerId, get_encoded_length,
+    CoordinatorCounters, Heartbeat, LocalTime, ObjectVersion, PeerErrorCount, PeerMessage,
+    QueryResponse, Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage, StageHistograms,
+    WorkerCommand, WorkerId, get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
+use super::repeat_window::{RepeatKind, RepeatWindows};
 use super::{Action, AgreementCommand, ConnectionId, Observation, Requester};
 use crate::{HashMap, PeerError};
 
@@ -32,6 +33,9 @@ pub(crate) struct Outbox {
     pub stages: StageHistograms,
     /// For the ordering half, with the next batch of events.
     pub progress: Progress,
+    /// The time of the current input.
+    pub now: LocalTime,
+    repeat_windows: BTreeMap<ReplicaId, RepeatWindows>,
     peer_error_counts: BTreeMap<(ReplicaId, &'static str), u64>,
     events: VecDeque<Event>,
     /// Every replica but this one.
@@ -88,8 +92,39 @@ impl Outbox {
         self.push(Action::SendToPeers { recipients, message, is_urgent: true });
     }
 
+    /// A message that has a [`RepeatKind`] skips the peers whose window is full.
     pub fn broadcast(&mut self, message: PeerMessage, is_urgent: bool) {
-        self.push(Action::SendToPeers { recipients: self.peers, message, is_urgent });
+        let mut recipients = self.peers;
+        if let Some(kind) = RepeatKind::from_broadcast(&message) {
+            let byte_count = get_encoded_length(&message);
+            let is_open = |&peer: &ReplicaId| self.try_reserve_repeat(peer, kind, byte_count);
+            recipients = recipients.iter().filter(is_open).collect();
+        }
+        self.push(Action::SendToPeers { recipients, message, is_urgent });
+    }
+
+    /// See [`RepeatWindows::try_reserve`].
+    pub fn try_reserve_repeat(
+        &mut self,
+        peer: ReplicaId,
+        kind: RepeatKind,
+        byte_count: usize,
+    ) -> bool {
+        self.repeat_windows.entry(peer).or_default().try_reserve(kind, byte_count, self.now)
+    }
+
+    pub fn record_heartbeat(&mut self, peer: ReplicaId, heartbeat: &Heartbeat) {
+        self.repeat_windows.entry(peer).or_default().record_heartbeat(heartbeat, self.now);
+    }
+
+    /// Sends each peer `heartbeat` with that peer's [`Heartbeat::echo_us`].
+    pub fn broadcast_heartbeat(&mut self, heartbeat: Heartbeat) {
+        for peer in self.peers.iter() {
+            let echo_us = self.repeat_windows.get(&peer).map_or(0, RepeatWindows::get_echo_us);
+            let message = PeerMessage::Heartbeat(Heartbeat { echo_us, ..heartbeat });
+            let recipients = ReplicaSet::single(peer);
+            self.push(Action::SendToPeers { recipients, message, is_urgent: false });
+        }
     }
 
     pub fn send_to_client(&mut self, connection: ConnectionId, message: ServerMessage) {

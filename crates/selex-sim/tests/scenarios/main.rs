@@ -21,6 +21,7 @@ mod lost_key_index;
 mod lost_outcomes;
 mod overload;
 mod repair;
+mod repeats;
 mod report_limits;
 mod selection;
 mod sessions;

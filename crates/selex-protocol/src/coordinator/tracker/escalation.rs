@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use selex_types::{ExecutionMode, LocalTime, PeerMessage, Sequence};
+use selex_types::{ExecutionMode, LocalTime, Sequence};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use super::receipt_queries::MAX_QUERY_LENGTH;
 use super::substitution::LAST_ROUND;
 use crate::coordinator::{Context, Observation, Outbox};
 
@@ -23,7 +24,6 @@ const CATCH_UP_DELAY: Duration = Duration::from_millis(30);
 /// Queries are cheap, so they wait neither for a timeout that an outage has raised nor for the
 /// receipts of a request's inputs. Otherwise each lost receipt of a chain would cost one timeout.
 const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
-const MAX_QUERY_LENGTH: usize = 8192;
 /// The limit per check unless this replica is catching up. Every peer answers a query, so without it
 /// the answers would deepen the overload that delayed the receipts.
 const MAX_OVERDUE_QUERY_LENGTH: usize = 96;
@@ -111,9 +111,7 @@ impl RequestTracker {
                 budget_us = budget_us.saturating_sub(stored.get_charged_cost_us());
             }
         }
-        if !queries.is_empty() {
-            outbox.broadcast(PeerMessage::ReceiptQuery(queries), true);
-        }
+        self.receipt_queries.queue_queries(context, &queries);
         head.len()
     }
 

@@ -16,6 +16,7 @@ mod log;
 mod loss_votes;
 mod lost_inputs;
 mod prefetching;
+mod receipt_queries;
 mod sequence_set;
 mod silent_workers;
 mod speculation;
@@ -46,6 +47,7 @@ const SCANNED_REQUESTS_PER_TICK: usize = 1024;
 pub(super) struct RequestTracker {
     log: RequestLog,
     early_receipts: EarlyReceipts,
+    receipt_queries: receipt_queries::ReceiptQueries,
     /// The certified tallies of the requests that are applied again after a state sync, in order.
     retained_tallies: VecDeque<(Sequence, tally::Tally)>,
     fingerprints: Fingerprints,
@@ -78,6 +80,7 @@ impl RequestTracker {
         Self {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
+            receipt_queries: receipt_queries::ReceiptQueries::default(),
             retained_tallies: VecDeque::new(),
             loads: loads::WorkerLoads::default(),
             mean_loads: balancing::MeanLoads::new(context),
@@ -127,6 +130,7 @@ impl RequestTracker {
             }
             count => count - 1,
         };
+        self.receipt_queries.send_queries(outbox, &self.log);
         self.mean_loads.handle_tick(context, &self.log);
         self.discard_old_speculations(context, outbox);
         self.advance_interruptions(context, outbox);

@@ -36,13 +36,17 @@ pub struct CallerArguments {
 }
 
 impl CallerArguments {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
     /// Connects, and returns the chosen identity, or the one with `default_name`.
     pub fn connect(
         &self,
         directory: ClusterDirectory,
         default_name: &str,
     ) -> anyhow::Result<(Connection, Identity)> {
-        let connection = Connection::open(directory, Duration::from_secs(self.timeout.into()))?;
+        let connection = Connection::open(directory, self.get_timeout())?;
         let ClientKey { client, key } = match (&self.name, &self.key_file) {
             (None, Some(path)) => ClientKey::load(path)?,
             (name, _) => {

@@ -5,7 +5,7 @@
 //! with that file belongs to a finished replacement.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use selex_client::{CallError, Client, Identity};
@@ -18,6 +18,7 @@ use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Without --as or --key-file, it calls as `administrator`.
@@ -173,9 +174,20 @@ async fn check_other_replicas(
     arguments: &Arguments,
 ) -> anyhow::Result<Option<u64>> {
     let (replica, mut memberships) = (arguments.replica, client.watch_membership());
+    let deadline = Instant::now() + arguments.caller.get_timeout();
     let (epoch, status) = loop {
         let epoch = memberships.borrow_and_update().epoch;
         let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+        // Without `--force`, the unreachable replicas count as faulty below.
+        if arguments.force && status.epoch.is_none() {
+            ensure!(
+                Instant::now() < deadline,
+                "fewer than f + 1 replicas reported the current members within --timeout; \
+                 see `selex status`, and repeat the command"
+            );
+            tokio::time::sleep(STATUS_RETRY_INTERVAL).await;
+            continue;
+        }
         if status.epoch <= Some(epoch) {
             break (epoch, status);
         }

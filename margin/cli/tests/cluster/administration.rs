@@ -159,6 +159,14 @@ fn replacement_by_the_current_member_fails_each_time() {
 }
 
 #[test]
+fn forced_replacement_creates_no_output_before_it_knows_the_current_members() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let command = "replace --replica 3 --output new --force --timeout 1";
+    workspace.assert_error(command, "fewer than f + 1 replicas reported the current members");
+    assert!(!workspace.get_path("new").exists());
+}
+
+#[test]
 fn commands_with_an_outdated_cluster_file_query_the_current_members() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

@@ -1,7 +1,7 @@
 use std::cell::Cell;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use selex_types::{
     AbortEvidence, AbortVote, Height, NoResultCause, ObjectId, ObjectVersion, PeerMessage,
     ReplicaId, Sequence, Timestamp,
@@ -44,6 +44,17 @@ impl Behavior for FalseNoResult {
                 let first = self.latest_sequence.get().0.saturating_sub(STATEMENTS_PER_MESSAGE / 2);
                 let numbers = first..first.saturating_add(STATEMENTS_PER_MESSAGE);
                 *statements = numbers.map(|number| (Sequence(number), cause)).collect();
+                // A lost input counts only in a vote.
+                if matches!(cause, NoResultCause::InputLost(..)) {
+                    let statements = statements.chunks(AbortVote::MAX_STATEMENT_COUNT);
+                    let statements = statements.choose(sender.random)?.to_vec();
+                    let vote = AbortVote {
+                        voter: sender.replica,
+                        statements,
+                        deadline: Timestamp(u64::MAX),
+                    };
+                    message = PeerMessage::AbortVote(sender.sign(vote));
+                }
             }
             _ => {}
         }

@@ -160,6 +160,8 @@ impl Client {
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
+        let order_by = context.started_at + get_ordering_timeout(context.timeout);
+        let send_guard = request.get_sends().start_send(order_by);
         let mut queued_at = context.started_at;
         loop {
             request = self.select_request(request)?;
@@ -183,25 +185,35 @@ impl Client {
             }
             match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
                 Err(_) if request.get_successor().is_some() => queued_at = Instant::now(),
-                result => return result.map_err(|error| widen_error(request, error)),
+                result => {
+                    return result.map_err(|error| {
+                        let error = widen_error(request, error);
+                        widen_to_other_attempts(request, error, send_guard.has_longer_send())
+                    });
+                }
             }
         }
     }
 
     /// Learns the outcome of a request that was sent, without extending its deadline. While the
-    /// cluster is reachable, it gives a reply or a final error soon after that deadline.
+    /// cluster is reachable, it gives a reply or a final error soon after that deadline. During a
+    /// concurrent send, or for a restored request, one that was not ordered has an unknown outcome.
     pub async fn resolve_request(
         &self,
         request: &PreparedRequest,
         timeout: Duration,
     ) -> Result<Accepted, CallError> {
         let (sender, receiver) = oneshot::channel();
+        let ended_count = request.get_sends().get_ended_count();
         let waiter = Waiter::for_resolving(sender, timeout, Instant::now());
         let command = Command::Send(self.select_request(request)?.clone(), waiter);
         let result = self.wait_for_result(command, receiver).await;
         // A keyed request moves without proof that it had no effect.
         let has_moved = request.get_successor().is_some();
-        result.map_err(|error| if has_moved { widen_error(request, error) } else { error })
+        result.map_err(|error| {
+            let error = if has_moved { widen_error(request, error) } else { error };
+            widen_to_other_attempts(request, error, request.get_sends().has_send_since(ended_count))
+        })
     }
 
     /// Returns what stands for `request` in this client's cluster.
@@ -315,6 +327,28 @@ fn widen_error(request: &PreparedRequest, error: CallError) -> CallError {
         }
         error if request.has_idempotency_key() => error.widen_to_key(),
         error => error,
+    }
+}
+
+/// Makes the outcome unknown if `error` covers only some of the attempts of `request`.
+fn widen_to_other_attempts(
+    request: &PreparedRequest,
+    error: CallError,
+    has_concurrent_send: bool,
+) -> CallError {
+    let is_unordered = matches!(
+        error,
+        CallError::Expired { .. }
+            | CallError::Unauthorized { .. }
+            | CallError::Rejected(Rejection::NumberReused)
+    );
+    // Release 0.1 signed one attempt per request, which has no deadline.
+    let has_deadline =
+        || request.get_attempt().is_some_and(|attempt| attempt.body.get_deadline().is_some());
+    match (is_unordered, request.is_restored()) {
+        (true, true) if has_deadline() => Uncertainty::AttemptNotOrdered.into(),
+        (true, false) if has_concurrent_send => Uncertainty::ConcurrentCall.into(),
+        _ => error,
     }
 }
 

@@ -163,6 +163,15 @@ pub enum Uncertainty {
         /// The position of the key's first use.
         sequence: Sequence,
     },
+    /// Resolve the request once that call has ended.
+    #[error("this call did not get the request ordered, but a concurrent call sends it too")]
+    ConcurrentCall,
+    /// See [`PreparedRequest::restore`](crate::PreparedRequest::restore).
+    #[error(
+        "the restored attempt was not ordered, but its process may have signed a later one; \
+         read the state to learn whether the request took effect"
+    )]
+    AttemptNotOrdered,
     /// The Tokio runtime of the [`Client`](crate::Client) shut down during the call.
     #[error("the client's runtime has shut down")]
     Stopped,

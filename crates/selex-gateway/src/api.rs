@@ -52,6 +52,11 @@ pub trait Api: 'static {
         None
     }
 
+    /// Returns whether release 0.1 had different payloads for operations that equal `operation` now.
+    fn has_several_original_forms(_operation: &Self::Operation) -> bool {
+        false
+    }
+
     /// Returns whether `reply` says that a write was declined, and so changed nothing.
     fn is_rejected(_reply: &Self::Reply) -> bool {
         false

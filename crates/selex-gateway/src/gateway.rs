@@ -101,7 +101,7 @@ impl Gateway {
         caller: &Caller,
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
-        let idempotency_key = key.map(|key| parse_padded_key(key, caller)).transpose()?;
+        let idempotency_key = key.map(|key| parse_padded_key(key, caller)).transpose();
         let payload = encode_for_cluster::<A>(&mut operation, &self.directory)
             .map_err(|cause| ErrorCode::Invalid.with_message(cause).widen_to_key(key.is_some()))?;
         let timeout = context.timeout.saturating_sub(context.started_at.elapsed());
@@ -110,7 +110,8 @@ impl Gateway {
         {
             return Ok(response);
         }
-        let options = RequestOptions { idempotency_key, ..Default::default() };
+        // Release 0.1 accepted keys that are invalid now.
+        let options = RequestOptions { idempotency_key: idempotency_key?, ..Default::default() };
         let request = match A::is_write(&operation) {
             true => self.identity.prepare_write(payload.clone(), options, Instant::now()),
             false => self.identity.prepare_request_with(payload.clone(), options),
@@ -140,11 +141,11 @@ impl Gateway {
     ) -> Option<JsonResponse> {
         let started_at = Instant::now();
         // Only the cluster's time shows whether a record has expired.
-        let record = loop {
+        let records = loop {
             let time = self.client.get_cluster_time();
-            let record = self.stored_keys.find_record(key.as_bytes(), time)?;
-            if time.is_some() {
-                break record;
+            let records = self.stored_keys.list_records(key.as_bytes(), time);
+            if time.is_some() || records.is_empty() {
+                break records;
             }
             if started_at.elapsed() >= timeout {
                 let cause = "fewer than 2f + 1 replicas are serving".into();
@@ -156,21 +157,35 @@ impl Gateway {
             }
             tokio::time::sleep(CLUSTER_TIME_POLL_INTERVAL).await;
         };
+        if records.is_empty() {
+            return None;
+        }
         let payload = A::encode_original_operation(operation);
-        let Some(payload) =
-            payload.filter(|bytes| Digest::of_bytes(bytes) == record.payload_digest)
-        else {
-            let message = "this Idempotency-Key was used for a different operation";
-            return Some(ErrorCode::IdempotencyConflict.with_message(message).into());
+        let digest = payload.as_deref().map(Digest::of_bytes);
+        // Release 0.1 may have used equivalent keys for several operations.
+        let (matching, others): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|record| Some(record.payload_digest) == digest);
+        for record in matching {
+            let request = match &record.progress {
+                Progress::Settled(response) => return Some(response.clone()),
+                Progress::Prepared(request) => request,
+            };
+            let timeout = timeout.saturating_sub(started_at.elapsed());
+            let result =
+                self.stored_keys.resolve_request(record, request, &self.client, timeout).await;
+            if let Some((result, payload)) = result.zip(payload.as_ref()) {
+                return Some(JsonResponse::from_result::<A>(operation, payload, result));
+            }
+        }
+        let error = match payload.is_some() && !A::has_several_original_forms(operation) {
+            true => ErrorCode::IdempotencyConflict
+                .with_message("this Idempotency-Key was used for a different operation"),
+            false => ErrorCode::OutcomeUnknown.with_message(
+                "outcome unknown: release 0.1 may have applied this operation with this \
+                 Idempotency-Key in another notation; repeat it exactly as it was first sent",
+            ),
         };
-        let request = match &record.progress {
-            Progress::Settled(response) => return Some(response.clone()),
-            Progress::Prepared(request) => request,
-        };
-        let timeout = timeout.saturating_sub(started_at.elapsed());
-        let result =
-            self.stored_keys.resolve_request(record, request, &self.client, timeout).await?;
-        Some(JsonResponse::from_result::<A>(operation, &payload, result))
+        (!others.is_empty()).then(|| error.into())
     }
 }
 
@@ -249,8 +264,12 @@ fn parse_padded_key(value: &HeaderValue, caller: &Caller) -> Result<IdempotencyK
 }
 
 fn parse_key(value: &[u8]) -> Result<IdempotencyKey, ErrorBody> {
-    // HTTP libraries send text as UTF-8 or as Latin-1. Bytes that are valid as both name one key.
+    IdempotencyKey::parse(&decode_key(value))
+        .map_err(|cause| ErrorCode::Invalid.with_message(cause))
+}
+
+/// HTTP libraries send text as UTF-8 or as Latin-1. Bytes that are valid as both name one key.
+pub(crate) fn decode_key(value: &[u8]) -> String {
     let decode_latin1 = |_| value.iter().copied().map(char::from).collect();
-    let text = String::from_utf8(value.into()).unwrap_or_else(decode_latin1);
-    IdempotencyKey::parse(&text).map_err(|cause| ErrorCode::Invalid.with_message(cause))
+    String::from_utf8(value.into()).unwrap_or_else(decode_latin1)
 }

@@ -17,13 +17,17 @@ use borsh::BorshDeserialize;
 use selex_client::{Accepted, CallError, CallResult, Client, PreparedRequest, Rejection};
 use selex_config::SourceCluster;
 use selex_types::{
-    ClientId, ClusterId, Digest, Request, RequestResult, Sequence, Timestamp, decode, encode,
+    ClientId, ClusterId, Digest, IdempotencyKey, Request, RequestResult, Sequence, Timestamp,
+    decode, encode,
 };
 
 use crate::StartError;
+use crate::gateway::decode_key;
 use crate::response::JsonResponse;
 
 const VERSION: u8 = 1;
+/// The longest header value that release 0.1 accepted.
+const MAX_KEY_BYTES: usize = 255;
 /// Marks the start of a batch, so that intact batches can be found behind a damaged one.
 const MAGIC: &[u8; 4] = b"sxik";
 
@@ -172,9 +176,25 @@ impl StoredKeys {
         })
     }
 
+    /// Returns the records of the header value `key`, and then those of the other values that name
+    /// the same key now. Release 0.1 compared their bytes.
+    pub fn list_records(&self, key: &[u8], cluster_time: Option<Timestamp>) -> Vec<&Record> {
+        if self.records.is_empty() {
+            return Vec::new();
+        }
+        // The Latin-1 encodings of these texts include the UTF-8 encoding of each.
+        let texts = IdempotencyKey::list_equivalent_texts(&decode_key(key), MAX_KEY_BYTES);
+        let encode_latin1 = |text: &String| -> Option<Vec<u8>> {
+            text.chars().map(|character| character.try_into().ok()).collect()
+        };
+        let other_values = texts.iter().filter_map(encode_latin1).filter(|value| value != key);
+        let values = std::iter::once(key.to_vec()).chain(other_values);
+        values.filter_map(|value| self.find_record(&value, cluster_time)).collect()
+    }
+
     /// Returns the record of `key`, unless its retention has passed at `cluster_time`. That time is
     /// immune to steps of this machine's clock. A key whose effect a restore has lost has no record.
-    pub fn find_record(&self, key: &[u8], cluster_time: Option<Timestamp>) -> Option<&Record> {
+    fn find_record(&self, key: &[u8], cluster_time: Option<Timestamp>) -> Option<&Record> {
         let (cluster, client) = self.scope;
         let find_in_cluster = |cluster: ClusterId| {
             self.records.get(&Digest::of_value("selex idempotency key", &(cluster, client, key)))
@@ -264,6 +284,25 @@ mod tests {
             let scope = (ClusterId([2; 16]), SCOPE.1);
             let keys = StoredKeys::load(directory.path(), scope, &sources, Duration::MAX).unwrap();
             assert_eq!(keys.find_record(b"a", None).is_some(), is_found);
+        }
+    }
+
+    #[test]
+    fn key_is_found_in_other_quotes_and_encodings() {
+        let values: [&[u8]; 6] = [
+            b"\\\xe9",
+            "\\é".as_bytes(),
+            "\\Ã©".as_bytes(),
+            b"\"\\\\\xe9\"",
+            r#""\\é""#.as_bytes(),
+            r#""\"\\\\é\"""#.as_bytes(),
+        ];
+        for stored in values {
+            let directory = tempfile::tempdir().unwrap();
+            std::fs::write(directory.path().join("0.keys"), encode_batch(stored, 1)).unwrap();
+            let keys = StoredKeys::load(directory.path(), SCOPE, &[], Duration::MAX).unwrap();
+            assert_eq!(values.map(|value| keys.list_records(value, None).len()), [1; 6]);
+            assert!(keys.list_records(b"\\e", None).is_empty());
         }
     }
 

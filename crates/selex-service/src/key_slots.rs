@@ -51,7 +51,7 @@ pub(crate) struct KeySlots {
     primary: Slot,
     /// Replaces `primary` under [`Revision::R2`] while the scope is absent.
     fallback: Option<Slot>,
-    /// The `primary` and the `fallback` of [`IdempotencyKey::get_scoped_alias`].
+    /// The `primary` and the `fallback` of [`IdempotencyKey::get_alias`].
     alias_slots: [Option<Slot>; 2],
     /// See [`IdempotencyKey::split_prefix_alias`].
     prefix_alias: Option<IdempotencyKey>,
@@ -89,7 +89,7 @@ impl KeySlots {
         let primary =
             create_slot(scope.map_or(client_table, |scope| ObjectId::table(scope, digest)));
         let fallback = scope.map(|_| create_slot(client_table));
-        let alias = key.get_scoped_alias().filter(|_| revision >= Revision::R3);
+        let alias = key.get_alias().filter(|_| revision >= Revision::R3);
         let alias = alias.map(|alias| Self::new(plan, client, alias, Revision::R2));
         let alias_slots = alias.map_or([None; 2], |slots| [Some(slots.primary), slots.fallback]);
         Self { client, key, revision, index, primary, fallback, alias_slots, prefix_alias }
@@ -97,13 +97,19 @@ impl KeySlots {
 
     /// Iterates over the slots in which an earlier use may be, in the order of their precedence.
     pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
-        // An earlier release may have executed a request for the alias and one for the key.
-        (self.alias_slots.into_iter().flatten())
+        // An earlier release may have executed a request for the alias and one for the key. Release
+        // 0.3 stored a result under a quoted alias only for a text with further quotes.
+        let (early_slots, late_slots) = match self.key.get_scoped_alias() {
+            Some(_) => (self.alias_slots, [None; 2]),
+            None => ([None; 2], self.alias_slots),
+        };
+        (early_slots.into_iter().flatten())
             .chain(self.iter_sharded_slots(self.key.get_alias()))
             .chain(self.iter_writable_slots())
             .chain(self.iter_sharded_slots(Some(self.key)))
             .chain(self.iter_prefix_slots())
             .chain(self.index)
+            .chain(late_slots.into_iter().flatten())
     }
 
     /// Iterates over the slots of whose key only [`IdempotencyKey::PREFIX_BYTES`] are known.

@@ -680,10 +680,26 @@ fn reply_in_the_index_confirms_no_write_of_an_omitted_object() {
 #[test]
 #[should_panic(expected = "the write applied twice")]
 fn key_that_release_0_3_stored_with_padding_is_found_without_it() {
+    assert_eq!(count_effects(Revision::R2, "a ", "a"), 1, "the write applied twice");
+}
+
+/// Returns how often a write applies if a release stored its key as `stored`, and it is repeated as `repeated`.
+fn count_effects(revision: Revision, stored: &str, repeated: &str) -> usize {
     let mut server = Server::new(ObjectId(1), 1);
-    server.context.revision = Revision::R2;
-    server.call(Digest::of_value("selex idempotency key", &"a "), b"a").unwrap();
+    server.context.revision = revision;
+    server.call(Digest::of_value("selex idempotency key", &stored), b"a").unwrap();
     server.context.revision = Revision::CURRENT;
-    drop(server.call(IdempotencyKey::from_text("a").0, b"a"));
-    assert_eq!(server.count_appended_bytes(), 1, "the write applied twice");
+    drop(server.call(IdempotencyKey::from_text(repeated).0, b"a"));
+    server.count_appended_bytes()
+}
+
+#[test]
+fn key_that_release_0_3_stored_with_quotes_is_found_with_them() {
+    assert_eq!(count_effects(Revision::R2, "\"a\"", "\"a\""), 1, "the write applied twice");
+}
+
+#[test]
+#[should_panic(expected = "the write applied twice")]
+fn key_that_a_release_stored_with_quotes_is_found_without_them() {
+    assert_eq!(count_effects(Revision::R1, "\"a\"", "a"), 1, "the write applied twice");
 }

@@ -1,5 +1,6 @@
 //! The name that a caller gives to one intended effect.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -67,6 +68,21 @@ impl IdempotencyKey {
         }
     }
 
+    /// Lists the texts of at most `max_length` characters that name the same key as `text` and have
+    /// no padding: the key in each number of quotes, and encoded each number of times.
+    pub fn list_equivalent_texts(text: &str, max_length: usize) -> Vec<String> {
+        let is_short = |text: &String| text.chars().count() <= max_length;
+        let encode_again =
+            |text: &String| (!text.is_ascii()).then(|| text.bytes().map(char::from).collect());
+        let add_quotes = |text: &String| {
+            Some(format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")))
+        };
+        successors(Some(normalize_text(text)), encode_again)
+            .take_while(is_short)
+            .flat_map(|text| successors(Some(text), add_quotes).take_while(is_short))
+            .collect()
+    }
+
     /// Returns the number that selects the key's table.
     pub fn get_shard(self) -> u8 {
         self.0.0[SHARD_INDEX]
@@ -77,7 +93,7 @@ impl IdempotencyKey {
         self.find_alias(AliasKind::Quoted).or(self.get_scoped_alias())
     }
 
-    /// Returns another key under which a growing table may have this one's result.
+    /// Returns another key under which release 0.3 stored the result of this very text.
     pub fn get_scoped_alias(self) -> Option<Self> {
         self.find_alias(AliasKind::Unnormalized)
     }

@@ -2,6 +2,7 @@
 
 mod request;
 mod reuse;
+mod sends;
 mod session;
 
 use std::collections::VecDeque;

@@ -12,6 +12,7 @@ use selex_types::{
     RequestOptions, RequestTerms, Timestamp, decode, encode,
 };
 
+use super::sends::Sends;
 use super::session::{CallGuard, Session};
 use super::{Identity, ReuseGuard};
 use crate::tracker::FlowId;
@@ -56,6 +57,7 @@ struct Prepared {
     is_key_expired: AtomicBool,
     /// The same command in a new session, once that cannot give it a second effect.
     successor: OnceLock<PreparedRequest>,
+    sends: Sends,
 }
 
 /// What attempts are signed from.
@@ -114,7 +116,8 @@ impl PreparedRequest {
     }
 
     /// Wraps the last attempt that an earlier process signed, to learn the request's outcome. It
-    /// keeps its deadline.
+    /// keeps its deadline. If it was not ordered, the outcome is unknown: a call signs further
+    /// attempts, also in other sessions, without notice to its caller.
     pub fn restore(request: Request) -> Self {
         let attempt = Mutex::new(Some(Attempt::new(request)));
         Self(Arc::new(Prepared { attempt, was_sent: true.into(), ..Prepared::default() }))
@@ -252,6 +255,10 @@ impl PreparedRequest {
     /// another thread, or a delay there makes the identity leave the request's session.
     pub fn start_call(&self) -> Option<CallGuard> {
         self.0.contents.as_ref().map(|contents| contents.session.start_call(contents.number))
+    }
+
+    pub(crate) fn get_sends(&self) -> &Sends {
+        &self.0.sends
     }
 
     /// Records that f + 1 replicas have refused the request for the reply quota.

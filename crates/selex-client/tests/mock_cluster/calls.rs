@@ -1,4 +1,5 @@
 use std::collections::{BTreeSet, HashSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -263,6 +264,66 @@ async fn calls_that_move_together_after_a_long_wait_are_not_overloaded() {
     assert!(futures::poll!(&mut calls).is_pending());
     tokio::time::sleep(LONG_TIMEOUT / 7).await;
     assert_eq!(calls.await.into_iter().find_map(Result::err), None);
+}
+
+#[tokio::test]
+async fn request_that_a_concurrent_call_moves_is_not_resolved_as_final() {
+    for answer in [Answer::SessionClosed, Answer::NumberReused] {
+        let mut first_session = None;
+        let cluster = MockCluster::start(move |_, message| {
+            let Submit(request, _) = message else { return Response::Nothing };
+            let session = request.body.id.session;
+            match *first_session.get_or_insert(session) == session {
+                true => Response::Answers(vec![answer.clone()]),
+                false => reply_with("right"),
+            }
+        })
+        .await;
+        cluster.wait_for_cluster_time().await;
+        let request = cluster.identity.prepare_request("payload".into());
+        request.sign_attempt(get_cluster_time(), LONG_TIMEOUT);
+        let mut resolving = pin!(cluster.client.resolve_request(&request, LONG_TIMEOUT));
+        assert!(futures::poll!(&mut resolving).is_pending());
+        // The send ends before the other call reads its result.
+        cluster.client.send_request(&request, LONG_TIMEOUT).await.unwrap();
+        let error = resolving.await.unwrap_err();
+        assert!(!error.is_final(), "{error}");
+        cluster.client.resolve_request(&request, LONG_TIMEOUT).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn unsent_request_expires_only_once_no_other_call_can_send_it() {
+    let cluster = MockCluster::start(|_, _| reply_with("right")).await;
+    cluster.replicas[..2].iter().for_each(|replica| replica.abort());
+    let (client, request) = (&cluster.client, cluster.identity.prepare_request("payload".into()));
+    let mut sending = Box::pin(client.send_request(&request, Duration::MAX));
+    assert!(futures::poll!(&mut sending).is_pending());
+    let check_errors = async |is_final| {
+        let sent = client.send_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+        let resolved = client.resolve_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+        assert_eq!([sent.is_final(), resolved.is_final()], [is_final; 2], "{sent}; {resolved}");
+    };
+    check_errors(false).await;
+    drop(sending);
+    check_errors(true).await;
+}
+
+#[tokio::test]
+async fn restored_attempt_that_was_not_ordered_has_an_unknown_outcome() {
+    for response in [
+        || Response::Nothing,
+        || Response::Refusal(Refusal::Unauthorized),
+        || Response::Answers(vec![Answer::NumberReused]),
+    ] {
+        let cluster = MockCluster::start(move |_, message| expire_or(message, response())).await;
+        let request = cluster.identity.prepare_request("payload".into());
+        request.sign_attempt(get_cluster_time(), SHORT_TIMEOUT);
+        let restored = PreparedRequest::restore(request.get_attempt().unwrap());
+        let expected = Err(Uncertainty::AttemptNotOrdered.into());
+        assert_eq!(cluster.client.resolve_request(&restored, LONG_TIMEOUT).await, expected);
+        assert_eq!(cluster.client.send_request(&restored, LONG_TIMEOUT).await, expected);
+    }
 }
 
 fn create_keyed_options() -> RequestOptions {

@@ -115,6 +115,13 @@ fn key_that_the_old_gateway_stored_has_no_second_effect() {
     let (status, reply) = post_deposit(1000);
     assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
     assert_eq!(post_deposit(1001).0, 409);
+    let mut deposit =
+        serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": 1000});
+    let (status, reply) =
+        gateway.post_operation(&deposit, &[("Idempotency-Key", "\"deposit-17\"")]);
+    assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
+    deposit["amount"] = "1000.0".into();
+    assert_eq!(gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")]).0, 504);
     assert_eq!(
         workspace.call_operation("get_margin 3")["margin"]["collateral"],
         expected["margin"]["collateral"]

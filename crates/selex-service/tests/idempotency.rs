@@ -703,3 +703,9 @@ fn key_that_release_0_3_stored_with_quotes_is_found_with_them() {
 fn key_that_a_release_stored_with_quotes_is_found_without_them() {
     assert_eq!(count_effects(Revision::R1, "\"a\"", "a"), 1, "the write applied twice");
 }
+
+#[test]
+#[should_panic(expected = "the key has 0 characters")]
+fn key_of_two_quotes_that_release_0_2_accepted_can_be_repeated() {
+    assert!(IdempotencyKey::parse("\"\"").is_ok(), "the key has 0 characters");
+}

@@ -49,6 +49,9 @@ Six seeds now lose 0 to 138 of 6,000 calls instead of 42 to 1,257. This was meas
 
 ## Slow logs with overloaded links
 
+The fix below caused [window-1](window-1-throttled-long-links.md) and was undone, except for the longer base delay and the floor of the view timeout. The numbers here and in the next section
+were measured with it.
+
 **Symptom.** With writes of 400 ms, links of 1 Mbit/s and a backlog of 6,000 calls with timeouts of 90 s, four of twelve seeds had no result for 27 to 42 s. The other eight had gaps of 5.3 to 9.5 s.
 Unless stated, the simulated measurements from here on set `max_disk_delay` to zero. The tests keep its default.
 
@@ -97,6 +100,7 @@ So results pause for five or six writes, and never stop. Up to 800 ms the median
 ## Still open
 
 - `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` remains an expected failure.
+- `backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded` is one again. Twelve seeds accept every call, with gaps of 5.1 to 8.1 s.
 - With writes of 1.6 s, only about 50 requests per second are ordered. The cause of that is not fully known.
 - `results_continue_while_logs_are_slow_and_links_are_overloaded` remains one too. Requests are ordered throughout, but a result needs over 3 s, and a pool serves its oldest calls first.
   Those are near their timeout of 5 s, so about 6,000 calls in a row can fail. Admission estimates the wait from the executors' speed, and misses that the links are the bottleneck.

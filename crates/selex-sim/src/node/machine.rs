@@ -62,6 +62,11 @@ impl Cluster {
         self.link_speeds.insert(replica, bytes_per_second);
     }
 
+    /// Replaces `Hardware::one_way_delay` for later messages.
+    pub fn set_one_way_delay(&mut self, delay: Duration) {
+        self.options.hardware.one_way_delay = delay;
+    }
+
     /// Multiplies the duration of a correct replica's executions by `factor`, but not their CPU time,
     /// as other programs on its cores do.
     pub fn set_execution_slowdown(&mut self, replica: ReplicaId, factor: u32) {

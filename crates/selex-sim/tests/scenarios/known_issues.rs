@@ -1,6 +1,6 @@
 //! Open bugs. Each test asserts the correct behavior, and expects that assertion to fail.
 
-use selex_sim::{Damage, Hardware, Operation};
+use selex_sim::{AgreementKind, Damage, Hardware, Operation};
 use selex_types::{AccessMode, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
@@ -104,4 +104,27 @@ fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
 #[should_panic(expected = "calls in a row failed")]
 fn results_continue_while_logs_are_slow_and_links_are_overloaded() {
     assert_results_continue_on_overloaded_links(400 * MILLISECOND);
+}
+
+/// See journal/window-1-throttled-long-links.md.
+#[test]
+#[should_panic(expected = "no result for")]
+fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() {
+    for seed in 1..=3 {
+        let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
+        let agreement = AgreementKind::Simplex;
+        let options = Options { seed, agreement, hardware, object_count: 1000, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.run_for(3 * SECOND);
+        cluster.shorten_attempts(CLIENT);
+        delay_log_writes(&mut cluster, 400 * MILLISECOND);
+        // The links carry about 100 calls per second.
+        let (calls, _) = send_calls(&mut cluster, 6000, SECOND / 400, 90 * SECOND);
+        let mut times: Vec<_> =
+            calls.iter().filter_map(|call| Some(call.accepted.as_ref()?.1)).collect();
+        times.sort_unstable();
+        let gap = times.windows(2).map(|pair| pair[1].duration_since(pair[0])).max().unwrap();
+        assert_eq!(times.len(), calls.len());
+        assert!(gap < 5 * SECOND, "no result for {gap:?} with seed {seed}");
+    }
 }

@@ -21,15 +21,14 @@ pub(crate) fn delay_log_writes(cluster: &mut Cluster, log_write_delay: Duration)
     cluster.run_for(30 * log_write_delay);
 }
 
-/// Sends `call_count` writes, one per `interval`, and waits for `timeout`. Returns them, and the first
-/// sampled status that was not serving.
-pub(crate) fn send_calls(
+/// Sends `call_count` writes, one per `interval`. Returns the first sampled status that was not serving.
+pub(crate) fn start_calls(
     cluster: &mut Cluster,
     call_count: u64,
     interval: Duration,
     timeout: Duration,
-) -> (&[Submission], Option<Health>) {
-    let (first, mut outage) = (cluster.get_submissions().len(), None);
+) -> Option<Health> {
+    let mut outage = None;
     for index in 0..call_count {
         let operation = Operation { cost_us: 100, ..Operation::write(ObjectId(index % 1000)) };
         let request = cluster.prepare_operation(CLIENT, operation, Default::default());
@@ -40,6 +39,18 @@ pub(crate) fn send_calls(
             outage = outage.or((!health.is_serving()).then_some(health));
         }
     }
+    outage
+}
+
+/// Runs [`start_calls`] and waits for `timeout`. Returns the calls, and that function's result.
+pub(crate) fn send_calls(
+    cluster: &mut Cluster,
+    call_count: u64,
+    interval: Duration,
+    timeout: Duration,
+) -> (&[Submission], Option<Health>) {
+    let first = cluster.get_submissions().len();
+    let outage = start_calls(cluster, call_count, interval, timeout);
     cluster.run_for(timeout);
     (&cluster.get_submissions()[first..], outage)
 }
@@ -246,26 +257,5 @@ fn blocks_that_wait_for_log_writes_leave_the_byte_window_open() {
         delay_log_writes(&mut cluster, 400 * MILLISECOND);
         let failure_count = count_failed_calls(&mut cluster, 6000, SECOND / 400, 5 * SECOND);
         assert!(failure_count < 300, "{failure_count} of 6000 calls failed");
-    }
-}
-
-#[test]
-fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() {
-    for seed in 1..=3 {
-        let hardware = Hardware { link_bytes_per_second: 125_000, ..Hardware::UNLIMITED };
-        let agreement = AgreementKind::Simplex;
-        let options = Options { seed, agreement, hardware, object_count: 1000, ..Options::new(1) };
-        let mut cluster = Cluster::start(options);
-        cluster.run_for(3 * SECOND);
-        cluster.shorten_attempts(CLIENT);
-        delay_log_writes(&mut cluster, 400 * MILLISECOND);
-        // The links carry about 100 calls per second.
-        let (calls, _) = send_calls(&mut cluster, 6000, SECOND / 400, 90 * SECOND);
-        let mut times: Vec<_> =
-            calls.iter().filter_map(|call| Some(call.accepted.as_ref()?.1)).collect();
-        times.sort_unstable();
-        let gap = times.windows(2).map(|pair| pair[1].duration_since(pair[0])).max().unwrap();
-        assert!(gap < 5 * SECOND, "no result for {gap:?} with seed {seed}");
-        assert_eq!(times.len(), calls.len());
     }
 }

@@ -8,8 +8,7 @@
 //! the base delay, and only the excess over it counts as queueing.
 //!
 //! Acknowledgements wait for no log write, so they tell slow logs from slow links. The least limit
-//! applies only to unacknowledged blocks, and shrinks while acknowledgements wait in a link's queue. The
-//! base delay then includes that queue, so it must not raise the limit on unacknowledged blocks.
+//! applies only to unacknowledged blocks, and shrinks while acknowledgements wait in a link's queue.
 
 use std::time::Duration;
 
@@ -74,16 +73,14 @@ impl ByteWindow {
         self.updated_at = now;
     }
 
-    /// `peer_bytes` is the size of the unapplied blocks that other replicas have proposed. Under their
-    /// load, a short `round_trip` does not show that this replica's link would carry it.
-    pub fn record_round_trip(&mut self, round_trip: Duration, peer_bytes: usize) {
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
         let base = self.base_round_trip.get_or_insert(round_trip);
         *base = round_trip.min(*base + BASE_ROUND_TRIP_STEP);
-        if round_trip > *base + MAX_LINK_QUEUE_DELAY {
-            self.reduction_bytes = INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES);
-        } else if peer_bytes < self.get_least_bytes() / 2 {
-            self.reduction_bytes = self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES);
-        }
+        self.reduction_bytes = if round_trip > *base + MAX_LINK_QUEUE_DELAY {
+            INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES)
+        } else {
+            self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES)
+        };
     }
 
     fn get_least_bytes(&self) -> usize {
@@ -100,16 +97,7 @@ impl ByteWindow {
         let limit_bytes = self.get_limit_bytes(now);
         let open_link_bytes =
             limit_bytes.min(self.get_least_bytes()).saturating_sub(unacknowledged_bytes);
-        let open_bytes = limit_bytes.saturating_sub(unapplied_bytes).max(open_link_bytes);
-        if self.reduction_bytes == 0 {
-            return open_bytes;
-        }
-        // The limit holds the final bytes of one decay time, which the link cannot carry in one burst.
-        let share = DECAY_TIME.div_duration_f64(self.get_decay_time());
-        let link_bytes = self.get_least_bytes().max((limit_bytes as f64 * share) as usize);
-        let open_bytes = open_bytes.min(link_bytes.saturating_sub(unacknowledged_bytes));
-        // Each block uses one of the few views that may be proposed ahead.
-        if open_bytes < MIN_BYTES / 2 { 0 } else { open_bytes }
+        limit_bytes.saturating_sub(unapplied_bytes).max(open_link_bytes)
     }
 
     fn get_limit_bytes(&self, now: LocalTime) -> usize {

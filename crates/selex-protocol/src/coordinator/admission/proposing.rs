@@ -239,9 +239,7 @@ impl Admission {
 
     /// Records how long a quorum took to acknowledge this replica's frames.
     pub fn record_round_trip(&mut self, round_trip: Duration) {
-        let peer_blocks = self.unapplied_blocks.iter().filter(|block| block.proposed_at.is_none());
-        let peer_bytes = peer_blocks.map(|block| block.payload.len()).sum();
-        self.byte_window.record_round_trip(round_trip, peer_bytes);
+        self.byte_window.record_round_trip(round_trip);
     }
 
     /// Every replica calls this for each final block, so that a new leader keeps the limit.

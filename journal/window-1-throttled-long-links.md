@@ -1,0 +1,34 @@
+# window-1: a short congestion or pause throttled ordering on long links
+
+**Found by** a model tester of recent fixes, as a regression of the [fix for slow logs with overloaded links](liars-2-byte-window-with-slow-logs.md#slow-logs-with-overloaded-links) (0e3ffc4b).
+
+**Symptom.** With 300 ms one way and 400 deposits per second, half of the calls still failed 20 to 60 s after a congestion of 4 s. A pause of all replicas, or a rise of the delay from 1 to 300 ms, could have the
+same effect. No value was wrong.
+
+**Cause.** After a late acknowledgement, unacknowledged blocks could have only the final bytes of one second. An acknowledgement takes the round trip plus up to 250 ms, here 0.85 s, and late blocks count less,
+so that limit could not grow. It applied until the least limit had recovered, which under load happened only in a replica's own terms.
+
+**Fix.** 0e3ffc4b is undone: there is no such limit, and every timely acknowledgement restores the least limit.
+
+**Test.** The three tests in `long_links.rs`. Before the fix, 872 to 5,235 of their 6,000 calls failed. On real processes on a busy machine, the tester's script and its control now pass, and three pauses
+fail no call. A congestion at 150 ms failed 274 of 39,180 calls instead of 9,297, and the rise of the delay 638, none of them after the first 30 s (one run each). The case of leads-13 has a longest gap of 3 s.
+
+**Cost.** With log writes of 400 ms and overloaded links of 1 Mbit/s, the longest gap between results is 5.1 to 8.1 s instead of 2.4 to 4.2 s (twelve seeds), and every call is still accepted.
+The gaps of 27 to 42 s that led to 0e3ffc4b did not return. `backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded` is an expected failure.
+
+**Failed attempts.** Each kept the limit, and raised its one second by three times a round trip. The backlog test requires gaps under 5 s.
+
+| Round trip | Longest gap in that test |
+|---|---|
+| The base round trip | 8.4 s with the first seed |
+| The base round trip, or zero after a late acknowledgement | Up to 6.1 s (eight seeds) |
+| The latest | Up to 6.0 s (six seeds) |
+| The latest without own blocks in flight | Up to 6.4 s (six seeds) |
+| The longer of that and the latest timely one | Up to 5.6 s (six seeds) |
+| The latest, or the base round trip if it was late | Up to 3.9 s (eight seeds). It was not pursued, since the next one is simpler and was as good on those seeds |
+| The latest, or zero if it was late | Up to 5.2 s (twelve seeds). The test failed after unrelated changes |
+
+The last one passed the tester's script on real processes. But after the rise of the delay, 203 to 977 calls failed, against 54 to 198 before 0e3ffc4b (four runs each). The 638 above shows that some of this may be noise. A longer route looks like a queue until
+the base round trip has followed it. Round trips alone did not tell the two apart; a limit that applies only while measured log writes are slow was not tried.
+
+**Lead.** After a rise from 1 to 600 ms, over half of the calls of the next minute failed, with that attempt and on the code before 0e3ffc4b (one run each). The cause was not examined.

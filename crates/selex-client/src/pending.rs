@@ -153,9 +153,6 @@ impl<S: ResultSender> Pending<S> {
     pub fn compute_lifetime(&self, waiter: &Waiter<S>, delay: Duration, now: Instant) -> Duration {
         let lifetime = scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at)
             .min(waiter.get_lifetime(now).unwrap_or_default());
-        if !self.request.is_reused() {
-            return lifetime;
-        }
         // Each caller knows only the age of its own call.
         let age = now.saturating_duration_since(waiter.get_start_time());
         lifetime.min(age.max(self.request.get_max_lifetime()))

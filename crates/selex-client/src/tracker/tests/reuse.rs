@@ -199,3 +199,22 @@ fn repeat_inherits_no_lifetime_from_cancelled_calls() {
         }
     }
 }
+
+#[test]
+fn repeat_of_a_prepared_request_inherits_no_lifetime_from_cancelled_calls() {
+    let mut fixture = Fixture::new();
+    fixture.identity.shorten_attempts();
+    let request = fixture.identity.prepare_request("deposit".into());
+    request.sign_attempt(fixture.tracker.get_cluster_time(fixture.now).unwrap(), SECOND);
+    let digest = fixture.send_request(&request, 60 * SECOND);
+    fixture.advance_clock(10_000);
+    assert_eq!(fixture.send_request(&request, 60 * SECOND), digest);
+    let pending = &fixture.tracker.pending[&digest];
+    for (elapsed_s, expected_s) in [(0, [8, 1]), (3, [8, 3])] {
+        let now = fixture.now + elapsed_s * SECOND;
+        let lifetimes = [0, 1].map(|index| {
+            pending.compute_lifetime(&pending.waiters[index], 4 * SECOND, now).as_secs()
+        });
+        assert_eq!(lifetimes, expected_s, "{elapsed_s} s after the repeat");
+    }
+}

@@ -432,3 +432,40 @@ fn sessions_that_a_stolen_key_dated_ahead_do_not_block_the_next_key() {
     let answer = cluster.wait_for_answer(request).get_answer().cloned();
     assert!(matches!(answer, Some(Answer::Ordered { .. })), "the answer is {answer:?}");
 }
+
+/// Returns how many of 2,000 calls of a new session fail, after 150 batches of 12 reads. If
+/// `is_session_per_batch`, each batch has its own session, which never acknowledges its replies.
+fn count_failures_after_read_batches(is_session_per_batch: bool) -> usize {
+    let mut cluster = start_cluster(1);
+    let create_read = |index: u64| Operation {
+        max_reply_bytes: 4000,
+        cost_us: 100,
+        ..Operation::read(ObjectId(index % 40))
+    };
+    for index in 0..150 {
+        if is_session_per_batch {
+            cluster.open_session(CLIENT, create_client_key(CLIENT));
+        }
+        (0..12).for_each(|_| _ = cluster.submit_operation(CLIENT, create_read(index)));
+        cluster.wait_for_all_answers();
+    }
+    cluster.shorten_attempts(CLIENT);
+    cluster.set_client_link_delay(100 * MILLISECOND);
+    let first_index = cluster.get_submissions().len();
+    for index in 0..2000 {
+        let request = cluster.prepare_operation(CLIENT, create_read(index), Default::default());
+        cluster.send_request(&request, 5 * SECOND);
+        cluster.run_for(SECOND / 200);
+    }
+    cluster.run_for(5 * SECOND);
+    crate::slow_ordering::count_errors(&cluster.get_submissions()[first_index..])
+}
+
+/// Shows the open bug of journal/overlap-1-ended-sessions-fill-the-quota.md.
+#[test]
+#[should_panic(expected = "calls failed after the sessions ended")]
+fn replies_of_ended_sessions_starve_no_active_session() {
+    assert_eq!(count_failures_after_read_batches(false), 0);
+    let failure_count = count_failures_after_read_batches(true);
+    assert!(failure_count == 0, "{failure_count} of 2000 calls failed after the sessions ended");
+}

@@ -267,6 +267,45 @@ fn replicas_that_know_a_loss_reject_no_write_that_others_execute_with_returned_c
     }
 }
 
+#[test]
+fn accepted_write_of_a_returned_object_is_not_rejected_after_a_second_loss() {
+    for (max_faults, lost) in [(1, OTHER_OBJECT), (1, OBJECT), (2, OTHER_OBJECT)] {
+        let mut cluster = start_seeded_cluster(max_faults, 1);
+        let replicas = cluster.get_replicas();
+        replicas.iter().for_each(|replica| cluster.back_up(replica));
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
+        cluster.run_for(SECOND);
+        replicas.iter().for_each(|replica| cluster.restore_object(replica, OBJECT));
+        cut_power(&mut cluster);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
+        let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+        cluster.call_operation(CLIENT, transfer).unwrap();
+        cluster.lose_object(lost);
+        cut_power(&mut cluster);
+        assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT]);
+    }
+}
+
+/// Shows journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
+#[test]
+#[should_panic(expected = "has no answer")]
+fn read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_restarted() {
+    let mut cluster = start_seeded_cluster(1, 1);
+    cluster.lose_object(OBJECT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+    cluster.wait_for_checkpoint();
+    let restarted = get_ranked(&cluster, 3..4);
+    restart_replicas(&mut cluster, restarted, DataLoss::None);
+    cluster.wait_until_ready(restarted);
+    cluster.run_for(5 * SECOND);
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[0], DataLoss::None);
+    let result = cluster.call_operation(CLIENT, Operation::read(OBJECT));
+    assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+    cluster.wait_for_checkpoint();
+}
+
 /// Denies its result in its votes.
 #[derive(Debug)]
 struct DeniedResult;

@@ -14,6 +14,7 @@ use selex_types::{
 };
 
 use super::{RequestTracker, StoredRequest};
+use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::{Action, Context, Outbox};
 
 /// The age at which a request is listed, and the least time between two listings.
@@ -71,7 +72,8 @@ impl VoteState {
             .retain(|&sequence, deadline| *deadline >= block_time || is_decided(sequence));
     }
 
-    /// Records that this replica executes no request on the lost `input` from `sequence` on.
+    /// Records that this replica has executed no request on the lost `input` from `sequence` on.
+    /// [`Self::unlist_returned_objects`] keeps that true.
     pub fn record_lost_input(&mut self, input: ObjectEntry, sequence: Sequence) {
         let lost_objects = &self.current.lost_objects;
         if !self.is_lost_before(input, sequence)
@@ -87,6 +89,30 @@ impl VoteState {
     pub fn is_lost_before(&self, input: ObjectEntry, sequence: Sequence) -> bool {
         let recorded = self.current.lost_objects.get(&input.object);
         recorded.is_some_and(|&(digest, first)| digest == input.digest && first <= sequence)
+    }
+
+    /// Forgets the losses that a result of `request` at `sequence` disproves, because copies have
+    /// returned. Returns whether the disk allows taking that result.
+    fn unlist_returned_objects(
+        &mut self,
+        outbox: &mut Outbox,
+        request: &PlannedRequest,
+        sequence: Sequence,
+    ) -> bool {
+        let mut is_listed = false;
+        for object in request.plan.accesses.iter().map(|access| access.object) {
+            let is_disproved = |state: &AbortVoteState| {
+                state.lost_objects.get(&object).is_some_and(|&(_, first)| first <= sequence)
+            };
+            if is_disproved(&self.current) {
+                self.current.lost_objects.remove(&object);
+            }
+            is_listed |= self.saving.iter().chain([&self.saved]).any(is_disproved);
+        }
+        if is_listed {
+            self.start_save(outbox);
+        }
+        !is_listed
     }
 
     pub fn remove_worker(&mut self, departed: WorkerId) {
@@ -162,10 +188,16 @@ impl RequestTracker {
             WorkerEvent::Executed { .. } | WorkerEvent::Speculated { .. } if is_waiting => true,
             WorkerEvent::Executed { sequence, is_imposed: false, .. } => {
                 !self.admit_result(context, outbox, sequence)
+                    || self.log.get(sequence).is_some_and(|stored| {
+                        !self.vote_state.unlist_returned_objects(outbox, &stored.request, sequence)
+                    })
             }
             // Its outputs are versions if the speculation was confirmed meanwhile.
-            WorkerEvent::Speculated { sequence, .. } => {
+            WorkerEvent::Speculated { id, sequence, .. } => {
                 !self.unlist_request(context, outbox, sequence)
+                    || self.speculations.find_request(id, sequence).is_some_and(|request| {
+                        !self.vote_state.unlist_returned_objects(outbox, request, sequence)
+                    })
             }
             _ => false,
         };

@@ -179,10 +179,12 @@ async fn check_other_replicas(
         let epoch = memberships.borrow_and_update().epoch;
         let status = client.get_cluster_status(STATUS_TIMEOUT).await;
         // Without `--force`, the unreachable replicas count as faulty below.
-        if arguments.force && status.epoch.is_none() {
+        let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
+        let reported_epochs = Vec::from_iter(reports.map(|report| report.epoch));
+        if arguments.force && !can_confirm_epoch(&reported_epochs, epoch, status.max_fault_count) {
             ensure!(
                 Instant::now() < deadline,
-                "fewer than f + 1 replicas reported the current members within --timeout; \
+                "too few replicas reported the current members within --timeout; \
                  see `selex status`, and repeat the command"
             );
             tokio::time::sleep(STATUS_RETRY_INTERVAL).await;
@@ -207,6 +209,13 @@ async fn check_other_replicas(
          faults; wait until `selex status` shows them as healthy, replace them first, or add --force"
     );
     Ok(Some(epoch))
+}
+
+/// Returns whether the answers would show a later epoch than `known_epoch`, although `max_fault_count`
+/// of them may be false or come from former members.
+fn can_confirm_epoch(reported_epochs: &[u64], known_epoch: u64, max_fault_count: usize) -> bool {
+    let is_disputed = reported_epochs.iter().any(|&epoch| epoch > known_epoch);
+    reported_epochs.len() > if is_disputed { 2 * max_fault_count } else { max_fault_count }
 }
 
 fn create_command(replica: ReplicaId, member: &Member, checked_epoch: Option<u64>) -> AdminCommand {
@@ -253,4 +262,17 @@ async fn wait_for_member(
         format!("no new epoch within {timeout:?}; repeat the command with the same --output")
     })?;
     Ok(membership?.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::can_confirm_epoch;
+
+    #[test]
+    fn former_member_confirms_no_epoch_against_a_current_one() {
+        assert!(!can_confirm_epoch(&[0], 0, 1));
+        assert!(!can_confirm_epoch(&[1, 0], 0, 1));
+        assert!(can_confirm_epoch(&[0, 0], 0, 1));
+        assert!(can_confirm_epoch(&[9, 0, 0], 0, 1));
+    }
 }

@@ -162,7 +162,7 @@ fn replacement_by_the_current_member_fails_each_time() {
 fn forced_replacement_creates_no_output_before_it_knows_the_current_members() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let command = "replace --replica 3 --output new --force --timeout 1";
-    workspace.assert_error(command, "fewer than f + 1 replicas reported the current members");
+    workspace.assert_error(command, "too few replicas reported the current members");
     assert!(!workspace.get_path("new").exists());
 }
 

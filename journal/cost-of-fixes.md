@@ -9,6 +9,11 @@ checked without a violation. Each cell lists the runs in order.
 | | Network bytes per request | 9,205, 9,254, 9,294 | 9,886, 9,867, 9,943 |
 | | Disk bytes per request | 14,463, 14,459, 14,579 | 15,715, 15,573, 15,737 |
 | | p50 / p99 in ms | 49/266, 49/303, 33/311 | 29/286, 49/276, 26/52 |
+| `trading_day`, 30 s, seed 9301, with 1/16 of the replies checked; b00ea3a7 | Network bytes per request | 9,115, 9,217, 9,445 | 9,711, 9,650, 9,873 |
+| | Disk bytes per request | 14,241, 14,542, 14,797 | 15,378, 15,391, 15,370 |
+| | Fetched bytes per request | 2,557, 2,351, 2,288 | 2,817, 2,757, 2,839 |
+| `three_liars`, seed 9301, with 1/16 of the replies checked; b00ea3a7 | Executions per request | 4.09, 4.11, 4.11 | 4.14, 4.14, 4.15 |
+| | Network bytes per request | 58,942, 59,638, 59,177 | 60,011, 59,256, 59,884 |
 | `peak`, seed 9102; 500ee50 | p50 / p99 in ms | 28/91, 29/72, 89/3,224 | 31/92, 111/316, 1,263/19,308 |
 | `peak`, seed 9202; 152c2e4 | p50 / p99 in ms | 29/50, 30/50, 27/48 | 29/49, 31/87, 31/58 |
 | `peak` at a load of 0.95, 15 s, seed 9103; b8af123 | Accepted per second | 1,553, 831, 1,549 | 1,525, 1,607, 1,648 |

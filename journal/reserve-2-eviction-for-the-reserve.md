@@ -8,6 +8,7 @@ The proof of an evicted session's gaps lowered that to 3,079 of about 245,000 re
 **Cause.** The reserve admitted 1.25 quotas, but eviction still began above one quota. Each request then evicted active sessions until the excess was gone, also the one with the backlog.
 
 **Fix.** From revision 3 on, both limits for evicting an active session are higher by the reserve. So only exempt requests can exceed them, as before the reserve.
+[overlap-1](overlap-1-ended-sessions-fill-the-quota.md) later merged and raised these limits.
 
 **Test.** `replies_in_the_reserve_displace_no_active_session` failed without it. On real processes with a debug build, four runs of that load had no unknown outcome, and neither had the control with 50 light sessions.
 Four runs with only this change reverted had 2,186 to 3,534 each.

@@ -461,11 +461,94 @@ fn count_failures_after_read_batches(is_session_per_batch: bool) -> usize {
     crate::slow_ordering::count_errors(&cluster.get_submissions()[first_index..])
 }
 
-/// Shows the open bug of journal/overlap-1-ended-sessions-fill-the-quota.md.
 #[test]
-#[should_panic(expected = "calls failed after the sessions ended")]
 fn replies_of_ended_sessions_starve_no_active_session() {
     assert_eq!(count_failures_after_read_batches(false), 0);
     let failure_count = count_failures_after_read_batches(true);
     assert!(failure_count == 0, "{failure_count} of 2000 calls failed after the sessions ended");
+}
+
+/// Sends `count` large writes in `session`, and returns how many are ordered within 0.5 s.
+fn count_ordered_large_writes(cluster: &mut Cluster, session: SessionId, count: u64) -> usize {
+    let requests = (0..count).map(|number| {
+        let body = create_large_write(cluster, session, number);
+        let request = cluster.submit_body(body);
+        cluster.run_for(5 * MILLISECOND);
+        request
+    });
+    let requests: Vec<_> = requests.collect();
+    cluster.run_for(SECOND / 2);
+    let answers = requests.into_iter().map(|request| cluster.get_submission(request).get_answer());
+    answers.filter(|answer| matches!(answer, Some(Answer::Ordered { .. }))).count()
+}
+
+/// The quota and its reserve hold 79 of these replies, and the largest discount is 63 more.
+#[test]
+fn backdated_sessions_get_a_bounded_discount() {
+    let mut cluster = start_cluster(1);
+    let sessions = (0..20).map(|index| SessionId(selex_types::limits::SESSION_ID_OFFSET + index));
+    let counts = sessions.map(|session| count_ordered_large_writes(&mut cluster, session, 20));
+    let nonexempt_count = counts.sum::<usize>() - 20;
+    assert!((130..=143).contains(&nonexempt_count), "{nonexempt_count} replies");
+}
+
+/// For 25 s, new sessions send 200 calls per second, `batch_size` each, and end. From `active_start_s` on,
+/// another sends 100 writes per second. Returns how many of those fail, and the first short-lived call.
+fn run_short_lived_sessions(
+    cluster: &mut Cluster,
+    batch_mode: AccessMode,
+    batch_size: u64,
+    active_start_s: u64,
+) -> (usize, selex_sim::RequestHandle) {
+    let create_operation = |mode, index: u64| Operation {
+        max_reply_bytes: 4000,
+        cost_us: 100,
+        ..Operation::new(mode, [ObjectId(index % 40)])
+    };
+    cluster.set_client_link_delay(100 * MILLISECOND);
+    // Their session opens with the first one that is sent.
+    let writes = (0..2500).map(|index| create_operation(AccessMode::Write, index));
+    let writes: Vec<_> =
+        writes.map(|write| cluster.prepare_operation(CLIENT, write, Default::default())).collect();
+    let (mut active_calls, mut batch_calls) = (Vec::new(), Vec::new());
+    for (index, write) in (0..).zip(writes) {
+        if index >= 100 * active_start_s {
+            active_calls.push(cluster.send_request(&write, 5 * SECOND));
+        }
+        if index % (batch_size / 2) == 0 {
+            cluster.open_session(CLIENT, create_client_key(CLIENT));
+            let batch =
+                (index..index + batch_size).map(|index| create_operation(batch_mode, index));
+            batch_calls.extend(batch.map(|operation| cluster.submit_operation(CLIENT, operation)));
+        }
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(4 * SECOND);
+    let answers = active_calls.into_iter().map(|call| cluster.get_submission(call).get_answer());
+    let failures = answers.filter(|answer| !matches!(answer, Some(Answer::Ordered { .. })));
+    (failures.count(), batch_calls[0])
+}
+
+#[test]
+fn short_lived_readers_starve_no_new_session() {
+    assert_eq!(run_short_lived_sessions(&mut start_cluster(1), AccessMode::Read, 20, 15).0, 0);
+}
+
+#[test]
+fn short_lived_writers_starve_no_older_session_and_keep_their_replies() {
+    let mut cluster = start_cluster(1);
+    let (failure_count, write) = run_short_lived_sessions(&mut cluster, AccessMode::Write, 20, 0);
+    assert_eq!(failure_count, 0);
+    let expected = cluster.get_submission(write).get_result().clone();
+    cluster.resubmit_request(write);
+    assert_eq!(*cluster.wait_for_answer(write).get_result(), expected);
+}
+
+/// Shows the open part of journal/overlap-1-ended-sessions-fill-the-quota.md.
+#[test]
+#[should_panic(expected = "calls of the new session failed")]
+fn short_lived_writers_starve_no_new_session() {
+    let (failure_count, _) =
+        run_short_lived_sessions(&mut start_cluster(1), AccessMode::Write, 100, 20);
+    assert!(failure_count == 0, "{failure_count} of 500 calls of the new session failed");
 }

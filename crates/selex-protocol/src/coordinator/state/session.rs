@@ -7,16 +7,17 @@
 //! known. Block time never decreases, so a request that was not ordered by its deadline never is.
 
 mod eviction;
+mod reserve;
 
 use std::time::Duration;
 
 use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{
     Answer, ClientRecord, Command, Digest, Refusal, RequestBody, RequestId, RequestNumber,
-    ResultSlot, RetainedReply, Revision, Sequence, Session, SessionRules, Timestamp,
+    ResultSlot, RetainedReply, Revision, Sequence, Session, SessionId, SessionRules, Timestamp,
 };
 
-use self::eviction::{Evictor, answer_below_floor, sum_reserved_bytes};
+use self::eviction::{Evictor, answer_below_floor};
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
@@ -130,9 +131,14 @@ fn is_premature(rules: &SessionRules, body: &RequestBody, time: Timestamp) -> bo
     let Some(deadline) = body.get_deadline() else {
         return Timestamp(body.id.session.0) > time + MAX_LEGACY_SESSION_LEAD;
     };
-    let opened_at = Timestamp(body.id.session.0.saturating_sub(SESSION_ID_OFFSET));
+    let opened_at = get_opening_time(body.id.session);
     deadline.max(opened_at) > time + Duration::from_millis(rules.max_lead_ms.into())
         || (body.get_revision() >= Revision::R3 && opened_at > time + MAX_SESSION_LEAD)
+}
+
+/// Returns the block time at which the client claims to have opened `session`.
+fn get_opening_time(session: SessionId) -> Timestamp {
+    Timestamp(session.0.saturating_sub(SESSION_ID_OFFSET))
 }
 
 /// Returns false for a read with a large reply. Retained replies are part of every checkpoint until
@@ -166,9 +172,10 @@ pub(super) fn record_request(
     let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());
     let evictor = Evictor { rules, current: body.id.session, quota, required_bytes, time };
     let is_within_reserve = |record: &ClientRecord| {
-        let retained_bytes = sum_reserved_bytes(record);
+        let session_age = time.duration_since(get_opening_time(body.id.session));
+        let charged_bytes = reserve::sum_charged_bytes(rules, record, session_age, time);
         body.get_revision() >= Revision::R3
-            && SessionRules::is_within_reserve(quota, retained_bytes, reserved_bytes.into(), lead)
+            && SessionRules::is_within_reserve(quota, charged_bytes, reserved_bytes.into(), lead)
     };
     if !evictor.evict_sessions(record, body.get_revision()) && !is_within_reserve(record) {
         return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
@@ -214,7 +221,7 @@ fn release_replies(session: &mut Session, acknowledged: RequestNumber) {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{ClientId, ClientProfile, PublicKey, SessionId};
+    use selex_types::{ClientId, ClientProfile, PublicKey};
 
     use super::*;
 

@@ -2,6 +2,9 @@
 //!
 //! Only its session has the outcome of an *unrepeatable* request: a write without an idempotency
 //! key. Sessions with such a reply are therefore evicted last.
+//!
+//! An inactive session is *superseded* once [`SessionRules::base_count`] sessions have opened since its
+//! last use. Its process has probably ended, so its repeatable replies are kept only within the quota.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -13,13 +16,16 @@ use selex_types::{
     SessionRules, Timestamp,
 };
 
+use super::get_opening_time;
+use super::reserve::{get_max_discount_bytes, is_inactive};
+
 // These affect checkpoints, so other values need a new revision.
 /// How long an idle session keeps an unrepeatable reply, within the other limits.
 const UNREPEATABLE_REPLY_TTL: Duration = Duration::from_secs(3600);
 /// Such sessions may hold the quota divided by this, while the client needs it.
 const IDLE_QUOTA_DIVISOR: u64 = 4;
 /// The requests that are exempt from the quota may raise a client's replies to this multiple of it,
-/// plus its reserve.
+/// plus its reserve and the largest discount.
 const MAX_QUOTA_MULTIPLE: u64 = 2;
 /// The latest records of evictions are kept whatever their age.
 const MIN_EVICTION_RECORD_COUNT: usize = 256;
@@ -31,6 +37,7 @@ const MAX_UNUSED_RANGE_COUNT: usize = SESSION_WINDOW as usize / 2;
 enum Rank {
     Idle,
     LargeAndIdle(Reverse<u64>),
+    Superseded,
     UnrepeatableAndIdle,
     Active,
     UnrepeatableAndActive,
@@ -87,22 +94,32 @@ impl Evictor<'_> {
             });
         let is_over_idle_share = extra_bytes > self.quota / IDLE_QUOTA_DIVISOR;
         let is_over_base = record.sessions.len() - extra_count > base_count;
-        let reserve_bytes =
-            if revision >= Revision::R3 { SessionRules::get_reserve_bytes(self.quota) } else { 0 };
         // Short-lived processes leave many sessions, which must not displace one that is in use.
         // Neither must the replies that the reserve has admitted.
-        let exceeds =
-            |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes + reserve_bytes);
+        let max_bytes = if revision >= Revision::R3 {
+            MAX_QUOTA_MULTIPLE * self.quota
+                + SessionRules::get_reserve_bytes(self.quota)
+                + get_max_discount_bytes(self.rules)
+        } else {
+            self.quota
+        };
+        let is_over_limit = is_over_base && (is_over_count || byte_count > max_bytes);
+        // Only new sessions supersede one, so neither a backlog nor a stall of the cluster does.
+        let superseded_before = (record.sessions.iter().rev().take(base_count).last())
+            .filter(|_| revision >= Revision::R3 && record.sessions.len() > base_count)
+            .map_or(Timestamp(0), |(id, _)| get_opening_time(id));
+        let is_superseded = |session: &Session| {
+            session.last_used < superseded_before && is_inactive(session, self.time)
+        };
         let rank_session = |session: &Session| match (is_idle(session), is_protected(session)) {
             (true, false) => (is_over_base || lacks_bytes).then_some(Rank::Idle),
             (true, true) if (lacks_bytes || byte_count > self.quota) && is_over_idle_share => {
                 Some(Rank::LargeAndIdle(Reverse(session.reserved_bytes)))
             }
             (true, true) => is_over_count.then_some(Rank::UnrepeatableAndIdle),
-            (false, false) => exceeds(self.quota).then_some(Rank::Active),
-            (false, true) => {
-                exceeds(MAX_QUOTA_MULTIPLE * self.quota).then_some(Rank::UnrepeatableAndActive)
-            }
+            (false, false) if lacks_bytes && is_superseded(session) => Some(Rank::Superseded),
+            (false, false) => is_over_limit.then_some(Rank::Active),
+            (false, true) => is_over_limit.then_some(Rank::UnrepeatableAndActive),
         };
         let others = record.sessions.iter().filter(|&(id, _)| id != self.current);
         let ranked = others
@@ -177,7 +194,7 @@ fn prune_unused_ranges(record: &mut ClientRecord) {
 }
 
 /// Returns what the replies of all sessions count against the client's quota.
-pub(super) fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
+fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
     record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum()
 }
 
@@ -204,6 +221,7 @@ pub(super) fn answer_below_floor(record: &ClientRecord, id: RequestId) -> Answer
 
 #[cfg(test)]
 mod tests {
+    use selex_types::limits::SESSION_ID_OFFSET;
     use selex_types::{ClientId, ClientTemplate, PublicKey, Rules};
 
     use super::*;
@@ -278,8 +296,35 @@ mod tests {
     }
 
     #[test]
+    fn only_a_superseded_session_with_repeatable_replies_is_evicted_for_a_new_reply() {
+        let (rules, last_used) = (&Rules::default().sessions, Timestamp(100_000_000));
+        let is_evicted = |revision, newer_count, unused_ms, unrepeatable_count, reserved_bytes| {
+            let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
+            let mut record = ClientRecord::new(profile);
+            let time = last_used + Duration::from_millis(unused_ms);
+            let current = SessionId(SESSION_ID_OFFSET + last_used.0 + newer_count);
+            for id in (current.0 - 150..=current.0).map(SessionId) {
+                record.sessions.get_or_insert_with(id, Session::default).last_used = time;
+            }
+            let session =
+                Session { last_used, unrepeatable_count, reserved_bytes, ..Session::default() };
+            record.sessions.get_or_insert_with(SessionId(SESSION_ID_OFFSET), || session);
+            let evictor = Evictor { rules, current, quota: 1000, required_bytes: Some(1), time };
+            evictor.evict_sessions(&mut record, revision);
+            record.sessions.get(SessionId(SESSION_ID_OFFSET)).is_none()
+        };
+        assert!(is_evicted(Revision::R3, 64, 1000, 0, 1000));
+        assert!(!is_evicted(Revision::R2, 64, 1000, 0, 1000));
+        assert!(!is_evicted(Revision::R3, 63, 29_000, 0, 1000));
+        assert!(!is_evicted(Revision::R3, 64, 999, 0, 1000));
+        assert!(!is_evicted(Revision::R3, 64, 29_000, 1, 1000));
+        assert!(!is_evicted(Revision::R3, 64, 29_000, 0, 999));
+    }
+
+    #[test]
     fn replies_in_the_reserve_displace_no_active_session() {
-        let (rules, time) = (&Rules::default().sessions, Timestamp(100_000_000));
+        let rules = &SessionRules { reply_bytes_per_weight: 1000, ..Rules::default().sessions };
+        let time = Timestamp(100_000_000);
         let is_evicted = |revision, unrepeatable_count, reserved_bytes| {
             let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
             let mut record = ClientRecord::new(profile);
@@ -294,7 +339,7 @@ mod tests {
             record.sessions.len() < 100
         };
         for (revision, unrepeatable_count, max_bytes) in
-            [(Revision::R2, 0, 1000), (Revision::R3, 0, 1250), (Revision::R3, 1, 2250)]
+            [(Revision::R2, 0, 1000), (Revision::R3, 0, 3250), (Revision::R3, 1, 3250)]
         {
             assert!(!is_evicted(revision, unrepeatable_count, max_bytes), "{max_bytes} bytes");
             assert!(is_evicted(revision, unrepeatable_count, max_bytes + 1), "{max_bytes} bytes");

@@ -83,3 +83,7 @@ With four replicas, no liar and one pause of 25 s, three pairs of runs showed no
 **Open.** The original run still fails on an overloaded machine. Each replica then got 0.22 cores, and the cluster answered about 400 requests/s, where the limit needs 480.
 That run logged no quota refusals, so their share in its slow periods is unknown.
 `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` is the expected failure for the slow recovery at the quota: the model stays below 100 answers/s for 9 s. No test shows the 45 s of that run.
+
+**One cause of the model's slow recovery.** The tracker signs the next queued requests as soon as one is answered, while the caller still holds that one's number. They do not acknowledge it, so neither is exempt,
+and at a full quota they need a second round trip. When the model released the number before the answer, its 9 s became 7 s, and the whole run 73 s instead of 81 s. The rest is the doubling from a few requests,
+once per round trip of 2 s. The client is unchanged, since this alone does not reach the test's limit of 4 s.

@@ -26,7 +26,7 @@ The active session then depends on the exemption of its oldest request.
 **Tests.** `replies_of_ended_sessions_starve_no_active_session`, `short_lived_readers_starve_no_new_session` and `short_lived_writers_starve_no_older_session_and_keep_their_replies` failed without the fix.
 `backdated_sessions_get_a_bounded_discount` and `only_a_superseded_session_with_repeatable_replies_is_evicted_for_a_new_reply` check the bounds.
 
-Real processes: four replicas of a debug build, 45 s, at load averages of 90 to 220. A listing reserves 4 KB. Each cell is one run's failed calls, of 9,000, or of 5,000 if the session starts after 20 s.
+Real processes: four replicas of a debug build, 45 s, at load averages of 90 to 220. A listing reserves 4 KB. Each figure is one run's failed calls, of 9,000, or of 5,000 if the session starts after 20 s.
 
 | Short-lived instances | Before | Only the discount and the limit | With the fix |
 |---|---|---|---|
@@ -37,12 +37,13 @@ Real processes: four replicas of a debug build, 45 s, at load averages of 90 to 
 | 10 per second, 20 each, also over the slow link | 7,714 | 4,894 | 0 |
 | 1 per second, 100 each, also over the slow link | 5,989 | 0 | 0 |
 | 10 per second, a write without a key and 19 listings each | 7,522 | 0 | 0 |
-| 10 per second, 80 writes without a key each (control with the fix: 0) | 5,668 | 3,473 | 978 |
+| 10 per second, 80 writes without a key each (control with the fix: 0) | 5,668 | 3,473 | 978; 0; 0 |
 | 10 per second, 20 listings each; late start | 4,967 | 4,910 | 0 |
 | 1 per second, 100 each, over the slow link; late start | 3,787 | 1,765 | 1,395, in its first 11 s |
 | 10 per second, a write and 19 listings each; late start | not run | not run | 453, in its first 5 s |
 
 The discount alone failed because throttled instances lived for up to 25 s, and were then nearly as old as the active one. A load like that of reserve-2 had no failed call, with or without short-lived instances.
+With two replicas paused for 3 s and a third killed later, no write failed beside short-lived readers or keyed writers. Under the load of reserve-2, those faults failed 16 of the 600 reads with a timeout of 5 s, and none by an eviction.
 
 | Option, rejected untried | Objection |
 |---|---|

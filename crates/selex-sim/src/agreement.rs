@@ -185,6 +185,7 @@ impl Cluster {
         let payload = BlockPayload::decode(&block.payload).expect("a final block is decodable");
         let is_signed = payload.requests.iter().all(|request| self.clients.is_signed(request));
         assert!(is_signed, "final block {} has a forged request", block.height);
+        payload.abort_votes.iter().for_each(|vote| self.oracle.record_vote(&vote.body));
         self.oracle.record_block(&block, payload.requests);
         self.agreement.chain.push(block);
     }

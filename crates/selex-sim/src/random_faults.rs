@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use selex_faults::Faults;
-use selex_types::{ClientId, DiskSpace, NoResultCause, ReplicaId, ReplicaSet};
+use selex_types::{ClientId, DiskSpace, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
     Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
@@ -210,7 +210,7 @@ impl Cluster {
             7 => self.add_behavior(replica, FalseHeights),
             8 => {
                 self.add_behavior(replica, FalseReports);
-                self.add_behavior(replica, FalseNoResult::new(&NoResultCause::ALL));
+                self.add_behavior(replica, FalseNoResult::new(&FalseNoResult::list_causes()));
             }
             9 => self.add_behavior(replica, HostileProposer),
             10 => self.add_behavior(replica, Censor(ClientId(1))),

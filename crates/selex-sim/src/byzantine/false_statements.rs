@@ -3,8 +3,8 @@ use std::cell::Cell;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use selex_types::{
-    AbortEvidence, AbortVote, Height, NoResultCause, ObjectId, ObjectVersion, PeerMessage,
-    ReplicaId, Sequence, Timestamp,
+    AbortEvidence, AbortVote, CertifiedResult, Height, LossEvidence, NoResultCause, ObjectId,
+    ObjectVersion, PeerMessage, ReplicaId, Sequence, Timestamp,
 };
 
 use super::{Behavior, Rewritten, Sender, send_at_once};
@@ -12,15 +12,28 @@ use super::{Behavior, Rewritten, Sender, send_at_once};
 const STATEMENTS_PER_MESSAGE: u64 = 64;
 
 /// States, with one of `causes`, that it has no result for the requests near its latest receipt.
+/// A statement of a loss names an input of its request, once any replica has created the task.
 #[derive(Debug)]
 pub struct FalseNoResult {
-    causes: &'static [NoResultCause],
+    causes: Vec<NoResultCause>,
     latest_sequence: Cell<Sequence>,
 }
 
 impl FalseNoResult {
-    pub fn new(causes: &'static [NoResultCause]) -> Self {
-        Self { causes, latest_sequence: Cell::default() }
+    pub fn new(causes: &[NoResultCause]) -> Self {
+        Self { causes: causes.to_vec(), latest_sequence: Cell::default() }
+    }
+
+    /// Returns [`NoResultCause::ALL`], and a cause for each other kind of [`LossEvidence`].
+    pub fn list_causes() -> Vec<NoResultCause> {
+        let others = [
+            LossEvidence::ReceiptSeen,
+            LossEvidence::Answered,
+            LossEvidence::Certified(CertifiedResult::Failure),
+            LossEvidence::Certified(CertifiedResult::Success { checksum: 0 }),
+        ];
+        let others = others.map(|evidence| NoResultCause::InputLost(ObjectId(0), evidence));
+        NoResultCause::ALL.into_iter().chain(others).collect()
     }
 }
 
@@ -43,7 +56,14 @@ impl Behavior for FalseNoResult {
                 let cause = *self.causes.choose(sender.random)?;
                 let first = self.latest_sequence.get().0.saturating_sub(STATEMENTS_PER_MESSAGE / 2);
                 let numbers = first..first.saturating_add(STATEMENTS_PER_MESSAGE);
-                *statements = numbers.map(|number| (Sequence(number), cause)).collect();
+                let create_statement = |sequence| match (cause, sender.oracle.find_input(sequence))
+                {
+                    (NoResultCause::InputLost(_, evidence), Some(input)) => {
+                        (sequence, NoResultCause::InputLost(input, evidence))
+                    }
+                    _ => (sequence, cause),
+                };
+                *statements = numbers.map(Sequence).map(create_statement).collect();
                 // A lost input counts only in a vote.
                 if matches!(cause, NoResultCause::InputLost(..)) {
                     let statements = statements.chunks(AbortVote::MAX_STATEMENT_COUNT);

@@ -36,6 +36,7 @@ pub use self::withhold::{Traffic, Withhold};
 use crate::Cluster;
 use crate::genesis::CLUSTER;
 use crate::node::NodeId;
+use crate::oracle::Oracle;
 
 /// What a Byzantine replica knows and has.
 pub struct Sender<'a> {
@@ -45,6 +46,8 @@ pub struct Sender<'a> {
     pub placement: &'a Placement,
     pub chain: &'a [Block],
     pub random: &'a mut SmallRng,
+    /// It maps sequence numbers to requests, which needs a replay of `chain` otherwise.
+    oracle: &'a Oracle,
 }
 
 impl Sender<'_> {
@@ -147,6 +150,7 @@ impl Cluster {
             placement: &self.placement,
             chain: &self.agreement.chain,
             random: &mut self.random,
+            oracle: &self.oracle,
         };
         (&node.behaviors, sender)
     }

@@ -69,7 +69,9 @@ impl Oracle {
             let identity = (client, key.0.0[..12].to_vec());
             if let Some(first_use) = first_uses.get(&identity) {
                 // It contradicts no outcome. The model checks that an input is lost.
-                if *result == Err(Failure::OutcomeLost) {
+                if *result == Err(Failure::OutcomeLost)
+                    && self.uncertain_requests.contains(&sequence)
+                {
                     continue;
                 }
                 assert_eq!(

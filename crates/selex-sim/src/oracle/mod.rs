@@ -15,9 +15,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
-    AccessMode, AdminCommand, Answer, Block, ClientId, Command, Digest, Failure, Height,
-    ObjectEntry, ObjectId, Outcome, PublicKey, Receipt, ReceiptContent, Request, RequestBody,
-    RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task, TaskInput, Timestamp,
+    AbortVote, AccessMode, AdminCommand, Answer, Block, ClientId, Command, Digest, Failure, Height,
+    LossEvidence, NoResultCause, ObjectEntry, ObjectId, Outcome, PublicKey, Receipt,
+    ReceiptContent, Request, RequestBody, RequestId, RequestResult, Sequence, Snapshot,
+    StableCheckpoint, Task, TaskInput, Timestamp,
 };
 
 use self::model::Model;
@@ -61,6 +62,9 @@ pub(crate) struct Oracle {
     call_timeouts: BTreeMap<Digest, Timestamp>,
     /// For each request with the answer `Expired`, the block time up to which it was not ordered.
     expiries: BTreeMap<Digest, Timestamp>,
+    /// The requests for which a vote in a final block states that a result may have existed. Only
+    /// for these can a block impose [`Failure::OutcomeLost`].
+    uncertain_requests: BTreeSet<Sequence>,
     /// The last sequence of each block.
     positions: BTreeMap<Height, Sequence>,
     roots: BTreeMap<Height, Option<Digest>>,
@@ -96,6 +100,7 @@ impl Oracle {
             deadlines: BTreeMap::new(),
             call_timeouts: BTreeMap::new(),
             expiries: BTreeMap::new(),
+            uncertain_requests: BTreeSet::new(),
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
@@ -154,6 +159,20 @@ impl Oracle {
         }
     }
 
+    /// Records a `vote` of a final block.
+    pub fn record_vote(&mut self, vote: &AbortVote) {
+        use LossEvidence::{Answered, Certified, MaybeAnswered, ReceiptSeen};
+        for &(sequence, cause) in &vote.statements {
+            if let NoResultCause::InputLost(
+                _,
+                MaybeAnswered | ReceiptSeen | Answered | Certified(_),
+            ) = cause
+            {
+                self.uncertain_requests.insert(sequence);
+            }
+        }
+    }
+
     pub fn needs_position(&self, height: Height) -> bool {
         !self.positions.contains_key(&height)
     }
@@ -161,6 +180,13 @@ impl Oracle {
     /// Returns the last sequence of the block at `height`.
     pub fn get_sequence(&self, height: Height) -> Sequence {
         self.positions[&height]
+    }
+
+    /// Returns the first existing object that the task `sequence` accesses.
+    pub fn find_input(&self, sequence: Sequence) -> Option<ObjectId> {
+        let task = self.records.get(&sequence)?.task.as_ref()?;
+        let mut pairs = task.plan.accesses.iter().zip(&task.inputs);
+        Some(pairs.find(|(_, input)| matches!(input, TaskInput::Version { .. }))?.0.object)
     }
 
     pub fn record_position(&mut self, height: Height, sequence: Sequence) {
@@ -224,6 +250,22 @@ impl Oracle {
                     is_lost,
                     "request {sequence} has succeeded, and now leaves an object unchanged"
                 );
+            }
+            // One block decides the request, so only the key index can differ after a further loss.
+            if let Record {
+                task: Some(task),
+                result: Some(Err(Failure::OutcomeLost)),
+                write_digests: Some(known),
+                ..
+            } = record
+            {
+                let digests = known.iter().zip(&outcome.write_digests);
+                for (object, (known, stated)) in task.plan.iter_writes().zip(digests) {
+                    assert!(
+                        object.is_key_index_node() || known == stated,
+                        "the lost outcome of request {sequence} gives object {object} the digests {known:?} and {stated:?}"
+                    );
+                }
             }
             record.result = None;
             record.write_digests = None;
@@ -332,6 +374,9 @@ impl Oracle {
         let record = self.records.get(&self.modeled_sequence);
         if let Some(task) = record.and_then(|record| record.task.as_ref()) {
             let stated_failure = record.and_then(|record| record.result.as_ref()?.as_ref().err());
+            let is_uncertain = self.uncertain_requests.contains(&self.modeled_sequence);
+            let stated_failure =
+                stated_failure.filter(|&failure| is_uncertain || *failure != Failure::OutcomeLost);
             let stated_digests = record.and_then(|record| record.write_digests.as_deref());
             let outcome =
                 self.model.execute_task(task, stated_failure, stated_digests.unwrap_or_default());

@@ -2,7 +2,7 @@
 
 use selex_sim::Operation;
 use selex_sim::byzantine::{FalseAbortVotes, FalseNoResult, Traffic, Withhold};
-use selex_types::{AdminCommand, Command, Failure, NoResultCause, Sequence};
+use selex_types::{AdminCommand, Command, Failure, Sequence};
 
 use crate::*;
 
@@ -26,7 +26,7 @@ pub fn force_abort(cluster: &mut Cluster, client: ClientId) -> bool {
 
 #[test]
 fn accepted_request_is_not_aborted_by_one_liar_and_two_slow_substitutes() {
-    for causes in NoResultCause::ALL.chunks(1) {
+    for causes in FalseNoResult::list_causes().chunks(1) {
         let mut cluster = start_cluster(1);
         let (liar, stalled) = (cluster.rank_replicas(OBJECT)[0], get_ranked(&cluster, 2..4));
         cluster.add_behavior(liar, FalseNoResult::new(causes));

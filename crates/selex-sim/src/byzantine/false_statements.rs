@@ -12,7 +12,7 @@ use super::{Behavior, Rewritten, Sender, send_at_once};
 const STATEMENTS_PER_MESSAGE: u64 = 64;
 
 /// States, with one of `causes`, that it has no result for the requests near its latest receipt.
-/// A statement of a loss names an input of its request, once any replica has created the task.
+/// An input of the request replaces object 0 in a cause, once any replica has created the task.
 #[derive(Debug)]
 pub struct FalseNoResult {
     causes: Vec<NoResultCause>,
@@ -24,7 +24,8 @@ impl FalseNoResult {
         Self { causes: causes.to_vec(), latest_sequence: Cell::default() }
     }
 
-    /// Returns [`NoResultCause::ALL`], and a cause for each other kind of [`LossEvidence`].
+    /// Returns [`NoResultCause::ALL`], a cause for each other kind of [`LossEvidence`], and losses of
+    /// object 1, which few requests have as an input.
     pub fn list_causes() -> Vec<NoResultCause> {
         let others = [
             LossEvidence::ReceiptSeen,
@@ -33,7 +34,13 @@ impl FalseNoResult {
             LossEvidence::Certified(CertifiedResult::Success { checksum: 0 }),
         ];
         let others = others.map(|evidence| NoResultCause::InputLost(ObjectId(0), evidence));
-        NoResultCause::ALL.into_iter().chain(others).collect()
+        let unrelated_losses = NoResultCause::ALL.into_iter().filter_map(|cause| match cause {
+            NoResultCause::InputLost(_, evidence) => {
+                Some(NoResultCause::InputLost(ObjectId(1), evidence))
+            }
+            _ => None,
+        });
+        NoResultCause::ALL.into_iter().chain(others).chain(unrelated_losses).collect()
     }
 }
 
@@ -58,7 +65,7 @@ impl Behavior for FalseNoResult {
                 let numbers = first..first.saturating_add(STATEMENTS_PER_MESSAGE);
                 let create_statement = |sequence| match (cause, sender.oracle.find_input(sequence))
                 {
-                    (NoResultCause::InputLost(_, evidence), Some(input)) => {
+                    (NoResultCause::InputLost(ObjectId(0), evidence), Some(input)) => {
                         (sequence, NoResultCause::InputLost(input, evidence))
                     }
                     _ => (sequence, cause),

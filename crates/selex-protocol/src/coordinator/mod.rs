@@ -22,6 +22,7 @@
 
 mod admission;
 mod announcer;
+mod base_round_trip;
 mod checkpointer;
 mod clock;
 mod context;

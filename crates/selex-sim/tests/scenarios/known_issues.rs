@@ -73,40 +73,6 @@ fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
     assert!(count_failures(&mut cluster) == 0, "the call of a connecting client failed");
 }
 
-/// Writes lost objects 10 times per second, from when the one-way delay changes from `initial_delay` to
-/// 400 ms. Returns how many of the 100 writes from 20 to 30 s have no answer within 10 s.
-fn count_timeouts_on_lost_objects(initial_delay: Duration) -> usize {
-    const LOST_COUNT: u64 = 100;
-    const TIMEOUT: Duration = Duration::from_secs(10);
-    let hardware = Hardware { one_way_delay: initial_delay, ..Hardware::UNLIMITED };
-    let agreement = AgreementKind::Simplex;
-    let mut cluster =
-        Cluster::start(Options { agreement, hardware, object_count: 200, ..Options::new(1) });
-    cluster.run_for(10 * SECOND);
-    (0..LOST_COUNT).for_each(|index| cluster.lose_object(ObjectId(index)));
-    cut_power(&mut cluster);
-    cluster.run_for(5 * SECOND);
-    cluster.set_one_way_delay(400 * MILLISECOND);
-    let submit_write = |index| {
-        cluster.run_for(SECOND / 10);
-        cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % LOST_COUNT)))
-    };
-    let requests: Vec<_> = (0..300).map(submit_write).collect();
-    cluster.run_for(TIMEOUT);
-    let latencies =
-        requests[200..].iter().map(|&request| cluster.get_submission(request).get_latency());
-    latencies.filter(|latency| latency.is_none_or(|latency| latency > TIMEOUT)).count()
-}
-
-/// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
-#[test]
-#[should_panic(expected = "calls timed out after the rise")]
-fn calls_on_lost_objects_are_answered_in_time_20_s_after_a_rise_of_the_round_trip() {
-    assert_eq!(count_timeouts_on_lost_objects(400 * MILLISECOND), 0, "with a constant delay");
-    let timeout_count = count_timeouts_on_lost_objects(MILLISECOND);
-    assert!(timeout_count == 0, "{timeout_count} of 100 calls timed out after the rise");
-}
-
 /// See journal/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]

@@ -1,8 +1,10 @@
 //! Load on links with a long delay, after faults that make acknowledgements late.
 
-use selex_sim::{AgreementKind, Hardware};
+use selex_sim::{AgreementKind, Hardware, Operation};
 
-use crate::slow_ordering::{count_errors, start_calls};
+use crate::slow_ordering::{
+    count_errors, send_calls, start_calls, start_cluster_with_short_attempts,
+};
 use crate::*;
 
 const CALLS_PER_SECOND: u32 = 400;
@@ -70,4 +72,63 @@ fn load_is_accepted_after_the_link_delay_rises() {
     let mut cluster = start_loaded_cluster(1, MILLISECOND);
     cluster.set_one_way_delay(LONG_DELAY);
     assert_load_is_accepted_again(&mut cluster);
+}
+
+#[test]
+fn load_is_accepted_after_the_round_trip_rises_by_a_second() {
+    let mut cluster = start_loaded_cluster(1, MILLISECOND);
+    cluster.set_one_way_delay(500 * MILLISECOND);
+    run_load(&mut cluster, 5);
+    // A call takes about 6 s of its 10 s, so a few miss their timeout with a constant delay too.
+    let (calls, _) = send_calls(&mut cluster, 6000, SECOND / CALLS_PER_SECOND, CALL_TIMEOUT);
+    let failure_count = count_errors(calls);
+    assert!(failure_count <= 300, "{failure_count} of 6000 calls failed");
+}
+
+#[test]
+fn long_links_do_not_shrink_the_admission_window() {
+    let hardware = Hardware { one_way_delay: 700 * MILLISECOND, ..Hardware::UNLIMITED };
+    let mut cluster = start_cluster_with_short_attempts(hardware);
+    cluster.run_for(20 * SECOND);
+    for index in 0..1500 {
+        let operation = Operation { cost_us: 4000, ..Operation::write(ObjectId(index % 1000)) };
+        let request = cluster.prepare_operation(CLIENT, operation, Default::default());
+        cluster.send_request(&request, 2 * CALL_TIMEOUT);
+        cluster.run_for(SECOND / 50);
+    }
+    cluster.run_for(2 * CALL_TIMEOUT);
+    assert_eq!(count_errors(cluster.get_submissions()), 0);
+}
+
+/// Writes lost objects 10 times per second, from when the one-way delay changes from `initial_delay` to
+/// 400 ms. Returns how many of the 100 writes from 20 to 30 s have no answer within 10 s.
+fn count_timeouts_on_lost_objects(initial_delay: Duration) -> usize {
+    const LOST_COUNT: u64 = 100;
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    let hardware = Hardware { one_way_delay: initial_delay, ..Hardware::UNLIMITED };
+    let agreement = AgreementKind::Simplex;
+    let mut cluster =
+        Cluster::start(Options { agreement, hardware, object_count: 200, ..Options::new(1) });
+    cluster.run_for(10 * SECOND);
+    (0..LOST_COUNT).for_each(|index| cluster.lose_object(ObjectId(index)));
+    cut_power(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    cluster.set_one_way_delay(400 * MILLISECOND);
+    let submit_write = |index| {
+        cluster.run_for(SECOND / 10);
+        cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % LOST_COUNT)))
+    };
+    let requests: Vec<_> = (0..300).map(submit_write).collect();
+    cluster.run_for(TIMEOUT);
+    let latencies =
+        requests[200..].iter().map(|&request| cluster.get_submission(request).get_latency());
+    latencies.filter(|latency| latency.is_none_or(|latency| latency > TIMEOUT)).count()
+}
+
+/// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
+#[test]
+fn calls_on_lost_objects_are_answered_in_time_20_s_after_a_rise_of_the_round_trip() {
+    assert_eq!(count_timeouts_on_lost_objects(400 * MILLISECOND), 0, "with a constant delay");
+    let timeout_count = count_timeouts_on_lost_objects(MILLISECOND);
+    assert!(timeout_count == 0, "{timeout_count} of 100 calls timed out after the rise");
 }

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use selex_types::LocalTime;
 
+use crate::coordinator::base_round_trip::{BaseRoundTrip, RoundTripKind};
+
 /// The limit is the sum of the final blocks' sizes, each of which decays with this time constant from its
 /// proposal on. On a saturated link, blocks then become final after about 0.6 of this time.
 const DECAY_TIME: Duration = Duration::from_secs(1);
@@ -29,7 +31,7 @@ const MAX_BASE_DELAY: Duration = Duration::from_secs(3);
 const MAX_LINK_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// What any other round trip restores of the least limit. There are at least four per second.
 const RECOVERY_STEP_BYTES: usize = 256;
-/// How far each round trip can raise the base round trip, so that a longer route is no lasting queue.
+/// How far each round trip can raise the base round trip.
 const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -42,9 +44,11 @@ pub(super) struct ByteWindow {
     /// Until then, the limit exceeds `MAX_SAMPLE_BYTES`.
     large_until: LocalTime,
     /// The round trip of a quorum without a queue.
-    base_round_trip: Option<Duration>,
+    base_round_trip: BaseRoundTrip,
     /// How far the least limit is below `INITIAL_BYTES`.
     reduction_bytes: usize,
+    /// `reduction_bytes` after the last timely round trip.
+    timely_reduction_bytes: usize,
 }
 
 impl ByteWindow {
@@ -73,14 +77,18 @@ impl ByteWindow {
         self.updated_at = now;
     }
 
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
-        let base = self.base_round_trip.get_or_insert(round_trip);
-        *base = round_trip.min(*base + BASE_ROUND_TRIP_STEP);
-        self.reduction_bytes = if round_trip > *base + MAX_LINK_QUEUE_DELAY {
-            INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES)
-        } else {
-            self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES)
-        };
+    pub fn record_round_trip(&mut self, round_trip: Duration, now: LocalTime) {
+        let base = &mut self.base_round_trip;
+        match base.record_sample(round_trip, BASE_ROUND_TRIP_STEP, MAX_LINK_QUEUE_DELAY, now) {
+            RoundTripKind::Timely => {
+                self.reduction_bytes = self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES);
+                self.timely_reduction_bytes = self.reduction_bytes;
+            }
+            RoundTripKind::Late => {
+                self.reduction_bytes = INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES);
+            }
+            RoundTripKind::NewBase => self.reduction_bytes = self.timely_reduction_bytes,
+        }
     }
 
     fn get_least_bytes(&self) -> usize {

@@ -96,7 +96,10 @@ impl Admission {
             let sample = Sample {
                 throughput,
                 is_saturated: self.pacing.is_saturated,
-                delay: Duration::from_micros(wait_us.saturating_sub(2 * mean_cost_us)),
+                // Receipts cross the same links as votes, and executors with slow logs apply a block
+                // at different times. A smaller window would shorten neither wait.
+                delay: Duration::from_micros(wait_us.saturating_sub(2 * mean_cost_us))
+                    .saturating_sub(excess_delay),
                 has_pooled_requests: self.pool.len() > 0,
             };
             self.window.record_sample(sample, self.get_nominal_window(context));

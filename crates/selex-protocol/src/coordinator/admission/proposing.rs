@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    AbortVote, Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
+    AbortVote, Block, BlockPayload, LocalTime, ObjectId, Report, SelectionHints, Signed,
+    StartNonce, Timestamp,
 };
 
 use super::chains::get_chain_object;
@@ -238,8 +239,8 @@ impl Admission {
     }
 
     /// Records how long a quorum took to acknowledge this replica's frames.
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
-        self.byte_window.record_round_trip(round_trip);
+    pub fn record_round_trip(&mut self, round_trip: Duration, now: LocalTime) {
+        self.byte_window.record_round_trip(round_trip, now);
     }
 
     /// Every replica calls this for each final block, so that a new leader keeps the limit.

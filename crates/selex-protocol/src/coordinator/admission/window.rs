@@ -31,7 +31,7 @@ pub(super) struct Sample {
     pub throughput: f64,
     /// Requests waited in the pool throughout the period.
     pub is_saturated: bool,
-    /// The mean time from final to certified, less twice the mean cost.
+    /// The mean time from final to certified, less twice the mean cost and the excess ordering delay.
     pub delay: Duration,
     pub has_pooled_requests: bool,
 }

@@ -98,7 +98,8 @@ impl OrderingHalf {
             OrderingInput::OrderingDelay(delay) => context.ordering_delay = delay,
             OrderingInput::AcknowledgedTime(time) => {
                 if std::mem::replace(&mut context.acknowledged_time, time) < time {
-                    admission.record_round_trip(context.block_clock.duration_since(time));
+                    admission
+                        .record_round_trip(context.block_clock.duration_since(time), context.now);
                 }
             }
             OrderingInput::SignaturesVerified(digest) => self.speculator.record_verified(digest),

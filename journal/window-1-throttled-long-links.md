@@ -31,4 +31,4 @@ The gaps of 27 to 42 s that led to 0e3ffc4b did not return. `backlog_drains_with
 The last one passed the tester's script on real processes. But after the rise of the delay, 203 to 977 calls failed, against 54 to 198 before 0e3ffc4b (four runs each). The 638 above shows that some of this may be noise. A longer route looks like a queue until
 the base round trip has followed it. Round trips alone did not tell the two apart; a limit that applies only while measured log writes are slow was not tried.
 
-**Lead.** After a rise from 1 to 600 ms, over half of the calls of the next minute failed, with that attempt and on the code before 0e3ffc4b (one run each). The cause was not examined.
+**Lead.** After a rise from 1 to 600 ms, over half of the calls of the next minute failed, with that attempt and on the code before 0e3ffc4b (one run each). [drain-1](drain-1-lost-objects-after-a-longer-round-trip.md) has the cause, the fix and what remains.

@@ -73,6 +73,14 @@ fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
     assert!(count_failures(&mut cluster) == 0, "the call of a connecting client failed");
 }
 
+/// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
+#[test]
+#[should_panic(expected = "calls on lost objects timed out")]
+fn thirty_calls_per_second_on_lost_objects_are_answered_on_long_links() {
+    let timeout_count = crate::long_links::count_timeouts_on_lost_objects(400 * MILLISECOND, 30);
+    assert!(timeout_count == 0, "{timeout_count} of 300 calls on lost objects timed out");
+}
+
 /// See journal/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]

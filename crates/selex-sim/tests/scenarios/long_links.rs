@@ -100,9 +100,9 @@ fn long_links_do_not_shrink_the_admission_window() {
     assert_eq!(count_errors(cluster.get_submissions()), 0);
 }
 
-/// Writes lost objects 10 times per second, from when the one-way delay changes from `initial_delay` to
-/// 400 ms. Returns how many of the 100 writes from 20 to 30 s have no answer within 10 s.
-fn count_timeouts_on_lost_objects(initial_delay: Duration) -> usize {
+/// Writes lost objects `rate` times per second, from when the one-way delay changes from `initial_delay`
+/// to 400 ms. Returns how many of the writes from 20 to 30 s have no answer within 10 s.
+pub(crate) fn count_timeouts_on_lost_objects(initial_delay: Duration, rate: u32) -> usize {
     const LOST_COUNT: u64 = 100;
     const TIMEOUT: Duration = Duration::from_secs(10);
     let hardware = Hardware { one_way_delay: initial_delay, ..Hardware::UNLIMITED };
@@ -115,20 +115,21 @@ fn count_timeouts_on_lost_objects(initial_delay: Duration) -> usize {
     cluster.run_for(5 * SECOND);
     cluster.set_one_way_delay(400 * MILLISECOND);
     let submit_write = |index| {
-        cluster.run_for(SECOND / 10);
+        cluster.run_for(SECOND / rate);
         cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % LOST_COUNT)))
     };
-    let requests: Vec<_> = (0..300).map(submit_write).collect();
+    let requests: Vec<_> = (0..30 * u64::from(rate)).map(submit_write).collect();
     cluster.run_for(TIMEOUT);
-    let latencies =
-        requests[200..].iter().map(|&request| cluster.get_submission(request).get_latency());
+    let latencies = requests[20 * rate as usize..]
+        .iter()
+        .map(|&request| cluster.get_submission(request).get_latency());
     latencies.filter(|latency| latency.is_none_or(|latency| latency > TIMEOUT)).count()
 }
 
 /// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
 #[test]
 fn calls_on_lost_objects_are_answered_in_time_20_s_after_a_rise_of_the_round_trip() {
-    assert_eq!(count_timeouts_on_lost_objects(400 * MILLISECOND), 0, "with a constant delay");
-    let timeout_count = count_timeouts_on_lost_objects(MILLISECOND);
+    assert_eq!(count_timeouts_on_lost_objects(400 * MILLISECOND, 10), 0, "with a constant delay");
+    let timeout_count = count_timeouts_on_lost_objects(MILLISECOND, 10);
     assert!(timeout_count == 0, "{timeout_count} of 100 calls timed out after the rise");
 }

@@ -222,9 +222,11 @@ impl ClusterDirectory {
     }
 
     /// Returns the identifier in the key file of the client `name`, if this directory has one.
+    /// Without one, `client-ID` names the client with that identifier.
     pub fn find_client_id(&self, name: &str) -> Option<selex_types::ClientId> {
         crate::check_client_name(name).ok()?;
-        Some(self.load_client_key(name).ok()?.client)
+        let stored = self.load_client_key(name).ok().map(|key| key.client);
+        stored.or_else(|| name.strip_prefix("client-")?.parse().ok())
     }
 
     /// Loads the key of the client whose profile has this `name`.

@@ -57,11 +57,11 @@ pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(Cli
     for ((portfolio, &owner), (side, margin)) in
         portfolios.zip(sides.into_iter().zip(list_margins(&reply.body)))
     {
-        // `selex settle` names portfolios by their objects' numbers, and the reply has the name.
+        // A request may name portfolios by their objects' numbers, and the reply has the name.
         let (portfolio, amount) = match &reply.body {
             ReplyBody::SettlePortfolio { portfolio, amount, .. }
             | ReplyBody::ReportSettlement { portfolio, amount, .. } => (portfolio, Some(*amount)),
-            _ => (portfolio, side.amount),
+            _ => (reply.find_portfolio_name(portfolio).unwrap_or(portfolio), side.amount),
         };
         owner_sides.entry(owner).or_default().push(Side {
             portfolio: Some(portfolio),

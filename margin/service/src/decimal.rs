@@ -108,7 +108,9 @@ impl FromStr for Decimal {
         let parse_parts = || {
             let digits = text.strip_prefix(['-', '+']).unwrap_or(text);
             let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-            if whole.is_empty() || digits.ends_with('.') || fraction.len() > MAX_SCALE.into() {
+            let (fraction, excess) =
+                fraction.split_at_checked(fraction.len().min(MAX_SCALE.into()))?;
+            if whole.is_empty() || digits.ends_with('.') || excess.contains(|digit| digit != '0') {
                 return None;
             }
             let magnitude =

@@ -154,6 +154,11 @@ pub enum MarginError {
     #[error("owner {0} is neither the name of a client that this program knows nor an identifier")]
     UnknownOwner(Name),
     #[error(
+        "owner {number} is both an identifier and the name of client {client}; write \
+         client-{number} or client-{client}"
+    )]
+    AmbiguousOwner { number: u64, client: ClientId },
+    #[error(
         "the lots of portfolio {portfolio} take {record_count} records; the limit is \
          {MAX_IMPORTED_RECORD_COUNT}"
     )]

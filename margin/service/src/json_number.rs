@@ -8,7 +8,8 @@ use crate::decimal::MAX_FLOAT_DIGIT_COUNT;
 const MAX_EXPONENT: u8 = 38;
 
 /// Refuses a number in `json` that an `f64` may round. Writes out an integer with an
-/// exponent, such as `5e2`, so that it is not taken for `500.0`.
+/// exponent, such as `5e2`, so that it is not taken for `500.0`. Removes the trailing zeros of
+/// other numbers, since the parser rounds a long significand twice.
 pub fn normalize_json_numbers(json: &str) -> Result<String, MarginError> {
     let (mut output, mut remaining) = (String::with_capacity(json.len()), json);
     while let Some(start) = remaining.find(|it: char| it == '"' || it.is_ascii_digit()) {
@@ -17,8 +18,8 @@ pub fn normalize_json_numbers(json: &str) -> Result<String, MarginError> {
         let (token, rest) =
             remaining.split_at(find_token_end(remaining).unwrap_or(remaining.len()));
         let is_float = !token.starts_with('"') && token.contains(['.', 'e', 'E']);
-        let integer = if is_float { check_float(token)? } else { None };
-        output.push_str(integer.as_deref().unwrap_or(token));
+        let replacement = if is_float { check_float(token)? } else { None };
+        output.push_str(replacement.as_deref().unwrap_or(token));
         remaining = rest;
     }
     Ok(output + remaining)
@@ -38,12 +39,12 @@ fn find_token_end(text: &str) -> Option<usize> {
     Some(contents.bytes().position(is_closing_quote)? + 2)
 }
 
-/// Returns the digits of `token` if it is an integer.
+/// Returns the digits of `token` if it is an integer, and else its shortest form with an exponent.
 fn check_float(token: &str) -> Result<Option<String>, MarginError> {
-    if token.parse::<f64>().is_err() || token.ends_with('.') {
+    let Some(value) = token.parse::<f64>().ok().filter(|_| !token.ends_with('.')) else {
         // The parser reports it.
         return Ok(None);
-    }
+    };
     let (mantissa, exponent_text) = token.split_once(['e', 'E']).unwrap_or((token, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let digits = format!("{whole}{fraction}");
@@ -56,8 +57,9 @@ fn check_float(token: &str) -> Result<Option<String>, MarginError> {
     // Decimal types print the integer 1500 as `1.5E+3`, and Java prints a double as `1.5E7`.
     let may_be_integer = fraction.is_empty() || exponent_text.starts_with('+');
     let zero_count = usize::try_from(exponent).ok().and_then(|it| it.checked_sub(fraction.len()));
-    Ok(zero_count.filter(|_| may_be_integer).map(|count| match digits.trim_start_matches('0') {
-        "" => "0".into(),
-        digits => format!("{digits}{}", "0".repeat(count)),
+    Ok(Some(match (zero_count.filter(|_| may_be_integer), digits.trim_start_matches('0')) {
+        (None, _) => format!("{value:e}"),
+        (Some(_), "") => "0".into(),
+        (Some(count), digits) => format!("{digits}{}", "0".repeat(count)),
     }))
 }

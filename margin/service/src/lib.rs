@@ -48,7 +48,7 @@ pub use market::{
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
-pub use reply::{ListedLot, Margin, Reply, ReplyBody, Status, Trade};
+pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};
 pub use risk::MAX_LOGIC_VERSION;
 pub use service::{MarginService, create_service};
 pub use settings::Settings;

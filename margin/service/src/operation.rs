@@ -298,16 +298,19 @@ impl Operation {
     }
 
     /// Replaces the name of an owner with its identifier, since the service knows no client's name.
+    /// Refuses a number that is the name of a client with another identifier.
     pub fn resolve_owner(
         &mut self,
         find_client: impl FnOnce(&str) -> Option<ClientId>,
     ) -> Result<(), MarginError> {
-        if let Self::OpenPortfolio { owner: Some(owner), .. } = self
-            && let Name::Text(name) = owner
-        {
-            let client =
-                find_client(name).ok_or_else(|| MarginError::UnknownOwner(owner.clone()))?;
-            *owner = Name::Number(client.0.into());
+        let Self::OpenPortfolio { owner: Some(owner), .. } = self else { return Ok(()) };
+        match (&*owner, find_client(&owner.to_string())) {
+            (&Name::Number(number), Some(client)) if number != u64::from(client.0) => {
+                return Err(MarginError::AmbiguousOwner { number, client });
+            }
+            (Name::Number(_), _) => {}
+            (Name::Text(_), Some(client)) => *owner = Name::Number(client.0.into()),
+            (Name::Text(_), None) => return Err(MarginError::UnknownOwner(owner.clone())),
         }
         Ok(())
     }

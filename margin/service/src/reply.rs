@@ -12,7 +12,9 @@ use crate::optional_margin::{
     read_margin, read_trailing_margin, write_margin, write_trailing_margin,
 };
 use crate::trailing::{read_trailing, write_trailing};
-use crate::{Decimal, MarginError, Name, Operation, RiskClass, Settlement, legacy};
+use crate::{
+    Decimal, MarginError, Name, Operation, RiskClass, Settlement, get_portfolio_object, legacy,
+};
 
 const DECIMAL_BYTES: usize = 1 + 19;
 const NAME_BYTES: usize = 1 + MAX_NAME_BYTES;
@@ -21,7 +23,7 @@ const MARGIN_BYTES: usize = 8 * DECIMAL_BYTES;
 /// The fields of every reply, and the few bytes of a body's status, owner and counts.
 const COMMON_BYTES: usize = 64;
 /// The currency, `instrument_count`, `price_time`, the number of classes, and the settlement.
-const MARKET_HEADER_BYTES: usize = 8 + 4 + 8 + 4 + 13;
+const MARKET_HEADER_BYTES: usize = 8 + 4 + 8 + 4 + 14;
 const LOT_BYTES: usize = SYMBOL_BYTES + 8 + DECIMAL_BYTES + 1 + NAME_BYTES;
 /// The space for the lots of one `get_positions` reply.
 pub(crate) const MAX_LISTING_BYTES: usize = MAX_REPLY_BYTES - COMMON_BYTES - 4 - DECIMAL_BYTES;
@@ -50,10 +52,26 @@ pub struct Reply {
     #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
     #[serde(skip)]
     pub running_time: Option<u64>,
-    /// The latest settlement, in a reply to `get_market` from revision 3 on.
+    /// Absent before revision 3.
     #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
     #[serde(skip)]
-    pub settlement: Option<Settlement>,
+    pub detail: Option<ReplyDetail>,
+}
+
+/// What a reply states for the operator's tools and for change feeds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReplyDetail {
+    /// The latest settlement, in a reply to `get_market`.
+    Settlement(Settlement),
+    /// The names of the portfolios for which a write gave their objects' numbers.
+    PortfolioNames(Vec<Name>),
+}
+
+/// Returns whether the reply to `operation` may have [`ReplyDetail::PortfolioNames`].
+pub(crate) fn may_state_names(operation: &Operation, revision: Revision) -> bool {
+    let has_name_in_body =
+        matches!(operation, Operation::SettlePortfolio { .. } | Operation::ReportSettlement { .. });
+    revision >= Revision::R3 && !operation.is_read() && !has_name_in_body
 }
 
 /// With `insufficient_margin` or `reduce_only`, a margin is what the change would have led to.
@@ -351,9 +369,29 @@ impl Reply {
         self.body.get_status().is_some_and(|status| !status.is_success())
     }
 
+    /// Returns the latest settlement, which a reply to `get_market` has from revision 3 on.
+    pub fn get_settlement(&self) -> Option<Settlement> {
+        match self.detail {
+            Some(ReplyDetail::Settlement(settlement)) => Some(settlement),
+            _ => None,
+        }
+    }
+
+    /// Returns the name of a write's `portfolio`, if the request gave its object's number.
+    pub(crate) fn find_portfolio_name(&self, portfolio: &Name) -> Option<&Name> {
+        let Some(ReplyDetail::PortfolioNames(names)) = &self.detail else { return None };
+        names.iter().find(|name| get_portfolio_object(name) == get_portfolio_object(portfolio))
+    }
+
     /// Returns a bound on the size of the encoded reply to `operation`.
     pub(crate) fn get_max_bytes(operation: &Operation, revision: Revision) -> u32 {
-        let portfolio_count = operation.list_portfolios().len();
+        let portfolios = operation.list_portfolios();
+        let portfolio_count = portfolios.len();
+        let number_count = portfolios.iter().filter(|name| matches!(name, Name::Number(_))).count();
+        let name_bytes = match number_count > 0 && may_state_names(operation, revision) {
+            true => 1 + size_of::<u32>() + number_count * NAME_BYTES,
+            false => 0,
+        };
         let body_bytes = match operation {
             Operation::GetMargin { .. } => NAME_BYTES + MARGIN_BYTES,
             Operation::GetGroupMargin { .. } => MARGIN_BYTES,
@@ -372,6 +410,6 @@ impl Reply {
             }
             _ => portfolio_count * MARGIN_BYTES,
         };
-        (COMMON_BYTES + portfolio_count * 4 + body_bytes) as u32
+        (COMMON_BYTES + portfolio_count * 4 + body_bytes + name_bytes) as u32
     }
 }

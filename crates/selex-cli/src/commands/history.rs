@@ -106,8 +106,13 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
 }
 
 fn find_client(client: &str, source: &SourceArgument) -> anyhow::Result<ClientId> {
-    if let Ok(id) = client.parse() {
-        return Ok(id);
+    let named = source.get_directory().and_then(|directory| directory.find_client_id(client));
+    match (client.parse(), named) {
+        (Ok(id), Some(named)) if named != id => anyhow::bail!(
+            "--client {id} is both an identifier and the name of client {named}; pass client-{id} or client-{named}"
+        ),
+        (Ok(id), _) | (_, Some(id)) => return Ok(id),
+        (Err(_), None) => {}
     }
     let directory = source.get_directory().with_context(|| {
         format!(

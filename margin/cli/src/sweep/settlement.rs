@@ -58,7 +58,7 @@ pub fn run_command(arguments: &SettlementArguments) -> anyhow::Result<()> {
 
 /// A delayed `start_settlement` without an identifier could start the next settlement instead.
 async fn fetch_pending_id(sweep: &Sweep) -> anyhow::Result<u32> {
-    let latest = sweep.call_operation(Operation::GetMarket {}).await?.settlement;
+    let latest = sweep.call_operation(Operation::GetMarket {}).await?.get_settlement();
     Ok(latest.context("the reply to get_market has no settlement")?.get_pending_id())
 }
 

@@ -377,3 +377,20 @@ fn json_number_is_booked_as_written_or_refused() {
     let text = r#"{"name": "a\"5e2\\", "other": "0.019999999999999999999"}"#;
     assert_eq!(selex_margin::normalize_json_numbers(text).unwrap(), text);
 }
+
+#[test]
+fn number_that_is_the_name_of_another_client_is_no_identifier() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let key = workspace.get_directory().load_client_key("prices").unwrap();
+    workspace.get_directory().write_client_keys([("101", &key)]).unwrap();
+    let _cluster = workspace.start_cluster();
+    workspace.assert_error("call open_portfolio A --owner 101", "client-101 or client-1");
+    assert_eq!(workspace.call_operation("open_portfolio A --owner client-101")["owner"], 101);
+    assert_eq!(workspace.call_operation("open_portfolio B --owner 100")["owner"], 100);
+
+    workspace.run_command("archive --output archive --until-sequence 2");
+    let source = workspace.get_directory().path().display().to_string();
+    let command = format!("history --archive archive --source-cluster {source} --client");
+    workspace.assert_error(&format!("{command} 101"), "client-101 or client-1");
+    assert_eq!(workspace.run_command(&format!("{command} client-101")), "");
+}

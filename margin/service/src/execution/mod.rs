@@ -16,6 +16,7 @@ use crate::authorization::may_access;
 use crate::cost::Filler;
 use crate::operation::convert_owner;
 use crate::portfolio::{PortfolioView, Summary};
+use crate::reply::{ReplyDetail, may_state_names};
 use crate::risk::{Balance, Funds, Valuation};
 use crate::{
     Lot, Margin, MarginError, MarketView, Name, Operation, Reply, ReplyBody, Settings, cost,
@@ -39,7 +40,7 @@ pub(crate) fn execute_operation(
         owners,
         body,
         running_time: (context.revision >= Revision::R2).then_some(context.running_time.0),
-        settlement: None,
+        detail: None,
     };
     if others.is_empty() {
         let body = market::execute_operation(operation, market, context)?;
@@ -48,7 +49,7 @@ pub(crate) fn execute_operation(
             context.revision >= Revision::R3 && matches!(operation, Operation::GetMarket {});
         let reply = create_reply(get_price_version(&body, &market)?, 0, Vec::new(), body);
         return Ok(Reply {
-            settlement: has_settlement.then_some(market.header.settlement),
+            detail: has_settlement.then_some(ReplyDetail::Settlement(market.header.settlement)),
             ..reply
         });
     }
@@ -64,10 +65,18 @@ pub(crate) fn execute_operation(
     let body = execution.dispatch_operation(operation, &mut accounts)?;
     let price_version = get_price_version(&body, &execution.market)?;
     let owners = accounts.iter().map(|account| account.portfolio.summary.owner.0).collect();
+    let names = may_state_names(operation, context.revision).then(|| {
+        let stored_names = accounts.iter().map(|account| &account.portfolio.summary.name);
+        let pairs = stored_names.zip(operation.list_portfolios());
+        Vec::from_iter(
+            pairs.filter(|(stored, given)| stored != given).map(|(stored, _)| stored.clone()),
+        )
+    });
+    let detail = names.filter(|names| !names.is_empty()).map(ReplyDetail::PortfolioNames);
     let record_counts = accounts.iter().map(|account| account.portfolio.get_record_count());
     let spent_ns = cost::estimate_execution_ns(operation, record_counts);
     let work_result = Filler::new(settings, payload).run_remaining_work(objects, spent_ns);
-    Ok(create_reply(price_version, work_result, owners, body))
+    Ok(Reply { detail, ..create_reply(price_version, work_result, owners, body) })
 }
 
 fn get_price_version(body: &ReplyBody, market: &MarketView) -> Result<u64, MarginError> {

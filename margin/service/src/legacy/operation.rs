@@ -226,7 +226,7 @@ pub(crate) fn convert_reply(bytes: &[u8]) -> Result<crate::Reply, MarginError> {
         owners,
         body,
         running_time: None,
-        settlement: None,
+        detail: None,
     })
 }
 

@@ -261,3 +261,38 @@ fn reply_survives_json() {
     let reply: Reply = serde_json::from_value(json.clone()).unwrap();
     assert_eq!(serde_json::to_value(reply).unwrap(), json);
 }
+
+#[test]
+fn trailing_zeros_change_no_amount() {
+    for cents in (64_613_265_000..64_613_265_200).map(|cents| Decimal::new(cents, 2)) {
+        for zero_count in 0..40 {
+            let number = format!("{cents}{}", "0".repeat(zero_count));
+            for json in [format!("\"{number}\""), number] {
+                let parsed = serde_json::from_str(&normalize_json_numbers(&json).unwrap());
+                assert_eq!(parsed.ok(), Some(cents), "{json}");
+            }
+        }
+    }
+    assert!("0.0000000000000000001".parse::<Decimal>().is_err());
+}
+
+#[test]
+fn change_has_the_name_of_a_portfolio_that_the_request_gave_by_number() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let name: Name = parse(&"P".repeat(limits::MAX_NAME_BYTES));
+    fixture.set_portfolio(&Portfolio::new(name.clone(), FIRM.client, 1_000.into()));
+    let number = get_portfolio_object(&name).0;
+    let trade = json!({"buyer": 1, "seller": number, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 100});
+    for (operation, fields, expected) in [
+        ("adjust_collateral", json!({"portfolio": number, "amount": 5}), json!([name])),
+        ("clear_trade", trade, json!([1, name])),
+        ("close_out", json!({"portfolio": number, "destination": 3}), json!([name])),
+    ] {
+        let payload = create_payload(operation, fields);
+        let reply = fixture.run_payload(HOUSE, &payload).unwrap();
+        let (_, description) = fixture.service.describe_changes(&payload, &reply).remove(0);
+        let description: Value = description.parse().unwrap();
+        let sides = description["portfolios"].as_array().unwrap();
+        assert_eq!(Value::from_iter(sides.iter().map(|side| side["portfolio"].clone())), expected);
+    }
+}

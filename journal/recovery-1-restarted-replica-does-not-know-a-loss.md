@@ -1,17 +1,42 @@
 # recovery-1: a request for a lost object stops checkpoints while one replica is down and another has restarted
 
-**Found by** a model tester of recent fixes, on real processes. It came with the fix of [verdicts-1](verdicts-1-returned-copy-of-a-lost-object.md), and is open. The loss takes more than f faults, and the stop then takes one.
+**Found by** a model tester of recent fixes, on real processes. It came with the fix of [verdicts-1](verdicts-1-returned-copy-of-a-lost-object.md). The loss takes more than f faults, and the stop then takes one.
 
 **Symptom.** Every copy of a portfolio was damaged, and a read was rejected. The replica that stores no copy restarted, and all were healthy. Another replica was stopped. A read of the portfolio then had an unknown outcome,
 no checkpoint followed, and `selex abort` refused, until the fourth replica returned. That happened in 3 of 3 runs, in none of 2 without the restart, and in none of 3 in which a maintainer restarted instead.
 
-**Cause.** A rejection needs 2f + 1 promises, and a replica promises only if it knows the loss. It knows that only in memory. After a start, only maintainers search for the object, and a later search needs answers from all replicas.
+**Cause.** A rejection needed 2f + 1 promises, and a replica promised only if it knew the loss. It knew that only in memory. After a start, only maintainers searched for the object, and a later search needed answers from all replicas.
 
-**Why it is open.** The fix of verdicts-1 stays, since that bug lost an accepted write. Neither option was built:
+**Fix.** The replicated state [lists the lost objects](../docs/poison-requests.md#ordered-losses). No replica executes a request on a listed object, so f + 1 votes can reject it, and a replica can
+confirm a listed loss without the answers of all. The quorum of 2f + 1 promises is gone, which also closes verdicts-1.
 
-| Option | Difficulty |
+| Other option | Why not |
 |---|---|
-| On f + 1 votes of `LostBefore`, a replica without a result promises `Unanswered` | A replica with a returned copy would promise too, and exit when its execution returns. It must first know that its workers lack the input |
-| On such votes, or after a start, a replica learns the losses that f + 1 peers report | It would stop using a returned copy. The loss belongs in the replicated state, as verdicts-1 also needs |
+| The restarted replica promises on f + 1 votes, learns the loss from peers, or keeps it on disk | The silent replica may have a returned copy, and its result and a liar's convince a client. The voters cannot tell that from this bug, so each would reject more accepted writes |
+| The order alone rejects requests on a listed object | The first requests after a start with returned copies would be rejected, and a failed write makes such a copy outdated |
+| One vote removes an entry | A liar could remove it, and then turn rejections into `OutcomeLost`, which loses intact objects |
 
-**Expected to fail:** `read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_restarted`.
+**What failed on the way.**
+
+- Replicas at first kept a loss in memory after its entry was removed. With a liar, their votes gave an accepted write `OutcomeLost`. They now clear it, and repair the bucket.
+- Clearing it at the next tick let two replicas name different lost inputs in one rejection. It now precedes the block's tasks.
+- Two more were found by reading. A queued task would have used the empty placeholder of a cleared loss as the object. And a replica with a returned copy could have computed another rejection, which `TaskMode::FailWithout` prevents.
+
+**Tests.** `read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_restarted` fails without the fix. The six scenarios after it in `loss_votes.rs` cover power losses, returned copies and false votes.
+A random scenario lost two objects, and restarted replicas under load. It passed 400 seeds each with f replicas down, with f liars, and with returned copies. The oracle now accepts that a rejection names the
+next lost input once a copy of the first is back.
+
+On four real replicas, three runs each:
+
+| After the loss | Before | With the fix |
+|---|---|---|
+| One replica restarts, and another stops | Unknown outcome after 15 s | Rejected in 0.2 to 1.1 s |
+| Control: one stops | Rejected in 0.2 to 0.5 s | 0.4 to 0.5 s |
+| All are killed, and three start | Unknown outcome after 15 s | Rejected 3.9 to 4.3 s after the start |
+| Two get their intact stores back | Not run | A deposit succeeds and survives a restart of all; no replica exits |
+
+**Cost.** None within f faults. State version 5, votes, and the messages between a coordinator and its workers have changed. Each listed object adds 16 bytes to a manifest.
+If at most f running replicas know a loss while another is down, the first request for it waits 2 s.
+
+**What remains.** These requests for a lost object still wait for all replicas: those ordered before its listing, and those beyond 65,536 listed objects. The second kind needed only 2f + 1 before.
+An object is listed only once a search has ended for its newest version, which writes without a pause [can prevent](leads-5-new-request-after-start.md).

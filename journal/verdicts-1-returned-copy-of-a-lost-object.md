@@ -8,7 +8,7 @@ After a restart of all processes, the portfolio lacked it. Without that restart,
 **Cause.** A replica knows a loss only in memory, and took it as final. The two that still knew it voted that no correct replica could have executed the deposit, and f + 1 such votes
 [decided](objects-7-equivocal-statements-of-a-loss.md) `ObjectLost`. The other two executed it, and their replies convinced the client.
 
-**Fix.** That statement, now `LossEvidence::LostBefore`, is a promise like the others: it is synced, and the voter counts no receipt until its deadline. A rejection needs f + 1 of them among
+**First fix.** That statement, `LossEvidence::LostBefore`, is a promise like the others: it is synced, and the voter counts no receipt until its deadline. A rejection needs f + 1 of them among
 2f + 1 promises of replicas that never had a result, so the rest cannot certify one. A replica that knows a loss exits once a later request on the object has succeeded, and forgets the loss.
 Before, it stored no further version of the object, and kept listing it as lost.
 
@@ -23,7 +23,5 @@ before it, and passed 8 runs and 4 controls with it.
 
 **Cost.** None within f faults. A request for a known loss waits for a write of `abort-votes`, and while a replica is down, all others must know the loss. Votes have a further kind of statement.
 
-**What remains.** One of the 2f + 1 voters can be a liar that has also sent the result. A fix needs the loss in the replicated state, so that the order alone rejects later requests.
-If at most f replicas execute with a returned copy, the request is rejected, and they exit.
-
-**Expected to fail:** `accepted_write_of_a_returned_object_is_not_rejected_if_an_executor_denies_its_result`.
+**Second fix.** One of the 2f + 1 voters could be a liar that had also sent the result. The fix of [recovery-1](recovery-1-restarted-replica-does-not-know-a-loss.md) replaced that quorum and `LostBefore`
+by a list of losses in the replicated state. `accepted_write_of_a_returned_object_is_not_rejected_if_an_executor_denies_its_result` fails without it.

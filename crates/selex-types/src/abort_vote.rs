@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, NoResultCause, ObjectId, ReplicaId, Sequence, Signable, Timestamp};
+use crate::{
+    ClusterId, Digest, Membership, NoResultCause, ObjectId, ObjectStatement, ReplicaId, Sequence,
+    Signable, Signed, Timestamp,
+};
 
 /// What a replica knows about a request whose execution did not return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,9 +25,6 @@ pub enum LossEvidence {
     /// No correct replica had one, since the replica had certified [`crate::Failure::ObjectLost`]
     /// before its restart.
     Unexecuted,
-    /// The replica never had one, and every replica lacked the input before it had the request.
-    /// Others may have got a copy back since then.
-    LostBefore,
     /// The replica never had one.
     Unanswered,
     /// The replica may have had one before its restart.
@@ -60,6 +60,8 @@ pub struct AbortVote {
     pub voter: ReplicaId,
     /// One interrupted request, or several with lost inputs.
     pub statements: Vec<(Sequence, NoResultCause)>,
+    /// For [`crate::OrderedLosses`], in a vote without `statements`. They promise nothing.
+    pub object_statements: Vec<ObjectStatement>,
     pub deadline: Timestamp,
 }
 
@@ -68,6 +70,29 @@ impl AbortVote {
     pub const MAX_COUNT_PER_VOTER: usize = 4;
     /// A vote with more statements is invalid.
     pub const MAX_STATEMENT_COUNT: usize = 32;
+    /// The same for `object_statements`.
+    pub const MAX_OBJECT_STATEMENT_COUNT: usize = 512;
+
+    /// Returns a vote on requests.
+    pub fn new(
+        voter: ReplicaId,
+        statements: Vec<(Sequence, NoResultCause)>,
+        deadline: Timestamp,
+    ) -> Self {
+        Self { voter, statements, object_statements: Vec::new(), deadline }
+    }
+}
+
+impl Signed<AbortVote> {
+    /// Returns whether the vote counts in a block at `time`.
+    pub fn is_valid(&self, cluster: ClusterId, membership: &Membership, time: Timestamp) -> bool {
+        let vote = &self.body;
+        time <= vote.deadline
+            && vote.statements.len() <= AbortVote::MAX_STATEMENT_COUNT
+            && vote.object_statements.len() <= AbortVote::MAX_OBJECT_STATEMENT_COUNT
+            && (membership.get_member(vote.voter))
+                .is_some_and(|member| self.is_signed_by(cluster, member.key))
+    }
 }
 
 impl Signable for AbortVote {

@@ -22,6 +22,9 @@ pub enum TaskMode {
     /// Like `Fail` with [`Failure::ObjectLost`], although up to f replicas may have had a result. It
     /// gives [`Failure::OutcomeLost`] instead if every object of the service that it writes is lost.
     FailOrLose(ObjectId),
+    /// Like `Fail` with [`Failure::ObjectLost`]. These inputs, at least one, count as lost even if the
+    /// worker has a copy, so that the outcome does not depend on where copies have returned.
+    FailWithout(Box<[ObjectId]>),
     /// Of the outputs of this trusted outcome, produce only the key index node and those that have
     /// the digests of their previous versions, without a call of the service.
     RebuildUnchanged(Box<Outcome>),
@@ -41,6 +44,10 @@ impl TaskMode {
     /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
     pub fn is_imposed(&self) -> bool {
         !matches!(self, Self::Execute | Self::Repeat | Self::Retry)
+    }
+
+    pub fn omits_input(&self, object: ObjectId) -> bool {
+        matches!(self, Self::FailWithout(objects) if objects.contains(&object))
     }
 }
 
@@ -143,6 +150,7 @@ impl AttemptHistory {
             TaskMode::Retry => self.is_abandoned,
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
+            | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)
             | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
@@ -159,6 +167,7 @@ impl AttemptHistory {
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
+            | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)
             | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)
@@ -181,14 +190,13 @@ pub enum NoResultCause {
 }
 
 impl NoResultCause {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 6] = [
         Self::Interrupted(AbortEvidence { is_unanswered: false, is_reproducible: true }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: false }),
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: true }),
         Self::InputLost(ObjectId(0), LossEvidence::Unanswered),
         Self::InputLost(ObjectId(0), LossEvidence::MaybeAnswered),
         Self::InputLost(ObjectId(0), LossEvidence::Unexecuted),
-        Self::InputLost(ObjectId(0), LossEvidence::LostBefore),
     ];
 }
 

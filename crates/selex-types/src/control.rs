@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FaultKind, Membership, Placement, ReplicaId, ReplicaSet, Rules, Timestamp};
+use crate::{
+    AbortVote, FaultKind, Membership, ObjectStatement, OrderedLosses, Placement, ReplicaId,
+    ReplicaSet, Revision, Rules, Signed, Timestamp,
+};
 
 #[derive(
     Clone,
@@ -69,6 +72,8 @@ pub struct ControlState {
     /// One entry per replica.
     pub replicas: Vec<ReplicaRecord>,
     pub rules: Rules,
+    /// Empty before [`Revision::R3`].
+    pub ordered_losses: OrderedLosses,
 }
 
 /// The replicated view of one replica's health and load.
@@ -88,12 +93,30 @@ pub struct ReplicaRecord {
 impl ControlState {
     pub fn new(parameters: Parameters, membership: Membership) -> Self {
         let replicas = vec![ReplicaRecord::default(); membership.members.len()];
-        Self { parameters, membership, next_membership: None, replicas, rules: Rules::default() }
+        Self {
+            parameters,
+            membership,
+            next_membership: None,
+            replicas,
+            rules: Rules::default(),
+            ordered_losses: OrderedLosses::default(),
+        }
     }
 
     pub fn get_demoted(&self) -> ReplicaSet {
         let replicas = self.membership.quorums().all().iter();
         replicas.filter(|replica| self.replicas[replica.index()].demotion.is_some()).collect()
+    }
+
+    /// Returns how a block with the valid `votes` changes `ordered_losses`.
+    pub fn list_loss_changes<'a>(
+        &self,
+        votes: impl Iterator<Item = &'a Signed<AbortVote>>,
+    ) -> Vec<ObjectStatement> {
+        if self.rules.revision < Revision::R3 {
+            return Vec::new();
+        }
+        self.ordered_losses.list_changes(self.membership.quorums(), votes.map(|vote| &vote.body))
     }
 
     pub fn create_placement(&self) -> Placement {

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::STATE_VERSION;
-use crate::{ControlState, Digest, Height, Revision, Rules, Sequence, Timestamp};
+use crate::{ControlState, Digest, Height, OrderedLosses, Revision, Rules, Sequence, Timestamp};
 
 /// A checkpoint's position in the order: the end of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,12 +58,21 @@ impl Manifest {
 
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let ControlState { parameters, membership, next_membership, replicas, rules } =
-            &self.control;
+        let ControlState {
+            parameters,
+            membership,
+            next_membership,
+            replicas,
+            rules,
+            ordered_losses,
+        } = &self.control;
         let version = self.get_state_version();
         (version, self.position, self.history_digest).serialize(writer)?;
         (parameters, membership, next_membership, replicas).serialize(writer)?;
         rules.write_fields(writer)?;
+        if rules.revision >= Revision::R3 {
+            ordered_losses.serialize(writer)?;
+        }
         self.partitions.serialize(writer)
     }
 }
@@ -82,7 +91,18 @@ impl BorshDeserialize for Manifest {
         let (position, history_digest, parameters, membership, next_membership, replicas) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = Rules::read_fields(revision, reader)?;
-        let control = ControlState { parameters, membership, next_membership, replicas, rules };
+        let ordered_losses = match revision >= Revision::R3 {
+            true => OrderedLosses::deserialize_reader(reader)?,
+            false => OrderedLosses::default(),
+        };
+        let control = ControlState {
+            parameters,
+            membership,
+            next_membership,
+            replicas,
+            rules,
+            ordered_losses,
+        };
         let partitions = Vec::deserialize_reader(reader)?;
         Ok(Self { position, history_digest, control, partitions })
     }

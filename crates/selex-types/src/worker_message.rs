@@ -140,11 +140,13 @@ pub enum WorkerCommand {
         bucket: BucketId,
         sequence: Sequence,
     },
-    /// Answer [`WorkerEvent::Absent`] unless the version is in memory or on disk.
+    /// Answer [`WorkerEvent::Present`] or [`WorkerEvent::Absent`], unless the copy is unreadable.
     FindVersion(ObjectEntry),
     /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
     /// it. Other tasks that need it wait until they are cancelled.
     DeclareLost(ObjectVersion),
+    /// A copy of this object has returned, so none of its versions counts as lost.
+    ClearLoss(ObjectId),
     /// Verify every stored version now. The driver does that, and reports [`WorkerEvent::Scrubbed`].
     Scrub {
         request_number: u64,
@@ -308,8 +310,10 @@ pub enum WorkerEvent {
     Counters(WorkerCounters),
     /// The durations of the worker's steps since the previous such event.
     StepDurations(Box<crate::DurationHistogram>),
-    /// The answer to [`WorkerCommand::FindVersion`].
+    /// The version of a [`WorkerCommand::FindVersion`] is neither in memory nor on disk.
     Absent(ObjectVersion),
+    /// It is in memory or on disk.
+    Present(ObjectVersion),
     /// Every stored version has been verified in the last `duration_us`, after the request of this
     /// number, or 0.
     Scrubbed {

@@ -7,6 +7,9 @@
 //! That cannot happen within f faults. A correct replica has each version of a stable checkpoint,
 //! keeps it while that checkpoint is its stable one, and does not answer while a worker is missing.
 //!
+//! A search for a loss that is already ordered can end with 2f + 1 answers, so that a replica that has
+//! restarted can vote on requests while another is down.
+//!
 //! A query gets at most one answer, to its sender alone, so a faulty peer causes no traffic between
 //! correct ones.
 
@@ -18,10 +21,11 @@ use selex_types::{
     PeerMessage, ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
+use super::listed_objects::ListedObjects;
 use super::monitor::MAX_LISTED_COUNT;
 use super::superseded_losses::SupersededLosses;
 use super::tracker::StoredRequest;
-use super::{Context, Outbox, RequestLog};
+use super::{Context, Event, Outbox, RequestLog};
 use crate::PeerError;
 
 /// A version is searched for once it has been unavailable this long.
@@ -41,6 +45,8 @@ struct Search {
     lacking: ReplicaSet,
     /// The last request that one of `lacking` had applied when it first answered.
     last_applied: Sequence,
+    /// [`selex_types::OrderedLosses::find_listing`], if this search checks that listing.
+    listing: Option<Sequence>,
 }
 
 /// A search for a version on this replica's workers.
@@ -75,7 +81,11 @@ impl LostVersions {
 
     /// Returns the first few lost objects.
     pub fn list_objects(&self) -> Vec<ObjectId> {
-        self.objects.keys().copied().take(MAX_LISTED_COUNT).collect()
+        self.iter_objects().take(MAX_LISTED_COUNT).collect()
+    }
+
+    pub fn iter_objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.objects.keys().copied()
     }
 
     /// Returns the input of `stored` that was lost first, and the last request that a replica may
@@ -96,7 +106,7 @@ impl LostVersions {
         self.objects.get(&key.object)?.get(&key.version).copied()
     }
 
-    fn contains(&self, key: ObjectVersion) -> bool {
+    pub fn contains(&self, key: ObjectVersion) -> bool {
         self.find_last_applied(key).is_some()
     }
 
@@ -115,6 +125,18 @@ impl LostVersions {
             .iter_inputs()
             .filter(|input| !follows_from_predecessor || input.object == object);
         !needed.any(|input| self.contains(input))
+    }
+
+    fn clear_loss(&mut self, context: &Context, outbox: &mut Outbox, object: ObjectId) {
+        if self.objects.remove(&object).is_some() {
+            tracing::info!(%object, "a copy of a lost object has returned");
+            let bucket = context.state.placement.get_bucket(object);
+            self.counts_by_bucket.entry(bucket).and_modify(|count| *count -= 1);
+            for worker in context.workers.iter_ids() {
+                outbox.send_to_worker(worker, WorkerCommand::ClearLoss(object));
+            }
+            outbox.emit(Event::LossCleared(object));
+        }
     }
 
     fn declare_lost(
@@ -145,6 +167,7 @@ pub(super) struct LossDetector {
     round: Round,
     lost: LostVersions,
     superseded: SupersededLosses,
+    listed: ListedObjects,
     /// When a worker first reported each version as unavailable. It outlasts `round`, since checkpoints
     /// continue if only a repair needs the version.
     first_reports: BTreeMap<ObjectVersion, LocalTime>,
@@ -167,6 +190,11 @@ struct Round {
 impl LossDetector {
     pub fn get_lost_versions(&self) -> &LostVersions {
         &self.lost
+    }
+
+    /// Returns the objects with an ordered loss of which a worker has a copy.
+    pub fn get_returned_objects(&self) -> &BTreeSet<ObjectId> {
+        &self.listed.returned
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
@@ -233,7 +261,7 @@ impl LossDetector {
                 continue;
             };
             let lookup = self.round.lookups.entry(key).or_default();
-            // A worker that has the version does not answer, so a repeated query starts again.
+            // A worker that has the version stays in the lookup, so a repeated query starts again.
             if !lookup.requesters.insert(sender) || lookup.remaining_workers.is_empty() {
                 lookup.remaining_workers = context.workers.iter_ids().collect();
                 for &worker in &lookup.remaining_workers {
@@ -275,6 +303,15 @@ impl LossDetector {
         }
     }
 
+    /// Handles a worker's answer that it has `key`.
+    pub fn handle_present(&mut self, key: ObjectVersion) {
+        if let Some(search) = self.round.searches.get(&key)
+            && search.listing.is_some()
+        {
+            self.listed.returned.insert(key.object);
+        }
+    }
+
     /// Sends the due answers and queries. Returns whether further versions are now lost.
     pub fn handle_tick(
         &mut self,
@@ -284,6 +321,8 @@ impl LossDetector {
     ) -> bool {
         self.drop_stale_round(context);
         self.send_answers(context, outbox);
+        self.update_listings(context, outbox);
+        self.search_listed_objects(context, log);
         let has_new_losses = self.declare_losses(context, outbox);
         if has_new_losses {
             self.checked_sequence = Sequence(0);
@@ -312,6 +351,31 @@ impl LossDetector {
         }
         self.send_query(context, outbox, log);
         has_new_losses
+    }
+
+    /// Clears the losses whose listings a block or an installed checkpoint has removed.
+    pub fn update_listings(&mut self, context: &Context, outbox: &mut Outbox) {
+        for object in self.listed.update_listings(context) {
+            self.lost.clear_loss(context, outbox, object);
+            self.round.searches.retain(|key, _| key.object != object);
+        }
+    }
+
+    fn search_listed_objects(&mut self, context: &Context, log: &RequestLog) {
+        let Self { listed, lost, round, .. } = self;
+        let losses = &context.state.control.ordered_losses;
+        let requested = listed.select_requested_versions(context, log, lost);
+        // The other half remains for the versions that requests wait for.
+        let free_count = (MAX_SEARCH_COUNT / 2).saturating_sub(round.searches.len());
+        for key in
+            requested.into_iter().chain(listed.select_stable_versions(context, lost, free_count))
+        {
+            if let Some(entry) = log.find_entry(context, key)
+                && let Some(search) = round.schedule_search(context, entry, context.now)
+            {
+                search.listing = losses.find_listing(key.object);
+            }
+        }
     }
 
     /// A write that is ordered after its object's loss fails, and leaves another lost version.
@@ -363,10 +427,19 @@ impl LossDetector {
 
     fn declare_losses(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
         let mut has_new_losses = false;
-        let is_decided = |_: &_, search: &mut Search| search.lacking == context.quorums.all();
-        for (_, Search { entry, last_applied, .. }) in
-            self.round.searches.extract_if(.., is_decided)
-        {
+        let is_decided = |key: &ObjectVersion, search: &mut Search| {
+            // The delay lets replicas that are starting report their returned copies.
+            let is_overdue = (self.listed.find_first_request(key.object))
+                .is_some_and(|requested_at| context.now >= requested_at + SEARCH_DELAY);
+            let confirms_listing = search.listing.is_some()
+                && search.lacking.len() >= context.quorums.strong()
+                && search.lacking.contains(context.config.replica);
+            search.lacking == context.quorums.all() || (is_overdue && confirms_listing)
+        };
+        let decided = Vec::from_iter(self.round.searches.extract_if(.., is_decided));
+        for (_, Search { entry, last_applied, listing, .. }) in decided {
+            let last_applied = listing.unwrap_or(last_applied);
+            self.listed.returned.remove(&entry.object);
             tracing::error!(object = %entry.object, "no replica has this object; requests that name it fail");
             self.lost.declare_lost(context, outbox, entry.key(), last_applied);
             has_new_losses = true;
@@ -399,35 +472,14 @@ impl LossDetector {
         // Each version in a chain of writes after a known loss would add the delay again.
         let follows_loss = !has_bytes || log.get(key.version).is_some();
         let next_query_at = if follows_loss { context.now } else { context.now + delay };
-        let searches = &mut self.round.searches;
-        if let Some(search) = searches.get_mut(&key) {
-            let is_queried = self
-                .round
-                .queries
-                .get(&context.config.replica)
-                .is_some_and(|keys| keys.contains(&key));
-            if !is_queried {
-                search.next_query_at = search.next_query_at.min(next_query_at);
-            }
-        } else if searches.len() < MAX_SEARCH_COUNT {
-            let (lacking, last_applied) = (ReplicaSet::EMPTY, Sequence(0));
-            searches.insert(
-                key,
-                Search {
-                    entry,
-                    next_query_at,
-                    query_backoff: QUERY_BACKOFF,
-                    lacking,
-                    last_applied,
-                },
-            );
-        }
+        self.round.schedule_search(context, entry, next_query_at);
     }
 
     fn drop_stale_round(&mut self, context: &Context) {
         let stable_height = context.state.base.position().height;
         if std::mem::replace(&mut self.stable_height, stable_height) != stable_height {
             self.round = Round::default();
+            self.listed.start_pass();
             self.first_reports.retain(|&key, &mut reported_at| {
                 context.now < reported_at + REPORT_TTL && !self.lost.contains(key)
             });
@@ -452,6 +504,34 @@ impl LossDetector {
 }
 
 impl Round {
+    /// Returns the search for `entry`, whose first query is due by `next_query_at`, unless a new one
+    /// would exceed the limit.
+    fn schedule_search(
+        &mut self,
+        context: &Context,
+        entry: ObjectEntry,
+        next_query_at: LocalTime,
+    ) -> Option<&mut Search> {
+        let key = entry.key();
+        if let Some(search) = self.searches.get_mut(&key) {
+            let queried = self.queries.get(&context.config.replica);
+            if !queried.is_some_and(|keys| keys.contains(&key)) {
+                search.next_query_at = search.next_query_at.min(next_query_at);
+            }
+        } else if self.searches.len() < MAX_SEARCH_COUNT {
+            let search = Search {
+                entry,
+                next_query_at,
+                query_backoff: QUERY_BACKOFF,
+                lacking: ReplicaSet::EMPTY,
+                last_applied: Sequence(0),
+                listing: None,
+            };
+            self.searches.insert(key, search);
+        }
+        self.searches.get_mut(&key)
+    }
+
     /// A replica that exceeds the limit on recent queries loses its earlier ones.
     fn record_query(&mut self, sender: ReplicaId, versions: &[ObjectVersion]) {
         let recent = self.queries.entry(sender).or_default();

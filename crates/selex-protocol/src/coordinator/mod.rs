@@ -31,6 +31,7 @@ mod exchange;
 mod history;
 mod interface;
 mod job;
+mod listed_objects;
 mod loss_detector;
 mod monitor;
 mod ordering;
@@ -277,6 +278,13 @@ impl TrackingHalf {
             match event {
                 Event::Observed(peer, observation) => {
                     self.detector.record_observation(&self.context, peer, observation);
+                }
+                Event::LossCleared(object) => {
+                    self.tracker.prune_lost_inputs(self.loss_detector.get_lost_versions());
+                    // Its persist jobs have skipped the object.
+                    self.replicator
+                        .invalidate_bucket(self.context.state.placement.get_bucket(object));
+                    self.recovery.restart_recovery(&self.context);
                 }
                 Event::LossCertified(key) => {
                     self.loss_detector.search_version(&self.context, self.tracker.get_log(), key);

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    CoordinatorCounters, Heartbeat, LocalTime, ObjectVersion, PeerErrorCount, PeerMessage,
-    QueryResponse, Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage, StageHistograms,
-    WorkerCommand, WorkerId, get_encoded_length,
+    CoordinatorCounters, Heartbeat, LocalTime, ObjectId, ObjectVersion, PeerErrorCount,
+    PeerMessage, QueryResponse, Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage,
+    StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
@@ -25,6 +25,8 @@ pub(crate) enum Event {
     Observed(ReplicaId, Observation),
     /// For the loss detector: a request has failed because this input is lost.
     LossCertified(ObjectVersion),
+    /// A block has ordered the return of an object that this replica took for lost.
+    LossCleared(ObjectId),
 }
 
 #[derive(Default)]

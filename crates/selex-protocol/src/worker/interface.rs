@@ -207,6 +207,9 @@ impl Execution {
             &TaskMode::FailOrLose(object) => {
                 find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
             }
+            TaskMode::FailWithout(_) => {
+                Some(find_loss_failure(&context, lost_objects).expect("the mode names an input"))
+            }
             &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)
             | TaskMode::RebuildFailure(outcome)

@@ -191,6 +191,12 @@ impl Worker {
                 self.scheduler.request_inputs_again(key.object);
                 self.persister.skip_lost_versions(context);
             }
+            WorkerCommand::ClearLoss(object) => {
+                let [first, last] =
+                    [0, u64::MAX].map(|number| ObjectVersion { object, version: Sequence(number) });
+                context.lost.extract_if(first..=last, |_| true).for_each(drop);
+                self.scheduler.request_inputs_again(object);
+            }
             WorkerCommand::Scrub { .. }
             | WorkerCommand::Interrupt(_)
             | WorkerCommand::QueryAttempts(_) => {}

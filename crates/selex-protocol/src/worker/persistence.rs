@@ -201,11 +201,13 @@ impl Persister {
         self.finish_superseded_acquisitions(context);
     }
 
-    /// Reports [`WorkerEvent::Absent`] unless the version is in memory or on disk, readable or not.
+    /// Reports whether the version is in memory or on disk, unless its copy is unreadable.
     pub fn find_version(&mut self, context: &mut Context, entry: ObjectEntry) {
         if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
             let operation = StoreOperation::CheckPresence(vec![entry]);
             self.store.request_result(context, operation, PendingOperation::Search(entry.key()));
+        } else {
+            context.outbox.report_event(WorkerEvent::Present(entry.key()));
         }
     }
 
@@ -301,9 +303,10 @@ impl Persister {
                 }
             }
             Some((PendingOperation::Search(key), StoreResult::Presence(results))) => {
-                let has_copy = matches!(results[..], [Presence::Present | Presence::Unreadable]);
-                if !has_copy {
-                    context.outbox.report_event(WorkerEvent::Absent(key));
+                match results[..] {
+                    [Presence::Present] => context.outbox.report_event(WorkerEvent::Present(key)),
+                    [Presence::Unreadable] => {}
+                    _ => context.outbox.report_event(WorkerEvent::Absent(key)),
                 }
             }
             Some((PendingOperation::Patch(entries), StoreResult::Patched(results))) => {

@@ -51,6 +51,8 @@ struct PendingTask {
     rank: Rank,
     /// One per access. Empty until the task is admitted.
     inputs: Vec<Option<Object>>,
+    /// The lost objects for which `inputs` has an empty one. Their loss may have been cleared since.
+    omitted_objects: Vec<ObjectId>,
     /// What each missing input counts for.
     reserved_bytes_per_input: usize,
     progress: TaskProgress,
@@ -142,8 +144,14 @@ impl Scheduler {
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);
         let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
-        let pending =
-            PendingTask { task, rank, inputs: Vec::new(), reserved_bytes_per_input: 0, progress };
+        let pending = PendingTask {
+            task,
+            rank,
+            inputs: Vec::new(),
+            omitted_objects: Vec::new(),
+            reserved_bytes_per_input: 0,
+            progress,
+        };
         self.tasks.insert(sequence, pending);
     }
 
@@ -298,6 +306,7 @@ impl Scheduler {
         let pending = self.tasks.get_mut(&rank.sequence).expect("a backlog task is pending");
         let create_input = |input: &TaskInput| (*input == TaskInput::Absent).then(Object::default);
         pending.inputs = pending.task.inputs.iter().map(create_input).collect();
+        pending.omitted_objects.clear();
         pending.reserved_bytes_per_input = fetcher.get_mean_bytes().max(MIN_RESERVED_BYTES);
         self.prefetch_bytes += pending.count_prefetch_bytes();
         self.admitted.insert(rank);
@@ -318,10 +327,15 @@ impl Scheduler {
         sequence: Sequence,
         key: ObjectVersion,
     ) {
-        let location = self.tasks[&sequence].get_location(key);
+        let pending = &self.tasks[&sequence];
+        let location = pending.get_location(key);
         let digest = location.map(|location| location.digest);
-        if digest.is_some() && context.lost.contains(&key) {
-            if self.tasks[&sequence].task.mode.is_imposed() {
+        let mode = &pending.task.mode;
+        let is_lost = context.lost.contains(&key) || mode.omits_input(key.object);
+        if digest.is_some() && is_lost {
+            if mode.is_imposed() {
+                let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
+                pending.omitted_objects.push(key.object);
                 self.set_input(context.now, sequence, key, Object::default());
             }
         } else if let Some(object) = context.memory.get_version(key, digest) {
@@ -362,7 +376,7 @@ impl Scheduler {
     }
 
     fn start_execution(&mut self, context: &mut Context, sequence: Sequence) {
-        let PendingTask { task, inputs, progress, .. } =
+        let PendingTask { task, inputs, omitted_objects, progress, .. } =
             self.remove_task(sequence).expect("a ready task is pending");
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
         self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
@@ -373,7 +387,10 @@ impl Scheduler {
                 return None;
             };
             let key = ObjectVersion { object: access.object, version: *version };
-            context.lost.contains(&key).then_some((key.object, location.digest))
+            (context.lost.contains(&key)
+                || omitted_objects.contains(&key.object)
+                || task.mode.omits_input(key.object))
+            .then_some((key.object, location.digest))
         };
         let lost_inputs =
             task.plan.accesses.iter().zip(&task.inputs).filter_map(find_lost_input).collect();

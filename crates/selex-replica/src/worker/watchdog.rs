@@ -53,6 +53,7 @@ impl ExecutionGuard {
         let is_first = match task.mode {
             TaskMode::Fail(_)
             | TaskMode::FailOrLose(_)
+            | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)
             | TaskMode::RebuildUnchanged(_)
             | TaskMode::RebuildFailure(_)

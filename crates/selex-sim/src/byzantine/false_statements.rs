@@ -78,6 +78,7 @@ impl Behavior for FalseNoResult {
                     let vote = AbortVote {
                         voter: sender.replica,
                         statements,
+                        object_statements: Vec::new(),
                         deadline: Timestamp(u64::MAX),
                     };
                     message = PeerMessage::AbortVote(sender.sign(vote));
@@ -102,6 +103,7 @@ impl Behavior for FalseAbortVotes {
             0 => Some(PeerMessage::AbortVote(sender.sign(AbortVote {
                 voter: sender.replica,
                 statements,
+                object_statements: Vec::new(),
                 deadline,
             }))),
             1 => Some(PeerMessage::NoResult(statements)),

@@ -122,6 +122,11 @@ impl Oracle {
             self.advance_model();
         }
         self.model.lost_objects.insert(object);
+        self.model.restored_objects.remove(&object);
+    }
+
+    pub fn record_restored_object(&mut self, object: ObjectId) {
+        self.model.restored_objects.insert(object);
     }
 
     pub fn record_timeout(&mut self, sequence: Sequence) {

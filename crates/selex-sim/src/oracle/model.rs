@@ -18,6 +18,8 @@ pub(crate) struct Model {
     objects: BTreeMap<ObjectId, Vec<(Sequence, Object)>>,
     /// A test has destroyed every copy of these.
     pub lost_objects: BTreeSet<ObjectId>,
+    /// Those of them of which a test has put a copy back, so that a block may order their return.
+    pub restored_objects: BTreeSet<ObjectId>,
     /// These were computed from a lost object, so their versions cannot be rebuilt.
     pub derived_objects: BTreeSet<ObjectId>,
     /// Only these can be aborted, since the service never crashes.
@@ -32,6 +34,7 @@ impl Model {
         Self {
             objects: objects.collect(),
             lost_objects: BTreeSet::new(),
+            restored_objects: BTreeSet::new(),
             derived_objects: BTreeSet::new(),
             timed_out_requests: BTreeSet::new(),
             first_unknown_versions: BTreeMap::new(),
@@ -87,9 +90,11 @@ impl Model {
             });
         }
         let objects = plan.accesses.iter().map(|access| access.object);
-        let loss_failure = find_loss_failure(
+        let lost = objects.filter(|object| self.lost_objects.contains(object));
+        let loss_failure = find_loss_failure(&context, lost.clone());
+        let remaining_failure = find_loss_failure(
             &context,
-            objects.filter(|object| self.lost_objects.contains(object)),
+            lost.filter(|object| !self.restored_objects.contains(object)),
         );
         let may_lack_input = loss_failure.is_some()
             || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
@@ -101,7 +106,10 @@ impl Model {
                 may_lack_input
                     && (self.derived_objects.contains(object) || self.lost_objects.contains(object))
             }
-            _ => Some(failure) == loss_failure.as_ref(),
+            _ => [&loss_failure, &remaining_failure]
+                .into_iter()
+                .flatten()
+                .any(|loss| loss == failure),
         });
         let lacks_key_index = plan.accesses.iter().any(|access| {
             access.object.is_key_index_node() && self.lost_objects.contains(&access.object)

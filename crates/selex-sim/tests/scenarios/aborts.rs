@@ -129,7 +129,7 @@ fn block_aborts_only_with_a_quorum_of_distinct_signed_and_unexpired_votes() {
                 if is_expired { cluster.now() - SECOND } else { cluster.now() + 9 * SECOND };
             let evidence = AbortEvidence { is_unanswered: true, is_reproducible: true };
             let statements = vec![(Sequence(1), NoResultCause::Interrupted(evidence))];
-            let vote = AbortVote { voter: ReplicaId(voter), statements, deadline };
+            let vote = AbortVote::new(ReplicaId(voter), statements, deadline);
             create_node_key(signer).sign(CLUSTER, vote)
         };
         let abort_votes = [(0, 0, false), (1, 1, false), third].map(create_vote).into();

@@ -7,7 +7,10 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{Ending, Operation};
-use selex_types::{AccessMode, Failure, LossEvidence, PeerMessage, Receipt, Sequence};
+use selex_types::{
+    AbortVote, AccessMode, Failure, LossEvidence, ObjectStatement, PeerMessage, Receipt, Sequence,
+    Timestamp,
+};
 
 use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence, restart_all_workers};
 use crate::*;
@@ -288,9 +291,7 @@ fn accepted_write_of_a_returned_object_is_not_rejected_after_a_second_loss() {
     }
 }
 
-/// Shows journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
 #[test]
-#[should_panic(expected = "has no answer")]
 fn read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_restarted() {
     let mut cluster = start_seeded_cluster(1, 1);
     cluster.lose_object(OBJECT);
@@ -306,6 +307,159 @@ fn read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_res
     cluster.wait_for_checkpoint();
 }
 
+/// No replica that knew the loss is left, and no search gets the answers of all.
+#[test]
+fn requests_for_a_lost_object_are_rejected_after_a_power_loss_while_f_replicas_stay_down() {
+    for (max_faults, first_rank) in [(1, 0), (1, 2), (1, 3), (2, 0), (2, 2), (2, 5)] {
+        let mut cluster = start_seeded_cluster(max_faults, first_rank as u64);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+        let stopped = get_ranked(&cluster, first_rank..first_rank + max_faults);
+        crash_replicas(&mut cluster, stopped, DataLoss::None);
+        // The second power loss precedes the checkpoint with the first rejections.
+        for _ in 0..2 {
+            let running = cluster.get_replicas().difference(stopped);
+            restart_replicas(&mut cluster, running, DataLoss::UnsyncedWrites);
+            let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+            for operation in [transfer.clone(), Operation::read(OBJECT), transfer] {
+                let result = cluster.call_operation(CLIENT, operation);
+                assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+            }
+        }
+        cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
+        restart_replicas(&mut cluster, stopped, DataLoss::None);
+        assert_only_lost(&mut cluster, &[OBJECT]);
+    }
+}
+
+/// To the other replicas, this looks like a read of a lost object while one replica is down. A result
+/// of that replica and the reply of one liar would convince a client.
+#[test]
+fn replica_that_alone_has_a_returned_copy_executes_no_request_with_it() {
+    for seed in 1..=5 {
+        let mut cluster = start_seeded_cluster(1, seed);
+        let restored = cluster.rank_replicas(OBJECT)[0];
+        cluster.back_up(restored);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+        cluster.restore_object(restored, OBJECT);
+        restart_replicas(&mut cluster, ReplicaSet::single(restored), DataLoss::None);
+        cluster.wait_until_ready(ReplicaSet::single(restored));
+        cluster.run_for(SECOND);
+        let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
+        assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn one_returned_copy_suffices_once_the_other_maintainers_have_restarted() {
+    for (max_faults, rank) in [(1, 0), (1, 1), (1, 2), (2, 0), (2, 3)] {
+        let mut cluster = start_seeded_cluster(max_faults, rank as u64);
+        let restored = cluster.rank_replicas(OBJECT)[rank];
+        cluster.back_up(restored);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+        cluster.restore_object(restored, OBJECT);
+        cut_power(&mut cluster);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        assert_only_lost(&mut cluster, &[]);
+    }
+}
+
+#[test]
+fn maintainer_that_knows_a_loss_stores_the_object_again_after_its_return() {
+    let mut cluster = start_seeded_cluster(1, 1);
+    let (maintainer, restored) = (cluster.rank_replicas(OBJECT)[0], get_ranked(&cluster, 1..3));
+    restored.iter().for_each(|replica| cluster.back_up(replica));
+    cluster.lose_object(OBJECT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+    cluster.wait_for_checkpoint();
+    restored.iter().for_each(|replica| cluster.restore_object(replica, OBJECT));
+    restart_replicas(&mut cluster, restored, DataLoss::None);
+    cluster.wait_for_checkpoint();
+    cluster.wait_for_checkpoint();
+    assert!(cluster.find_storing_worker(maintainer, OBJECT).is_some());
+    assert_only_lost(&mut cluster, &[]);
+}
+
+/// Without the copy, the failure names [`OBJECT`]. With it, it would name [`OTHER_OBJECT`].
+#[test]
+fn rejections_have_one_outcome_while_one_of_two_lost_inputs_returns() {
+    for seed in 1..=5 {
+        let mut cluster = start_seeded_cluster(1, seed);
+        let restored = cluster.get_maintainers(OBJECT);
+        restored.iter().for_each(|replica| cluster.back_up(replica));
+        for object in [OBJECT, OTHER_OBJECT] {
+            cluster.lose_object(object);
+            cluster.call_operation(CLIENT, Operation::read(object)).unwrap_err();
+        }
+        cluster.wait_for_checkpoint();
+        for replica in restored.iter() {
+            cluster.restore_object(replica, OBJECT);
+            restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::None);
+            for _ in 0..200 {
+                cluster.submit_operation(
+                    CLIENT,
+                    Operation::new(AccessMode::Read, [OBJECT, OTHER_OBJECT]),
+                );
+                cluster.run_for(SECOND / 50);
+            }
+        }
+        cluster.wait_for_all_answers();
+        assert_only_lost(&mut cluster, &[OTHER_OBJECT]);
+    }
+}
+
+/// Votes that [`OBJECT`] has returned and that [`OTHER_OBJECT`] is lost, and states that it has a
+/// receipt of each request with a lost input.
+#[derive(Debug)]
+struct FalseObjectVotes;
+
+impl Behavior for FalseObjectVotes {
+    fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
+        let object_statements =
+            [ObjectStatement::Returned(OBJECT), ObjectStatement::Lost(OTHER_OBJECT)].repeat(7);
+        let vote = AbortVote::new(sender.replica, Vec::new(), Timestamp(u64::MAX));
+        (sender.random.random_ratio(1, 10))
+            .then(|| PeerMessage::AbortVote(sender.sign(AbortVote { object_statements, ..vote })))
+    }
+
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        replace_evidence(sender, &mut message, LossEvidence::ReceiptSeen);
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn liars_neither_order_a_loss_nor_remove_one() {
+    for max_faults in [1, 2] {
+        let mut cluster = start_seeded_cluster(max_faults, 1);
+        cluster.lose_object(OBJECT);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        cluster.wait_for_checkpoint();
+        let expected = cluster.get_stable_snapshot().control().ordered_losses.clone();
+        assert!(expected.find_listing(OBJECT).is_some());
+        for liar in get_ranked(&cluster, 0..max_faults).iter() {
+            cluster.add_behavior(liar, FalseObjectVotes);
+        }
+        cluster.run_for(3 * SECOND);
+        let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+        assert_eq!(cluster.call_operation(CLIENT, transfer), Err(Failure::ObjectLost(OBJECT)));
+        assert_only_lost(&mut cluster, &[OBJECT]);
+        assert_eq!(cluster.get_stable_snapshot().control().ordered_losses, expected);
+    }
+}
+
 /// Denies its result in its votes.
 #[derive(Debug)]
 struct DeniedResult;
@@ -317,14 +471,12 @@ impl Behavior for DeniedResult {
         _: ReplicaId,
         mut message: PeerMessage,
     ) -> Rewritten<PeerMessage> {
-        replace_evidence(sender, &mut message, LossEvidence::LostBefore);
+        replace_evidence(sender, &mut message, LossEvidence::Unanswered);
         send_at_once(message)
     }
 }
 
-/// Shows the open part of journal/verdicts-1-returned-copy-of-a-lost-object.md.
 #[test]
-#[should_panic(expected = "contradiction about")]
 fn accepted_write_of_a_returned_object_is_not_rejected_if_an_executor_denies_its_result() {
     let (mut cluster, restored) = start_cluster_with_returned_object(1, 1);
     cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], DeniedResult);
@@ -347,7 +499,7 @@ impl Behavior for RandomStatements {
         if let PeerMessage::Missing { applied_sequence, .. } = &mut message {
             applied_sequence.0 += sender.random.random_range(0..2) * 1000;
         }
-        let all = [Unexecuted, LostBefore, Unanswered, MaybeAnswered, ReceiptSeen, Answered];
+        let all = [Unexecuted, Unanswered, MaybeAnswered, ReceiptSeen, Answered];
         let stated = *all.choose(sender.random).unwrap();
         replace_evidence(sender, &mut message, stated);
         send_at_once(message)

@@ -149,14 +149,7 @@ impl Behavior for RandomFingerprints {
     ) -> Rewritten<PeerMessage> {
         use LossEvidence::*;
         let results = [CertifiedResult::Failure, CertifiedResult::Success { checksum: 0 }];
-        let all = [
-            Unexecuted,
-            LostBefore,
-            Unanswered,
-            Answered,
-            Certified(results[0]),
-            Certified(results[1]),
-        ];
+        let all = [Unexecuted, Unanswered, Answered, Certified(results[0]), Certified(results[1])];
         if sender.random.random_bool(0.7) {
             let stated = *all.choose(sender.random).unwrap();
             replace_evidence(sender, &mut message, stated);

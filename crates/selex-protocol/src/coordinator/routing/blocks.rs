@@ -74,7 +74,14 @@ impl TrackingHalf {
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();
         state.position = block.position;
+        let has_loss_changes = state.control.ordered_losses != block.control.ordered_losses;
         state.control = block.control;
+        if has_loss_changes {
+            self.tracker.discard_object_votes();
+            // A worker names the lost inputs, so this precedes the block's tasks.
+            self.loss_detector.update_listings(&self.context, &mut self.outbox);
+            self.route_events();
+        }
         self.recovery.record_block(block.position.height, &block.start_nonces);
         if !self.tracker.is_start_ordered()
             && self.recovery.has_own_nonce(&self.context, &block.start_nonces)

@@ -65,12 +65,10 @@ impl TrackingHalf {
         self.loss_detector.prune_losses(self.replicator.get_pruned_sequence());
         let Self { context, outbox, tracker, loss_detector, .. } = self;
         let has_new_losses = loss_detector.handle_tick(context, outbox, tracker.get_log());
-        tracker.handle_lost_inputs(
-            context,
-            outbox,
-            loss_detector.get_lost_versions(),
-            has_new_losses,
-        );
+        let (lost, returned) =
+            (loss_detector.get_lost_versions(), loss_detector.get_returned_objects());
+        tracker.send_object_vote(context, outbox, lost, returned, has_new_losses);
+        tracker.handle_lost_inputs(context, outbox, lost, has_new_losses);
     }
 
     fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
@@ -117,6 +115,7 @@ impl TrackingHalf {
                 replicator.record_output_percent(worker, percent)
             }
             WorkerEvent::Absent(key) => self.loss_detector.handle_absent(worker, key),
+            WorkerEvent::Present(key) => self.loss_detector.handle_present(key),
             WorkerEvent::Scrubbed { duration_us, request_number } => self.scrubs.record_pass(
                 context,
                 worker,

@@ -18,9 +18,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_service::{Service, call_service};
 use selex_types::{
-    AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
-    LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
-    SelectionHints, Sequence, Signed, Snapshot, Timestamp,
+    AbortVote, AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState,
+    DecodeError, Failure, LogicVersion, ObjectId, Placement, Position, Report, RequestResult,
+    ResultSlot, Revision, SelectionHints, Sequence, Signed, Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
@@ -122,6 +122,16 @@ impl ReplicatedState {
             && reporter.is_some_and(|reporter| report.is_signed_by(cluster, reporter.key))
         {
             demotion::apply_report(&mut self.control, &report.body, self.position.time);
+        }
+    }
+
+    /// Applies the statements on objects in a block's `votes`, after its requests.
+    pub fn apply_object_votes(&mut self, cluster: ClusterId, votes: &[Signed<AbortVote>]) {
+        let Self { control, position, .. } = self;
+        let valid = (votes.iter().filter(|vote| !vote.body.object_statements.is_empty()))
+            .filter(|vote| vote.is_valid(cluster, &control.membership, position.time));
+        for change in control.list_loss_changes(valid) {
+            control.ordered_losses.apply_change(change, position.sequence);
         }
     }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    AbortEvidence, AbortVote, AdminCommand, Failure, NoResultCause, PeerMessage, Quorums,
-    ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
+    AbortEvidence, AbortVote, AdminCommand, Failure, LocalTime, NoResultCause, PeerMessage,
+    Quorums, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
 };
 
 use super::RequestTracker;
@@ -70,6 +70,7 @@ impl Decision {
 /// A replica has one vote on each subject at a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
+    Objects,
     LostInputs,
     Interruption(Sequence),
 }
@@ -77,6 +78,7 @@ enum Subject {
 impl Subject {
     fn from_vote(vote: &AbortVote) -> Self {
         match vote.statements[..] {
+            [] => Self::Objects,
             [(sequence, NoResultCause::Interrupted(_))] => Self::Interruption(sequence),
             _ => Self::LostInputs,
         }
@@ -132,23 +134,30 @@ impl RequestTracker {
     pub fn pool_abort_vote(&mut self, vote: Signed<AbortVote>) -> Result<(), PeerError> {
         let (statement_count, limit) = (vote.body.statements.len(), AbortVote::MAX_STATEMENT_COUNT);
         PeerError::check_limit("the number of statements in a vote", statement_count, limit)?;
+        let (object_count, limit) =
+            (vote.body.object_statements.len(), AbortVote::MAX_OBJECT_STATEMENT_COUNT);
+        PeerError::check_limit("the number of objects in a vote", object_count, limit)?;
         let subject = Subject::from_vote(&vote.body);
         if self.is_subject_open(subject) {
-            self.aborts.has_new_loss_vote |= subject == Subject::LostInputs;
+            self.aborts.has_new_loss_vote |= !matches!(subject, Subject::Interruption(_));
             self.aborts.pool.entry(subject).or_default().insert(vote.body.voter, vote);
         }
         Ok(())
     }
 
-    /// The promises of `statements` must be on disk.
+    /// Prevents the pooled votes on objects from undoing a change that a block has just made.
+    pub fn discard_object_votes(&mut self) {
+        self.aborts.pool.remove(&Subject::Objects);
+        self.next_object_vote_at = LocalTime::default();
+    }
+
+    /// The promises of `vote` must be on disk.
     pub(super) fn broadcast_vote(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        statements: Vec<(Sequence, NoResultCause)>,
-        deadline: Timestamp,
+        vote: AbortVote,
     ) {
-        let vote = AbortVote { voter: context.config.replica, statements, deadline };
         let vote = context.config.key.sign(context.config.cluster, vote);
         outbox.broadcast(PeerMessage::AbortVote(vote.clone()), true);
         self.pool_abort_vote(vote).expect("the statements are within their limit");
@@ -161,15 +170,10 @@ impl RequestTracker {
         outbox: &mut Outbox,
         votes: &[Signed<AbortVote>],
     ) {
-        let (time, members) =
-            (context.state.position.time, &context.state.control.membership.members);
-        let is_valid = |vote: &&Signed<AbortVote>| {
-            time <= vote.body.deadline
-                && vote.body.statements.len() <= AbortVote::MAX_STATEMENT_COUNT
-                && (members.get(vote.body.voter.index()))
-                    .is_some_and(|member| vote.is_signed_by(context.config.cluster, member.key))
-        };
-        for (sequence, decision) in self.list_decisions(context, votes.iter().filter(is_valid)) {
+        let (time, membership) = (context.state.position.time, &context.state.control.membership);
+        let valid = (votes.iter().filter(|vote| !vote.body.statements.is_empty()))
+            .filter(|vote| vote.is_valid(context.config.cluster, membership, time));
+        for (sequence, decision) in self.list_decisions(context, valid) {
             self.aborts.ordered.insert(sequence, decision);
             match decision {
                 Decision::Abort => self.abort_request(context, outbox, sequence),
@@ -218,16 +222,17 @@ impl RequestTracker {
 
     /// Proposes a quorum for a lost input at once, since each request in a chain needs its own.
     pub(super) fn propose_loss_votes(&mut self, context: &Context, outbox: &mut Outbox) {
-        if std::mem::take(&mut self.aborts.has_new_loss_vote)
-            && !self.list_decisions(context, self.aborts.iter_loss_votes()).is_empty()
-        {
+        if std::mem::take(&mut self.aborts.has_new_loss_vote) {
             self.propose_quorums(context, outbox);
         }
     }
 
     fn propose_quorums(&self, context: &Context, outbox: &mut Outbox) {
         let quorums = (self.aborts.pool.values())
-            .filter(|votes| !self.list_decisions(context, votes.values()).is_empty())
+            .filter(|votes| {
+                !self.list_decisions(context, votes.values()).is_empty()
+                    || !context.state.control.list_loss_changes(votes.values()).is_empty()
+            })
             .take(AbortVote::MAX_COUNT_PER_VOTER);
         let votes: Vec<_> = quorums.flat_map(|votes| votes.values().cloned()).collect();
         if !votes.is_empty() {
@@ -266,7 +271,11 @@ impl RequestTracker {
                 }
                 _ => None,
             });
-            let decision = LossDecision::from_statements(context.quorums, &Vec::from_iter(losses))?;
+            let decision = LossDecision::from_statements(
+                context.quorums,
+                &Vec::from_iter(losses),
+                stored.is_suspended(context),
+            )?;
             Some((sequence, Decision::Loss(decision)))
         };
         group_statements(votes).into_iter().filter_map(decide_request).collect()

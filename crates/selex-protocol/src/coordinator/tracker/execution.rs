@@ -202,7 +202,7 @@ impl RequestTracker {
         purpose: Purpose,
         worker: WorkerId,
     ) {
-        let Some(mode) = self.select_task_mode(sequence) else { return };
+        let Some(mode) = self.select_task_mode(context, sequence) else { return };
         self.record_dispatch(sequence, purpose, worker, context.now);
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
         outbox.counters.hedged_request_count += u64::from(purpose == Purpose::Hedge);

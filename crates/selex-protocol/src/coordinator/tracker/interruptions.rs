@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    AbortEvidence, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause, Sequence,
-    TaskMode, Timestamp, WorkerCommand, WorkerId,
+    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause,
+    Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -120,7 +120,11 @@ impl RequestTracker {
     }
 
     /// Returns how a worker is to treat the request now, or `None` if it must not get it.
-    pub(super) fn select_task_mode(&self, sequence: Sequence) -> Option<TaskMode> {
+    pub(super) fn select_task_mode(
+        &self,
+        context: &Context,
+        sequence: Sequence,
+    ) -> Option<TaskMode> {
         if let Some(mode) = self.find_rebuild_mode(sequence) {
             return Some(mode);
         }
@@ -137,12 +141,13 @@ impl RequestTracker {
                 Some(TaskMode::RebuildSuccess(Box::new(outcome.clone())))
             }
             None if let Some(decision) = self.aborts.find_decision(sequence) => {
-                Some(decision.get_task_mode())
+                Some(self.loss_votes.get_task_mode(sequence, decision))
             }
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
+            None if stored.is_suspended(context) => return None,
             None => None,
         };
         if imposed_mode.is_some() {
@@ -272,7 +277,11 @@ impl RequestTracker {
         }
         if self.vote_state.record_vote(sequence, deadline) {
             let statements = vec![(sequence, NoResultCause::Interrupted(evidence))];
-            self.broadcast_vote(context, outbox, statements, deadline);
+            self.broadcast_vote(
+                context,
+                outbox,
+                AbortVote::new(context.config.replica, statements, deadline),
+            );
         }
     }
 }

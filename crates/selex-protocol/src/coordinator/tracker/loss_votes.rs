@@ -11,9 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::LossEvidence::{
-    Answered, Certified, LostBefore, MaybeAnswered, ReceiptSeen, Unanswered, Unexecuted,
-};
+use selex_types::LossEvidence::{Answered, Certified, MaybeAnswered, ReceiptSeen, Unexecuted};
 use selex_types::{
     AbortVote, CertifiedResult, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Outcome,
     Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
@@ -41,6 +39,7 @@ impl LossDecision {
     pub fn from_statements(
         quorums: Quorums,
         statements: &[(ReplicaId, ObjectId, LossEvidence)],
+        is_suspended: bool,
     ) -> Option<Self> {
         let find_voters = |selected: &[LossEvidence]| -> ReplicaSet {
             let matching = statements.iter().filter(|statement| selected.contains(&statement.2));
@@ -48,13 +47,12 @@ impl LossDecision {
         };
         // A worker names the lost inputs itself, so this one matters only if they have all returned.
         let &(_, object, _) = statements.first()?;
-        // Too few replicas remain to certify a result with a copy that has returned.
-        let is_excluded = find_voters(&[LostBefore]).len() >= quorums.weak()
-            && find_voters(&[LostBefore, Unanswered]).len() >= quorums.strong();
-        if is_excluded || find_voters(&[Unexecuted]).len() >= quorums.weak() {
+        let voters = ReplicaSet::from_iter(statements.iter().map(|statement| statement.0));
+        // The order shows that no correct replica has executed a suspended request.
+        let rejecters = if is_suspended { voters } else { find_voters(&[Unexecuted]) };
+        if rejecters.len() >= quorums.weak() {
             return Some(Self::Reject(object));
         }
-        let voters = ReplicaSet::from_iter(statements.iter().map(|statement| statement.0));
         // With f + 1 results, their receipts certify the request.
         if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
             return None;
@@ -122,6 +120,16 @@ pub(super) struct LossVotes {
     deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt>,
     /// See [`RequestTracker::count_lost_outcome`].
     lost_outcome_senders: BTreeMap<Sequence, ReplicaSet>,
+    /// The objects that suspended each request when a block rejected it.
+    omitted_inputs: BTreeMap<Sequence, Box<[ObjectId]>>,
+}
+
+impl LossVotes {
+    /// Returns the mode that gives the request `sequence` the outcome of its `decision`.
+    pub fn get_task_mode(&self, sequence: Sequence, decision: Decision) -> TaskMode {
+        let omitted = self.omitted_inputs.get(&sequence).cloned();
+        omitted.map_or_else(|| decision.get_task_mode(), TaskMode::FailWithout)
+    }
 }
 
 impl RequestTracker {
@@ -163,7 +171,11 @@ impl RequestTracker {
         {
             votes.sent_statements.clone_from(&saved);
             votes.next_repeat_at = context.now + REPEAT_INTERVAL;
-            self.broadcast_vote(context, outbox, saved, deadline);
+            self.broadcast_vote(
+                context,
+                outbox,
+                AbortVote::new(context.config.replica, saved, deadline),
+            );
         }
         self.propose_loss_votes(context, outbox);
     }
@@ -194,6 +206,11 @@ impl RequestTracker {
         sequence: Sequence,
         decision: LossDecision,
     ) {
+        let omitted: Box<[_]> =
+            self.log[sequence].iter_suspending_inputs(context).map(|input| input.object).collect();
+        if !omitted.is_empty() {
+            self.loss_votes.omitted_inputs.insert(sequence, omitted);
+        }
         let tally = &mut self.log[sequence].tally;
         match (tally.get_trusted(), decision) {
             (Some(outcome), _) if decision.replaces_outcome(outcome) => {
@@ -256,6 +273,7 @@ impl RequestTracker {
     pub(super) fn release_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
         (self.loss_votes.lost_outcome_senders)
             .retain(|&sequence, _| self.aborts.is_ordered(sequence));
+        self.loss_votes.omitted_inputs.retain(|&sequence, _| self.aborts.is_ordered(sequence));
         for ((_, sender), receipt) in std::mem::take(&mut self.loss_votes.deferred_receipts) {
             self.handle_receipt(context, outbox, sender, receipt);
         }

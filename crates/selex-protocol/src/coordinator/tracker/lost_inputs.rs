@@ -95,7 +95,7 @@ impl RequestTracker {
             }
             // A chain of such writes would otherwise need one block for each.
             if input.precedes_request {
-                statements.insert(sequence, (input.object, LossEvidence::LostBefore));
+                statements.insert(sequence, (input.object, LossEvidence::Unanswered));
             }
             if !self.log.are_inputs_certified(stored) {
                 continue;
@@ -121,8 +121,15 @@ impl RequestTracker {
         self.send_loss_vote(context, outbox, statements);
     }
 
+    /// Lets the workers have the requests again that need none of `lost`.
+    pub fn prune_lost_inputs(&mut self, lost: &LostVersions) {
+        self.lost_inputs.retain(|&sequence, _| {
+            self.log.get(sequence).is_some_and(|stored| lost.find_lost_input(stored).is_some())
+        });
+    }
+
     /// Restarts this replica if a request has succeeded after the loss of its input, so that a copy
-    /// has returned. Its workers would otherwise neither use nor store the object.
+    /// has returned before the loss was ordered. Its workers would otherwise neither use nor store it.
     fn check_for_returned_inputs(
         &mut self,
         context: &Context,

@@ -15,6 +15,7 @@ mod loads;
 mod log;
 mod loss_votes;
 mod lost_inputs;
+mod object_votes;
 mod prefetching;
 mod receipt_queries;
 mod sequence_set;
@@ -66,6 +67,7 @@ pub(super) struct RequestTracker {
     /// The last request that [`Self::check_for_returned_inputs`] has checked.
     last_checked_for_return: Sequence,
     loss_votes: loss_votes::LossVotes,
+    next_object_vote_at: LocalTime,
     aborts: aborts::Aborts,
     vote_state: vote_state::VoteState,
     ticks_until_scan: usize,
@@ -94,6 +96,7 @@ impl RequestTracker {
             lost_inputs: BTreeMap::new(),
             last_checked_for_return: Sequence(0),
             loss_votes: loss_votes::LossVotes::default(),
+            next_object_vote_at: LocalTime::default(),
             aborts: aborts::Aborts::default(),
             vote_state: vote_state::VoteState::default(),
             fingerprints: Fingerprints::new(fingerprints),

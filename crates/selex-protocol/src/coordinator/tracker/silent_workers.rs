@@ -136,7 +136,7 @@ impl RequestTracker {
             (stored.assignment.get_anchor(context.config.replica), stored.get_charged_cost_us());
         if !stored.assignment.is_shared_write
             && self.silent_workers.find_backup(sequence).is_none()
-            && self.select_task_mode(sequence) == Some(TaskMode::Execute)
+            && self.select_task_mode(context, sequence) == Some(TaskMode::Execute)
             && let Some(sibling) = self.loads.choose_worker(context, anchor)
             && !self.silent_workers.is_silent(sibling)
             && self.loads.take_hedge_tokens(context, cost_us)

@@ -188,7 +188,7 @@ impl RequestTracker {
         sequence: Sequence,
     ) -> bool {
         let is_speculated = self.speculations.by_sequence.contains_key(&sequence);
-        let mode = is_speculated.then(|| self.select_task_mode(sequence)).flatten();
+        let mode = is_speculated.then(|| self.select_task_mode(context, sequence)).flatten();
         let Some(speculation) = self.speculations.by_sequence.get_mut(&sequence) else {
             return false;
         };

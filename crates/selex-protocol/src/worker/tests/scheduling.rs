@@ -96,3 +96,19 @@ fn outputs_exceed_the_cache_until_they_are_stable_and_shared_objects_stay() {
     harness.submit_task(201, shared, None);
     harness.assert_executions(&[(201, 2)]);
 }
+
+#[test]
+fn omitted_input_of_a_queued_task_keeps_its_digest_after_the_loss_is_cleared() {
+    let mut harness = Harness::new();
+    let key = create_key(7, 1);
+    harness.send_commands(
+        [2, 3].map(|number| create_task(number, ObjectId(number), TaskInput::Absent)),
+    );
+    let input =
+        TaskInput::Version { version: key.version, location: Some(create_location(5, &[])) };
+    let mut task = create_increment_task(4, key.object, input, 4000);
+    task.mode = selex_types::TaskMode::Fail(selex_types::Failure::ObjectLost(key.object).into());
+    harness.send_commands([WorkerCommand::DeclareLost(key), WorkerCommand::Execute(task)]);
+    harness.send_command(WorkerCommand::ClearLoss(key.object));
+    harness.assert_executions(&[(2, 1), (3, 1), (4, 5)]);
+}

@@ -1,0 +1,119 @@
+//! Selects the versions to search for when the replicated state lists a loss that this replica does
+//! not know, as after a restart. Each search either confirms the loss or finds a returned copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use selex_types::{LocalTime, ObjectId, ObjectVersion, OrderedLosses, Sequence};
+
+use super::loss_detector::LostVersions;
+use super::{Context, RequestLog};
+
+#[derive(Default)]
+pub(super) struct ListedObjects {
+    /// The listings to which the other fields refer.
+    losses: OrderedLosses,
+    /// When a suspended request first named each object.
+    first_requests: BTreeMap<ObjectId, LocalTime>,
+    /// The oldest version of each object that such a request has named, until it is known to be lost.
+    requested_versions: BTreeMap<ObjectId, ObjectVersion>,
+    /// The last request that [`Self::select_requested_versions`] has checked.
+    checked_sequence: Sequence,
+    /// The objects of which a worker has a copy.
+    pub returned: BTreeSet<ObjectId>,
+    /// The next object of the pass over all listings. `None` between two passes.
+    cursor: Option<ObjectId>,
+}
+
+impl ListedObjects {
+    /// Returns the objects whose listings have been removed since the previous call.
+    pub fn update_listings(&mut self, context: &Context) -> Vec<ObjectId> {
+        let current = &context.state.control.ordered_losses;
+        let previous = std::mem::replace(&mut self.losses, current.clone());
+        if previous == *current {
+            return Vec::new();
+        }
+        let is_kept = |object| previous.find_listing(object) == current.find_listing(object);
+        self.first_requests.retain(|&object, _| is_kept(object));
+        self.returned.retain(|&object| is_kept(object));
+        self.requested_versions.retain(|&object, _| is_kept(object));
+        self.checked_sequence = self.checked_sequence.min(context.state.base.position().sequence);
+        self.start_pass();
+        let objects = previous.iter_listings(ObjectId(0)..).map(|(object, _)| object);
+        objects.filter(|&object| !is_kept(object)).collect()
+    }
+
+    pub fn start_pass(&mut self) {
+        self.cursor.get_or_insert(ObjectId(0));
+    }
+
+    pub fn find_first_request(&self, object: ObjectId) -> Option<LocalTime> {
+        self.first_requests.get(&object).copied()
+    }
+
+    /// Returns one version that is not in `lost` for each object that has suspended a request.
+    pub fn select_requested_versions(
+        &mut self,
+        context: &Context,
+        log: &RequestLog,
+        lost: &LostVersions,
+    ) -> Vec<ObjectVersion> {
+        if self.losses.is_empty() {
+            return Vec::new();
+        }
+        let first_new = self.checked_sequence.max(context.state.base.position().sequence).next();
+        self.checked_sequence = context.state.position.sequence;
+        // After a restart, a block can reject a write whose output the next checkpoint waits for.
+        let new_requests = (first_new.0..).map_while(|number| log.get(Sequence(number)));
+        let inputs = (log.iter_open().chain(new_requests))
+            .flat_map(|stored| stored.iter_suspending_inputs(context));
+        let is_retained = |key: ObjectVersion| {
+            log.get(key.version).is_some() || log.find_entry(context, key).is_some()
+        };
+        self.requested_versions.retain(|_, &mut key| !lost.contains(key) && is_retained(key));
+        for input in inputs.filter(|&input| !lost.contains(input)) {
+            self.first_requests.entry(input.object).or_insert(context.now);
+            let oldest = self.requested_versions.entry(input.object).or_insert(input);
+            *oldest = input.min(*oldest);
+        }
+        let versions = self.requested_versions.values();
+        versions.map(|&key| find_original_version(context, log, lost, key)).collect()
+    }
+
+    /// Continues the pass, and returns up to `max_count` stable versions that are not in `lost`.
+    pub fn select_stable_versions(
+        &mut self,
+        context: &Context,
+        lost: &LostVersions,
+        max_count: usize,
+    ) -> Vec<ObjectVersion> {
+        let Some(cursor) = self.cursor else { return Vec::new() };
+        let base = &context.state.base;
+        // An earlier checkpoint may have an intact predecessor of the lost version.
+        let mut unknown = (self.losses.iter_listings(cursor..))
+            .filter(|&(_, listing)| listing <= base.position().sequence)
+            .filter_map(|(object, _)| Some(base.find_object(object)?.key()))
+            .filter(|&key| !lost.contains(key));
+        let versions = unknown.by_ref().take(max_count).collect();
+        self.cursor = unknown.next().map(|key| key.object);
+        versions
+    }
+}
+
+/// Returns the oldest version from which `key` is rebuilt without a change, as after failed writes.
+/// A returned copy has that version.
+fn find_original_version(
+    context: &Context,
+    log: &RequestLog,
+    lost: &LostVersions,
+    mut key: ObjectVersion,
+) -> ObjectVersion {
+    let find_digest = |key| log.find_entry(context, key).map(|entry| entry.digest);
+    while let Some(producer) = log.get(key.version)
+        && let Some(previous) = producer.iter_inputs().find(|input| input.object == key.object)
+        && !lost.contains(previous)
+        && find_digest(key).is_some_and(|digest| find_digest(previous) == Some(digest))
+    {
+        key = previous;
+    }
+    key
+}

@@ -1,0 +1,85 @@
+//! The lost objects in the replicated state. docs/poison-requests.md has the rules.
+
+use std::collections::BTreeMap;
+use std::ops::RangeFrom;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AbortVote, ObjectId, Quorums, ReplicaSet, Sequence};
+
+/// What a voter states about the newest version of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum ObjectStatement {
+    /// No replica had a copy when the voter searched for it.
+    Lost(ObjectId),
+    /// The voter has a copy, although the loss is ordered.
+    Returned(ObjectId),
+}
+
+/// The objects that no request may be executed on, each with the last request before its listing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderedLosses(Arc<BTreeMap<ObjectId, Sequence>>);
+
+impl OrderedLosses {
+    /// That many entries add 1 MiB to a checkpoint's manifest.
+    pub const MAX_COUNT: usize = 1 << 16;
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= Self::MAX_COUNT
+    }
+
+    /// Returns the last request before the listing of `object`.
+    pub fn find_listing(&self, object: ObjectId) -> Option<Sequence> {
+        self.0.get(&object).copied()
+    }
+
+    pub fn iter_listings(
+        &self,
+        objects: RangeFrom<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, Sequence)> {
+        self.0.range(objects).map(|(&object, &listing)| (object, listing))
+    }
+
+    /// Returns whether `object` has been listed ever since the request `sequence` was ordered.
+    pub fn suspends_request(&self, object: ObjectId, sequence: Sequence) -> bool {
+        self.find_listing(object).is_some_and(|listing| listing < sequence)
+    }
+
+    /// Returns the statements of `votes` that have a quorum and change an entry.
+    pub fn list_changes<'a>(
+        &self,
+        quorums: Quorums,
+        votes: impl Iterator<Item = &'a AbortVote>,
+    ) -> Vec<ObjectStatement> {
+        let mut voters = BTreeMap::<_, ReplicaSet>::new();
+        for vote in votes {
+            for &statement in &vote.object_statements {
+                voters.entry(statement).or_default().insert(vote.voter);
+            }
+        }
+        // The quorums intersect, so replicas that still know a loss do not list a returned object.
+        voters.retain(|statement, voters| match statement {
+            ObjectStatement::Lost(object) => {
+                voters.len() >= quorums.strong() && !self.0.contains_key(object) && !self.is_full()
+            }
+            ObjectStatement::Returned(object) => {
+                voters.len() >= quorums.weak() && self.0.contains_key(object)
+            }
+        });
+        voters.into_keys().collect()
+    }
+
+    /// Applies one of [`Self::list_changes`] after the request `sequence`.
+    pub fn apply_change(&mut self, change: ObjectStatement, sequence: Sequence) {
+        match change {
+            ObjectStatement::Lost(_) if self.is_full() => None,
+            ObjectStatement::Lost(object) => Arc::make_mut(&mut self.0).insert(object, sequence),
+            ObjectStatement::Returned(object) => Arc::make_mut(&mut self.0).remove(&object),
+        };
+    }
+}

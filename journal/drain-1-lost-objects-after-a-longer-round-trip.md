@@ -10,9 +10,10 @@ message of searches and of votes per round trip. That of the proposed bytes rose
 
 A third fault also showed with a constant 600 ms. Admission took the time that receipts spend on the links for a queue at the executors, and kept its window at 1/16.
 
-**Fix.** Both windows use `BaseRoundTrip`. A sender reacts to a late round trip by sending less, which changes a queue of its own messages. So late round trips that stay within 200 ms of each other for 1 s plus
+**Fix.** Both windows use `BaseRoundTrip`. A sender reacts to a late round trip by sending less, which changes a queue of its own messages. So late round trips that differ by less than a permitted queue, 300 or 500 ms, for 1 s plus
 two round trips are the new base, and what they reduced is restored. Admission subtracts the ordering delay beyond 200 ms from the time until certification.
 
+A first version permitted only 200 ms. On real processes with 500 to 700 ms one way, 10,452 of 24,000 calls then failed, against 1,518 now (one run each).
 The minimum over a sliding interval was rejected without a trial, since it also follows a queue that varies but never empties.
 
 **Tests.** Each fails without its part of the fix, and passes without the other part:
@@ -23,7 +24,7 @@ The minimum over a sliding interval was rejected without a trial, since it also 
 | `load_is_accepted_after_the_round_trip_rises_by_a_second` | 5,062 of 6,000 fail |
 | `long_links_do_not_shrink_the_admission_window` | 1,167 of 1,500 fail |
 
-On real processes on a busy machine, these calls failed in the minute after the rise. Each number is one run.
+On real processes on a busy machine, these calls failed in the minute after the rise. Each number is one run, and "after" is the first version.
 
 | Case | Before | After | Constant delay |
 |---|---|---|---|
@@ -45,8 +46,8 @@ Overloaded links of 1 Mbit/s, with fast logs and with writes of 400 ms, gave the
   `thirty_calls_per_second_on_lost_objects_are_answered_on_long_links` is an expected failure.
 - Calls fail for about 10 s after a rise to 600 ms, while the view timeout and the windows adapt. If the client's link has that delay too, a call takes 6.6 s without load. At 400 per second, up to 36% of the calls
   of a later 5 s missed a timeout of 10 s in the simulator.
-- The base of a route with over 200 ms of jitter still rises only by the old steps. That or a lack of CPU time may explain the three worse runs at 600 ms. In two of them, each process was measured to
-  wait eight times as long for a core as it ran.
+- The base of a route whose jitter exceeds the permitted queue still rises only by the old steps.
+- With the final version, 1,577 and 4,124 calls failed in the table's first case, the latter over 25 s. Each replica then waited seven times as long for a core as it ran. It was not tried on an idle machine.
 
 ## A log that becomes slow
 

@@ -9,8 +9,6 @@ use selex_types::LocalTime;
 
 /// Late round trips must stay constant for this long, plus two round trips for the sender's reaction.
 const MIN_CONSTANT_DURATION: Duration = Duration::from_secs(1);
-/// Round trips count as constant within this range. Heartbeats alone can delay an echo by 120 ms.
-const MAX_JITTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum RoundTripKind {
@@ -20,7 +18,7 @@ pub(crate) enum RoundTripKind {
     NewBase,
 }
 
-/// Consecutive late round trips within `MAX_JITTER` of each other.
+/// Consecutive late round trips that would all be timely with `min` as the base.
 #[derive(Clone, Copy)]
 struct LateSeries {
     started_at: LocalTime,
@@ -40,7 +38,7 @@ impl BaseRoundTrip {
     }
 
     /// `round_trip` is late if it exceeds the base by over `max_queue_delay`. It raises the base by up to
-    /// `max_step`, so that the base also follows a small rise, or a route with over `MAX_JITTER`.
+    /// `max_step`, so that the base also follows a small rise, or a route whose jitter exceeds `max_queue_delay`.
     pub fn record_sample(
         &mut self,
         round_trip: Duration,
@@ -60,7 +58,7 @@ impl BaseRoundTrip {
                 min: min.min(round_trip),
                 max: max.max(round_trip),
             })
-            .filter(|series| series.max <= series.min + MAX_JITTER)
+            .filter(|series| series.max <= series.min + max_queue_delay)
             .unwrap_or(LateSeries { started_at: now, min: round_trip, max: round_trip });
         if now < series.started_at + MIN_CONSTANT_DURATION + 2 * series.min {
             self.late_series = Some(series);
@@ -91,7 +89,7 @@ mod tests {
 
     #[test]
     fn constant_late_round_trips_become_the_base() {
-        assert_eq!(find_new_base(|index| 800 + index % 2 * 120), Some(26));
+        assert_eq!(find_new_base(|index| 800 + index % 2 * 280), Some(26));
     }
 
     #[test]

@@ -1,15 +1,46 @@
-# K27: a repair stalled in one simulated run
+# K27: a repair stalled on a congested link, and after one
 
-**Found by** the simulator's seed 1483, with the real agreement.
+**Found by** the simulator's seed 1483, with the real agreement, on a commit that the [journal](independent-check.md) does not name. That run was never
+reproduced, so it may have had another cause. Seeds 7106245 and 7112316 show the same symptom on f1239bc9.
 
-**Symptom.** A repair did not finish, once.
+**Symptom.** One replica's link ran at a low speed, recovered, and then f other replicas stopped. 30 s later, that replica still lacked one bucket.
 
-**Not reproduced.** The [journal](independent-check.md) does not name the commit that failed. It lies between fa5ede6, which first ran the real agreement in the simulator,
-and f9fd9ac. Seed 1483 passes on fa5ede6 and on six later commits of that range: 3fcff47, 3488dd9, 292ee58, fba9192, a406e81 and 6a97722.
+**Cause.** In both seeds, one fetch kept the bucket open. The slow link had queued its responses, and had raised the fetch timeout to its maximum of 10 s.
 
-Of 538 seeds from 1400 on fa5ede6, only 1419 fails. With one replica stopped, two others stay `repairing`, and a request gets one reply in 30 s. That may be the same
-bug. The seed passes on 3fcff47, 292ee58 and fba9192, where it is another run. On the present code, the 245 seeds from 1400 pass with the real agreement.
+1. The worker ignored a response that came over 30 s after its request, also if it still needed the version.
+2. It repeated the request only after a round through all sources, in which each worker of a stopped replica took a whole timeout. Only a delivered version
+   lowers the timeout, and an acquisition never went below the timeout that it started with.
+3. Looking for more of the kind showed a livelock. After a round of timeouts, an entry gave its part of the window to the next, as if its version were unavailable.
+   That discarded its queued responses and added more requests. If an object took longer than the timeout, the link stayed full and delivered nothing useful.
 
-**Cause.** Unknown.
+State sync and the history's refill already accept late responses.
 
-**Fix and test.** None.
+**Fix.**
+
+1. An unanswered request is removed only if it is 30 s old and over 16,384 are open.
+2. Demoted and suspected replicas are asked last, and each delays the next source by at most 400 ms. The round still lasts until their timeouts end, so
+   a slow link gets no earlier repeats from that. A running acquisition follows a falling timeout.
+3. A request counts as queued while its source answers earlier ones and no later one. It is not repeated, and its entry stays in the window. That ends when the
+   link fails, the source is silent for twice its last latency, or no source has answered an earlier request for 60 s. A limit of 60 s per source failed the test, since the
+   sources share the link. Other sources are still asked, so a faulty one cannot delay a fetch by more than a timeout per round.
+
+| A wiped replica refills at 100 KB/s | Before | After |
+|---|---|---|
+| Real processes, f = 1, 12 portfolios of 1.2 MB, one run each. The old build takes 6 s without the limit | unfinished after 600 s and 60 MB | 178 s and 18 MB |
+| Simulated, objects of 1.2 MB | unfinished after 900 s; without part 3, after 1,800 s | about 820 s |
+| Simulated, objects of 2 MB | without part 3, no byte in 1,500 s | 2,145 s |
+
+The simulated times are from before the limit of 60 s was added.
+
+**Rejected.** Misses as latency samples would lower the timeout sooner, but they are small, so every source would send a large object. Ending a round when all but
+the demoted replicas have missed would flood a slow replica that has the only copy.
+
+**What remains.** Until its first response, a new worker cannot tell a slow link from a partition, and repeats its requests. Those responses cause most of the simulated
+times above. A longer backoff would shorten them, and delay each recovery from a partition.
+
+**Cost.** Up to 16,384 records per worker while a peer is silent. A request that is lost on an open link directly after a slow response is repeated up to 60 s later, unless
+its source answers a later one. A faulty source can keep an entry in the window while no other replica has its version.
+
+**Tests.** `repair_finishes_after_a_congested_link_while_replicas_are_stopped` runs both seeds, and `repair_finishes_on_a_link_on_which_every_fetch_times_out` shows
+the livelock. The worker's tests do not depend on a seed: `response_counts_after_minutes_in_a_queue`, `avoided_sources_share_one_long_timeout`,
+`source_that_timed_out_precedes_avoided_ones`, `running_acquisition_follows_a_decreasing_timeout` and `queued_requests_are_neither_repeated_nor_postponed`. Each fails without the fix.

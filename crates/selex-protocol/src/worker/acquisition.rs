@@ -3,7 +3,8 @@
 //! An acquisition runs in rounds. A round loads the newest stored version at or below the needed
 //! one, which is either the result or the base of a delta. It then asks one source after another:
 //! the next one at once after a miss or a mismatch, and otherwise after a timeout. A late response
-//! still counts. After a failed round and a backoff, the worker retries or cancels.
+//! still counts. After a failed round and a backoff, the worker retries or cancels. A new round
+//! skips the sources that are still sending responses to earlier requests.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,8 +23,11 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Each timeout doubles the next, up to this, so that a large object is not sent by every source.
 const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(400);
 const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-/// A response that is later than this is ignored.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An unanswered request is removed only when it is this old and there are more than
+/// [`RETAINED_REQUEST_COUNT`]. Age alone does not suffice: on a congested link every response is
+/// late, and a repeated request adds to the queue.
+const MIN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
+pub(super) const RETAINED_REQUEST_COUNT: usize = 16_384;
 const INITIAL_MEAN_BYTES: usize = 256 << 10;
 
 pub enum Progress {
@@ -48,8 +52,10 @@ enum Stage {
     Asking {
         fetch_id: u64,
         source: WorkerAddress,
+        /// The request's timeout. The stage ends earlier if `source` is avoided.
+        expires_at: LocalTime,
     },
-    /// Waits for any of the workers that the round had not asked one by one.
+    /// Waits for any unanswered request of the round, which has no further source.
     Broadcasting,
     Backoff,
 }
@@ -65,8 +71,12 @@ struct Acquisition {
     stage: Stage,
     stage_deadline: Option<LocalTime>,
     report_deadline: Option<LocalTime>,
-    /// The sources of this round.
+    /// The round does not fail before this, the timeout of an unanswered request.
+    round_deadline: Option<LocalTime>,
+    /// The sources of this round, and those at which a request of an earlier round is queued.
     asked: Vec<WorkerAddress>,
+    /// The latest request to each source.
+    fetch_ids: BTreeMap<WorkerAddress, u64>,
     byte_count: usize,
     timeout: Backoff,
     round_backoff: Backoff,
@@ -189,9 +199,11 @@ impl ObjectFetcher {
             stage: Stage::Backoff,
             stage_deadline: None,
             report_deadline: None,
+            round_deadline: None,
             asked: Vec::new(),
+            fetch_ids: BTreeMap::new(),
             byte_count: 0,
-            timeout: Backoff::new(timeout, timeout.max(MAX_DOUBLED_TIMEOUT)),
+            timeout: Backoff::new(timeout.min(MAX_DOUBLED_TIMEOUT), MAX_DOUBLED_TIMEOUT),
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
         };
@@ -258,8 +270,9 @@ impl ObjectFetcher {
         }
         let SentRequest { key, sent_at, is_repair, .. } =
             self.requests.remove(&fetch_id).expect("the request was just found");
+        let latency = context.now.duration_since(sent_at);
+        self.sources.record_progress(source, fetch_id, context.now, latency);
         if delta.is_some() {
-            let latency = context.now.duration_since(sent_at);
             self.sources.get_ranking(is_repair).record_response(source, latency);
         }
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
@@ -277,7 +290,7 @@ impl ObjectFetcher {
             self.sources.get_ranking(is_repair).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
-        if acquisition.stage == (Stage::Asking { fetch_id, source }) {
+        if matches!(acquisition.stage, Stage::Asking { fetch_id: id, .. } if id == fetch_id) {
             self.request_from_next_source(context, key, &mut acquisition);
         }
         self.insert_acquisition(key, acquisition);
@@ -291,12 +304,14 @@ impl ObjectFetcher {
             self.sources.get_ranking(false).record_failure(source, context.now);
             self.handle_response(context, source, fetch_id, None);
         }
+        self.sources.clear_progress(source);
     }
 
     pub fn handle_timeouts(&mut self, context: &mut Context) {
         let now = context.now;
-        while let Some(oldest) = self.requests.first_entry()
-            && oldest.get().sent_at + RESPONSE_TIMEOUT <= now
+        while self.requests.len() > RETAINED_REQUEST_COUNT
+            && let Some(oldest) = self.requests.first_entry()
+            && oldest.get().sent_at + MIN_REQUEST_RETENTION <= now
         {
             oldest.remove();
         }
@@ -314,9 +329,12 @@ impl ObjectFetcher {
         }
     }
 
-    /// Returns whether the last round for `key` left workers that the next one will ask.
-    pub fn has_skipped_broadcast(&self, key: ObjectVersion) -> bool {
-        self.acquisitions.get(&key).is_some_and(|acquisition| acquisition.has_skipped_broadcast)
+    /// After [`Progress::RetryDue`], returns whether a worker may still deliver `key`: one that the
+    /// last round did not ask, or one at which the request is queued.
+    pub fn has_remaining_sources(&self, key: ObjectVersion) -> bool {
+        self.acquisitions.get(&key).is_some_and(|acquisition| {
+            acquisition.has_skipped_broadcast || !acquisition.asked.is_empty()
+        })
     }
 
     fn end_stage(
@@ -326,14 +344,29 @@ impl ObjectFetcher {
         acquisition: &mut Acquisition,
     ) {
         match acquisition.stage {
-            Stage::Asking { source, .. } => {
+            Stage::Asking { source, expires_at, .. } => {
+                acquisition.round_deadline = Some(expires_at);
                 self.sources.get_ranking(acquisition.is_repair).record_failure(source, context.now);
                 acquisition.timeout.record_failure();
                 self.request_from_next_source(context, key, acquisition);
             }
             Stage::Broadcasting => self.fail_round(context.now, key, acquisition),
-            Stage::Loading(_) | Stage::Backoff => self.progress.push_back(Progress::RetryDue(key)),
+            Stage::Loading(_) | Stage::Backoff => {
+                let Acquisition { asked, fetch_ids, .. } = acquisition;
+                asked.retain(|source| {
+                    self.sources.is_queued(*source, fetch_ids[source], context.now)
+                });
+                acquisition.round_deadline =
+                    (!asked.is_empty()).then(|| context.now + self.get_timeout(acquisition));
+                self.progress.push_back(Progress::RetryDue(key));
+            }
         }
+    }
+
+    /// Responses may have changed the ranking's timeout since `acquisition` started.
+    fn get_timeout(&mut self, acquisition: &Acquisition) -> Duration {
+        let timeout = self.sources.get_ranking(acquisition.is_repair).get_timeout();
+        timeout.max(acquisition.timeout.get_delay())
     }
 
     fn request_from_next_source(
@@ -347,26 +380,33 @@ impl ObjectFetcher {
         if is_first_round && acquisition.asked.is_empty() && !acquisition.is_repair {
             acquisition.report_deadline = Some(now + UNAVAILABLE_TIMEOUT);
         }
+        let mut deadline = now + self.get_timeout(acquisition);
         let Acquisition { producers, asked, .. } = &*acquisition;
         if let Some(source) = self.sources.find_source(now, key, producers, asked) {
             let fetch_id = self.send_request(context, key, acquisition, source);
-            acquisition.stage = Stage::Asking { fetch_id, source };
+            acquisition.stage = Stage::Asking { fetch_id, source, expires_at: deadline };
+            // These sources are probably down, so their long timeouts run concurrently.
+            if self.sources.is_avoided(source) {
+                deadline = deadline.min(now + MAX_DOUBLED_TIMEOUT);
+            }
         } else {
             // What repair cannot find has usually been superseded and pruned everywhere.
             let remaining = self.sources.list_remaining_workers(asked);
             acquisition.has_skipped_broadcast =
                 acquisition.is_repair && is_first_round && !remaining.is_empty();
             if remaining.is_empty() || acquisition.has_skipped_broadcast {
-                return self.fail_round(now, key, acquisition);
-            }
-            for source in remaining {
-                self.send_request(context, key, acquisition, source);
+                match acquisition.round_deadline.filter(|&round_deadline| round_deadline > now) {
+                    Some(round_deadline) => deadline = deadline.min(round_deadline),
+                    None => return self.fail_round(now, key, acquisition),
+                }
+            } else {
+                for source in remaining {
+                    self.send_request(context, key, acquisition, source);
+                }
             }
             acquisition.stage = Stage::Broadcasting;
         }
-        // Late responses to this acquisition may have raised the timeout since it started.
-        let timeout = self.sources.get_ranking(acquisition.is_repair).get_timeout();
-        acquisition.stage_deadline = Some(now + timeout.max(acquisition.timeout.get_delay()));
+        acquisition.stage_deadline = Some(deadline);
     }
 
     fn send_request(
@@ -378,6 +418,7 @@ impl ObjectFetcher {
     ) -> u64 {
         let fetch_id = self.allocate_fetch_id(context.now);
         acquisition.asked.push(source);
+        acquisition.fetch_ids.insert(source, fetch_id);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
         self.requests.insert(fetch_id, SentRequest { key, source, sent_at, is_repair });
         let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
@@ -387,7 +428,6 @@ impl ObjectFetcher {
 
     fn fail_round(&mut self, now: LocalTime, key: ObjectVersion, acquisition: &mut Acquisition) {
         let backoff = acquisition.round_backoff.record_failure();
-        acquisition.asked.clear();
         acquisition.stage = Stage::Backoff;
         acquisition.stage_deadline = Some(now + backoff);
         acquisition.report_deadline = None;

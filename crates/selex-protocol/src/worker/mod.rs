@@ -314,8 +314,9 @@ impl Worker {
                 }
                 Progress::Unavailable(key) => self.fetcher.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
-                    // A postponed entry starts again with a first round, which does not broadcast.
-                    if !self.fetcher.has_skipped_broadcast(key) {
+                    // A postponed entry starts again with a first round, which does not broadcast,
+                    // and ignores the responses to its earlier requests.
+                    if !self.fetcher.has_remaining_sources(key) {
                         self.persister.postpone_entries(key);
                     }
                     if self.is_needed(key) {

@@ -1,9 +1,10 @@
 //! Which worker to ask for a version, and how long to wait before asking the next.
 //!
 //! Producers come first, then the bucket's owner at each maintainer, then its owner at every other
-//! replica. Workers that have failed recently, and those of demoted or suspected replicas, come after
-//! all of those.
+//! replica. Workers that have failed recently come after all of those, and the workers of demoted or
+//! suspected replicas come last.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
@@ -15,6 +16,17 @@ const MIN_FOREGROUND_TIMEOUT: Duration = Duration::from_millis(8);
 /// Repair keeps many large responses in flight, and nothing waits for a single one.
 const MIN_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits how long a lost request counts as queued if the previous response followed a long pause.
+const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How far a source has answered this worker's requests.
+#[derive(Default)]
+struct SourceProgress {
+    max_answered_id: u64,
+    answered_at: LocalTime,
+    /// Without a further response, the source counts as silent from this time on.
+    expires_at: LocalTime,
+}
 
 pub struct Sources {
     own_address: WorkerAddress,
@@ -23,6 +35,7 @@ pub struct Sources {
     owners: Vec<OwnerTable>,
     /// Indexed by whether the fetch is for repair.
     rankings: [PeerRanking<WorkerAddress>; 2],
+    progress: BTreeMap<WorkerAddress, SourceProgress>,
 }
 
 impl Sources {
@@ -31,6 +44,7 @@ impl Sources {
             own_address,
             cluster: None,
             owners: Vec::new(),
+            progress: BTreeMap::new(),
             // A faulty replica can announce more workers than all others have.
             rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(|minimum| {
                 PeerRanking::<WorkerAddress>::new(minimum, MAX_TIMEOUT)
@@ -53,6 +67,7 @@ impl Sources {
             .for_each(|(owners, workers)| owners.set_workers(workers));
         let is_announced = |source| is_announced(&directory, source);
         self.rankings.iter_mut().for_each(|ranking| ranking.retain_peers(is_announced));
+        self.progress.retain(|&source, _| is_announced(source));
         self.cluster = Some((directory, placement));
     }
 
@@ -66,8 +81,6 @@ impl Sources {
     ) -> Option<WorkerAddress> {
         let (directory, placement) = self.cluster.as_ref()?;
         let own = self.own_address;
-        let avoided = directory.demoted.union(directory.suspected).without(own.replica);
-
         let bucket = placement.get_bucket(key.object);
         // A substitute's copy of most objects is outdated, so it is asked with the other replicas.
         let maintainers =
@@ -83,12 +96,11 @@ impl Sources {
                 worker: self.owners.get(replica.index())?.get_owner(bucket)?,
             })
         };
-        [false, true].into_iter().find_map(|is_avoided| {
+        [(false, false), (false, true), (true, false), (true, true)].into_iter().find_map(|tier| {
             let is_candidate = |source: &WorkerAddress| {
                 let is_penalized =
                     self.rankings.iter().any(|ranking| ranking.is_penalized(*source, now));
-                (avoided.contains(source.replica) || is_penalized) == is_avoided
-                    && is_usable(source)
+                (self.is_avoided(*source), is_penalized) == tier && is_usable(source)
             };
             let choose = |candidates: Vec<WorkerAddress>| {
                 let local = candidates.iter().find(|source| source.replica == own.replica);
@@ -105,6 +117,43 @@ impl Sources {
                     replicas.filter_map(find_owner).find(is_candidate)
                 })
         })
+    }
+
+    /// Returns whether `source` belongs to another replica that is demoted or suspected.
+    pub fn is_avoided(&self, source: WorkerAddress) -> bool {
+        self.cluster.as_ref().is_some_and(|(directory, _)| {
+            let avoided = directory.demoted.union(directory.suspected);
+            avoided.without(self.own_address.replica).contains(source.replica)
+        })
+    }
+
+    /// Records that `source` has answered the request `fetch_id`, with the version or a miss.
+    pub fn record_progress(
+        &mut self,
+        source: WorkerAddress,
+        fetch_id: u64,
+        now: LocalTime,
+        latency: Duration,
+    ) {
+        let progress = self.progress.entry(source).or_default();
+        progress.max_answered_id = progress.max_answered_id.max(fetch_id);
+        progress.answered_at = now;
+        progress.expires_at = now + 2 * latency;
+    }
+
+    /// Records that the link to `source` has failed, so that no request is queued there.
+    pub fn clear_progress(&mut self, source: WorkerAddress) {
+        self.progress.remove(&source);
+    }
+
+    /// Returns whether the request `fetch_id` waits behind earlier ones that `source` is answering.
+    /// Repeating it would only lengthen that queue.
+    pub fn is_queued(&self, source: WorkerAddress, fetch_id: u64, now: LocalTime) -> bool {
+        let is_earlier = |progress: &&SourceProgress| progress.max_answered_id < fetch_id;
+        // The sources share this worker's link, so one may wait for the responses of all others.
+        self.progress.get(&source).filter(is_earlier).is_some_and(|own| now < own.expires_at)
+            && (self.progress.values().filter(is_earlier))
+                .any(|progress| now < progress.answered_at + MAX_RESPONSE_INTERVAL)
     }
 
     /// Returns every other worker that is not in `asked`.

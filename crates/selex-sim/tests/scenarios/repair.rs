@@ -255,3 +255,35 @@ fn lost_object_that_no_request_names_is_listed_and_ends_the_repair() {
         }
     }
 }
+
+/// In these runs, a link at 100 KB/s delays fetch responses by over 30 s, and then f replicas stop.
+#[test]
+fn repair_finishes_after_a_congested_link_while_replicas_are_stopped() {
+    for seed in [7_106_245, 7_112_316] {
+        selex_sim::run_seed(seed);
+    }
+}
+
+/// One object takes 12 s on the link, which is longer than the maximum timeout of a fetch.
+#[test]
+fn repair_finishes_on_a_link_on_which_every_fetch_times_out() {
+    let (mean_object_bytes, object_count) = (Some(1_200_000), 12);
+    let mut cluster = Cluster::start(Options {
+        mean_object_bytes,
+        object_count,
+        max_standby_count: 0,
+        ..Options::new(1)
+    });
+    let replica = ReplicaId(0);
+    cluster.wait_for_checkpoint();
+    cluster.set_link_speed(replica, 100_000);
+    restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+    cluster.run_for(10 * SECOND);
+    assert_ne!(cluster.get_status(replica).incomplete_bucket_count, 0);
+    cluster.run_until(1800 * SECOND, |cluster| {
+        match cluster.get_status(replica).incomplete_bucket_count {
+            0 => Ok(()),
+            count => Err(format!("replica {replica} has {count} incomplete buckets")),
+        }
+    });
+}

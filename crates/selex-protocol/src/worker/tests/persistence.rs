@@ -233,6 +233,22 @@ fn unavailable_entries_do_not_block_the_window() {
 }
 
 #[test]
+fn queued_requests_are_neither_repeated_nor_postponed() {
+    let mut harness = Harness::new();
+    let keys: Vec<_> = (0..100).map(|id| create_key(id, 1)).collect();
+    harness.send_command(create_job(0, PersistPriority::Repair, &keys));
+    // The link delivers one response at a time, and slows down to one in 40 s.
+    let mut transfer_ms = 50;
+    for _ in 0..4 * keys.len() {
+        harness.advance_ms(transfer_ms);
+        transfer_ms = (transfer_ms * 5 / 4).min(40_000);
+        let Some(request) = harness.requests.pop_front() else { break };
+        harness.respond(&request, Some(1));
+    }
+    assert_eq!(list_persisted_jobs(&harness), [0]);
+}
+
+#[test]
 fn search_does_not_report_an_unreadable_version_as_absent() {
     let mut harness = Harness::new();
     let keys = [create_key(1, 1), create_key(2, 1)];

@@ -24,6 +24,8 @@ pub trait Application: Api {
     const SAMPLE_CALL: &str = "--help";
     /// What the service calls its objects. `history` has a filter of this name.
     const OBJECT_NOUN: &str = "object";
+    /// The objects without which the service is unusable, and their names. No restore omits one.
+    const REQUIRED_OBJECTS: &[(ObjectId, &str)] = &[];
 
     /// The subcommands of `call`. This may be the operation itself.
     type CallArguments: clap::Subcommand + Into<Self::Operation>;

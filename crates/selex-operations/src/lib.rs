@@ -21,5 +21,8 @@ pub use clients::{LaterCommands, RestoredClients};
 pub use error::{OperationError, format_objects};
 pub use remote::{CheckpointReader, RemoteCluster};
 pub use replay::{RecoveredState, ReplayOptions};
-pub use restore::{LostObjectPolicy, OmittedObject, RestoredCluster, load_state, restore_cluster};
+pub use restore::{
+    LostObjectPolicy, OmittedObject, RestoredCluster, list_lost_objects, load_state,
+    restore_cluster,
+};
 pub use scratch::remove_scratch_directories;

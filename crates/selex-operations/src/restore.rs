@@ -94,6 +94,20 @@ pub fn load_state(
     Ok(loader.finish(state.get_sequence(), clients)?)
 }
 
+/// Returns the objects of `state` whose contents are unknown, in ascending order.
+pub fn list_lost_objects(
+    RecoveredState { backup, replayer, losses, .. }: &RecoveredState,
+) -> Result<Vec<ObjectId>> {
+    let mut objects: Vec<_> =
+        backup.index_objects()?.iter_lost_entries().map(|entry| entry.object).collect();
+    objects.retain(|&object| replayer.find_changed_version(object).is_none());
+    let is_latest =
+        |key: &&ObjectVersion| replayer.find_changed_version(key.object) == Some(key.version);
+    objects.extend(losses.digests.keys().filter(is_latest).map(|key| key.object));
+    objects.sort_unstable();
+    Ok(objects)
+}
+
 /// Returns the objects that are omitted, in ascending order.
 fn add_objects(
     state @ RecoveredState { backup, replayer, versions, losses, .. }: &RecoveredState,
@@ -102,19 +116,16 @@ fn add_objects(
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<Vec<OmittedObject>> {
     let changed = replayer.list_changed_versions().into_iter();
-    let (lost_keys, changed): (Vec<_>, Vec<_>) = changed
+    let changed: Vec<_> = changed
         .map(|(object, version)| ObjectVersion { object, version })
-        .partition(|key| losses.digests.contains_key(key));
+        .filter(|key| !losses.digests.contains_key(key))
+        .collect();
     let total_count = (backup.checkpoint().snapshot.iter_objects().count() + changed.len()) as u64;
     let done_count = AtomicU64::new(0);
     let count_object =
         || report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
     let is_unchanged = |object| replayer.find_changed_version(object).is_none();
-    let mut lost_objects: Vec<_> =
-        backup.index_objects()?.iter_lost_entries().map(|entry| entry.object).collect();
-    lost_objects.retain(|&object| is_unchanged(object));
-    lost_objects.extend(lost_keys.iter().map(|key| key.object));
-    lost_objects.sort_unstable();
+    let lost_objects = list_lost_objects(state)?;
     if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
         return Err(OperationError::IncompleteBackup { objects: lost_objects });
     }

@@ -40,6 +40,7 @@ impl Application for Margin {
     const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
     const SAMPLE_CALL: &str = "get_market";
     const OBJECT_NOUN: &str = "portfolio";
+    const REQUIRED_OBJECTS: &[(ObjectId, &str)] = &[(selex_margin::MARKET_OBJECT, "market data")];
 
     type CallArguments = call::OperationArguments;
     type Import = import::ImportArguments;

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use selex_operations::{LaterCommands, OmittedObject, RestoredClients, restore_cluster};
+use selex_operations::{
+    LaterCommands, OmittedObject, RestoredClients, list_lost_objects, restore_cluster,
+};
 use selex_replica::StagingDirectory;
 use selex_types::{AdminCommand, FeedPosition, Sequence};
 
@@ -47,6 +49,14 @@ pub fn run_command<A: Application>(
         A::SERVICE,
         directory.path(),
     )?;
+    let lost_objects = list_lost_objects(&state)?;
+    for (object, name) in A::REQUIRED_OBJECTS {
+        anyhow::ensure!(
+            !lost_objects.contains(object),
+            "the backup lacks the {name}, object {object}, without which the cluster is unusable; \
+             use another backup, and the archive for the requests after it"
+        );
+    }
     let later = archive.map(|archive| LaterCommands::read(&archive, state.get_sequence()));
     let (later, mut clients) = (later.unwrap_or_default(), RestoredClients::from_state(&state));
     let kept_sequences = if omit_later_access_changes {

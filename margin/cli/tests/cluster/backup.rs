@@ -140,6 +140,17 @@ fn backup_saves_the_other_objects_if_some_are_missing_while_a_replica_is_away() 
 }
 
 #[test]
+fn restore_omits_no_market_data() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    delete_object(&workspace, selex_margin::MARKET_OBJECT);
+    let _cluster = workspace.start_cluster();
+    workspace.assert_error("backup --output backup", "lacks the objects");
+    let restore = "restore --backup backup --cluster restored --replicas 4 --omit-lost-objects";
+    workspace.assert_error(restore, "lacks the market data");
+    assert!(!workspace.get_path("restored").exists());
+}
+
+#[test]
 fn backup_without_a_quorum_needs_an_explicit_sequence() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

@@ -13,6 +13,8 @@ use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT,
 use crate::risk::{Exposure, Funds};
 use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name};
 
+const RECORDS_PER_PAGE: usize = PAGE_BYTES / RECORD_BYTES;
+
 /// Changes of `summary` reach the object with [`Self::write_changes`].
 pub(crate) struct PortfolioView<'a> {
     object: &'a mut ObjectView,
@@ -71,7 +73,6 @@ impl<'a> PortfolioView<'a> {
     /// Iterates over the records from index `first`, by page.
     #[inline]
     fn iter_pages(&self, first: usize) -> impl Iterator<Item = &[Record]> {
-        const RECORDS_PER_PAGE: usize = PAGE_BYTES / RECORD_BYTES;
         let end = self.record_count;
         self.object.iter_pages().enumerate().map(move |(index, page)| {
             let (records, start) = (page.as_chunks().0, index * RECORDS_PER_PAGE);
@@ -155,19 +156,23 @@ impl<'a> PortfolioView<'a> {
         let trade_id = Some(trade_id.clone());
         let (probe, mut expected) = (Lot::new(0, 0, Decimal::ZERO, trade_id), Vec::new());
         record::append_lot(&mut expected, &probe);
-        // Identifiers tend to differ at their end, which is in a lot's last record.
-        let (last, distance) = (expected[expected.len() - 1], expected.len() - 1);
-        let is_candidate = |record: &Record| match distance {
-            0 => record::has_same_id_prefix(record, &last),
-            _ => record::has_same_text(record, &last),
+        let is_match = |record: &Record, offset: usize| match offset {
+            0 => record::has_same_id_prefix(record, &expected[0]),
+            _ => record::has_same_text(record, &expected[offset]),
         };
-        let mut start = 0;
-        self.iter_pages(0).find_map(|records| {
+        // Every lot may be a candidate, so its records must be reached in constant time.
+        let pages = Vec::from_iter(self.iter_pages(0));
+        let get_record = |index: usize| &pages[index / RECORDS_PER_PAGE][index % RECORDS_PER_PAGE];
+        let (distance, mut start) = (expected.len() - 1, 0);
+        pages.iter().find_map(|&records| {
             let indexed = (start..).zip(records);
             start += records.len();
-            indexed.filter(|(_, record)| is_candidate(record)).find_map(|(index, _)| {
-                let first = index.checked_sub(distance)?;
-                let mut records = self.iter_pages(first).flatten().peekable();
+            // Identifiers tend to differ at their end, which is in a lot's last record.
+            indexed.filter(|(_, record)| is_match(record, distance)).find_map(|(index, _)| {
+                let first = index.checked_sub(distance).filter(|first| {
+                    (0..distance).all(|offset| is_match(get_record(first + offset), offset))
+                })?;
+                let mut records = (first..self.record_count).map(get_record).peekable();
                 let head = records.next().filter(|head| record::has_trade_id(head))?;
                 let lot = record::decode_lot(head, &mut records);
                 (lot.trade_id == probe.trade_id).then_some((first, lot))

@@ -1,6 +1,6 @@
 //! Large and full portfolios.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use selex_margin::limits::*;
 use selex_margin::*;
@@ -43,6 +43,30 @@ fn write_changes_at_most_two_pages_of_a_portfolio() {
         let delta = fixture.objects[&ObjectId(1)].compute_delta(&base);
         assert!((1..=2).contains(&delta.pages.iter().flatten().count()), "{operation}");
     }
+}
+
+#[test]
+fn search_for_a_lot_is_linear_also_if_all_identifiers_end_alike() {
+    const LOT_COUNT: u32 = 60_000;
+    let measure_cancellation = |format_id: fn(u32) -> String| {
+        let mut fixture = Fixture::with_empty_portfolios();
+        let lots = (0..LOT_COUNT).map(|index| Lot {
+            kind: LotKind::Booked,
+            ..create_lot(0, 1, 100, Some(parse(&format_id(index))))
+        });
+        fixture.set_lots(MAX_COLLATERAL, lots.collect());
+        // The shortest time is that of a call that no other process has interrupted.
+        let durations = (LOT_COUNT - 20..LOT_COUNT).map(|index| {
+            let fields = json!({"portfolio": 1, "trade_id": format_id(index)});
+            let started_at = Instant::now();
+            assert_eq!(fixture.call(HOUSE, "cancel_trade", fields)["status"], "applied");
+            started_at.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    let limit = 10 * measure_cancellation(|index| format!("{index:045}"));
+    let duration = measure_cancellation(|index| format!("{index:039}-XCME"));
+    assert!(duration < limit, "{duration:?} exceeds {limit:?}");
 }
 
 #[test]

@@ -40,3 +40,5 @@ If at most f running replicas know a loss while another is down, the first reque
 
 **What remains.** These requests for a lost object still wait for all replicas: those ordered before its listing, and those beyond 65,536 listed objects. The second kind needed only 2f + 1 before.
 An object is listed only once a search has ended for its newest version, which writes without a pause [can prevent](leads-5-new-request-after-start.md).
+
+**Expected to fail:** `continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops`. No fix was tried.

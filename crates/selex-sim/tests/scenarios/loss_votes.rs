@@ -531,3 +531,19 @@ fn replicas_agree_under_load_despite_random_statements_and_restarts() {
         cluster.wait_for_checkpoint();
     }
 }
+
+/// Shows the open part of journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
+#[test]
+#[should_panic(expected = "has no answer")]
+fn continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops() {
+    let mut cluster = start_seeded_cluster(1, 1);
+    cluster.lose_object(OBJECT);
+    for index in 0..400 {
+        if index == 350 {
+            cluster.crash_replica(cluster.rank_replicas(OBJECT)[3], DataLoss::None);
+        }
+        cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        cluster.run_for(SECOND / 50);
+    }
+    cluster.wait_for_all_answers();
+}

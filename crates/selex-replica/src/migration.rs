@@ -11,6 +11,7 @@ use selex_config::{ClusterDirectory, ProcessId};
 use selex_store::{CheckpointStore, ObjectStore};
 use selex_types::Sequence;
 
+use crate::coordinator::check_cluster;
 use crate::creation::find_data_directories;
 use crate::layout::{CHECKPOINT_DIRECTORY, OBJECT_DIRECTORY};
 
@@ -29,7 +30,7 @@ pub fn migrate_process(
     process: ProcessId,
     data_directory: Option<&Path>,
 ) -> anyhow::Result<MigratedData> {
-    let bucket_count = directory.load_cluster()?.parameters.bucket_count;
+    let cluster = directory.load_cluster()?;
     directory.load_process_key(process)?;
     let [coordinator_path, worker_path] =
         find_data_directories(directory, process, data_directory)?;
@@ -38,12 +39,14 @@ pub fn migrate_process(
     let absent_paths =
         [&mut checkpoint_path, &mut object_path].map(|path| path.take_if(|path| !path.exists()));
     if let Some(path) = object_path {
-        ObjectStore::open(&path, bucket_count)?;
+        ObjectStore::open(&path, cluster.parameters.bucket_count)?;
     }
     let mut sequence = None;
     if let Some(path) = checkpoint_path
-        && let Some(checkpoint) = CheckpointStore::open(&path)?.load()?
+        && let store = CheckpointStore::open(&path)?
+        && let Some(checkpoint) = store.load()?
     {
+        check_cluster(checkpoint.snapshot.control(), &cluster, store.has_unbound_data()?, &path)?;
         checkpoint.snapshot.decode_client_tables().context("cannot read the clients")?;
         sequence = Some(checkpoint.snapshot.position().sequence);
     }

@@ -47,6 +47,7 @@ use outputs::Outputs;
 use rounds::run_rounds;
 use scrubber::StoreScrubber;
 use stores::CoordinatorStores;
+pub(crate) use stores::check_cluster;
 use tracking::TrackingDriver;
 use verifier::Verifier;
 use vote_file::VoteFile;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use selex_config::ClusterConfig;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_types::{ControlState, StableCheckpoint, StoredHistory};
@@ -30,18 +30,24 @@ impl CoordinatorStores {
             }
             result => result?,
         };
-        ensure!(
-            stable.iter().all(|stable| matches_cluster(
-                stable.snapshot.control(),
-                cluster,
-                is_unbound
-            )),
-            "the parameters or members in cluster.toml differ from those of the checkpoint in {}; \
-             restore the file, or use the data directory of this cluster",
-            data_directory.display()
-        );
+        if let Some(stable) = &stable {
+            check_cluster(stable.snapshot.control(), cluster, is_unbound, data_directory)?;
+        }
         let history_path = data_directory.join(HISTORY_DIRECTORY);
-        let (history_store, history) = HistoryStore::open(&history_path)?;
+        let (mut history_store, mut history) = HistoryStore::open(&history_path)?;
+        // An earlier release leaves this if it stops before a new disk has its first checkpoint.
+        if !is_unbound && stable.is_none() && history_store.has_unbound_data()? {
+            drop(history_store);
+            let unused_path = history_path.with_extension("unverified");
+            std::fs::rename(&history_path, &unused_path).with_context(|| {
+                format!("cannot rename {} to {}", history_path.display(), unused_path.display())
+            })?;
+            tracing::warn!(
+                "no checkpoint shows the cluster of {}, which may be deleted; fetching the history from peers",
+                unused_path.display()
+            );
+            (history_store, history) = HistoryStore::open(&history_path)?;
+        }
         ensure!(
             is_unbound || !history_store.has_unbound_data()?,
             "{} is from an earlier release, and no checkpoint of that release shows that it belongs \
@@ -61,12 +67,23 @@ impl CoordinatorStores {
 }
 
 /// If `is_unbound`, only a common member shows that another epoch belongs to the same cluster.
-fn matches_cluster(control: &ControlState, cluster: &ClusterConfig, is_unbound: bool) -> bool {
+pub(crate) fn check_cluster(
+    control: &ControlState,
+    cluster: &ClusterConfig,
+    is_unbound: bool,
+    directory: &Path,
+) -> anyhow::Result<()> {
     let (stored, configured) = (&control.membership, &cluster.membership);
     let matches_membership = if stored.epoch == configured.epoch {
         stored == configured
     } else {
         !is_unbound || stored.members.iter().any(|old| configured.find_replica(old.key).is_some())
     };
-    control.parameters == cluster.parameters && matches_membership
+    ensure!(
+        control.parameters == cluster.parameters && matches_membership,
+        "the parameters or members in cluster.toml differ from those of the checkpoint in {}; \
+         restore the file, or use the data directory of this cluster",
+        directory.display()
+    );
+    Ok(())
 }

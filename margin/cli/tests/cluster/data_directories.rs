@@ -37,6 +37,27 @@ fn idle_replica_exits_when_one_of_its_stores_is_removed() {
 }
 
 #[test]
+fn replica_starts_with_an_old_history_and_no_checkpoint() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let data = workspace.get_path("cluster/replica-0/data");
+    fs::remove_dir_all(&data).unwrap();
+    fs::create_dir_all(data.join("history")).unwrap();
+    fs::write(data.join("history/FORMAT"), "selex history store 1\n").unwrap();
+    fs::write(data.join("history/0000000000.fingerprints"), "old").unwrap();
+    let _cluster = workspace.start_cluster();
+    wait_until("the start of agreement", || data.join("agreement").exists());
+    assert!(data.join("history.unverified/0000000000.fingerprints").exists());
+}
+
+#[test]
+fn migrate_refuses_the_checkpoint_of_another_cluster() {
+    let [own, foreign] = [(); 2].map(|()| Workspace::with_cluster("--replicas 4"));
+    let data = foreign.get_path("cluster/replica-0/data");
+    let command = format!("migrate --replica 0 --data-directory {}", data.display());
+    own.assert_error(&command, "differ from those of the checkpoint");
+}
+
+#[test]
 fn load_refuses_an_old_history() {
     let workspace = Workspace::new();
     let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);

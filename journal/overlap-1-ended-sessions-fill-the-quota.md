@@ -54,7 +54,7 @@ With two replicas paused for 3 s and a third killed later, no write failed besid
 | Acknowledge a session when its instance closes | Only a request carries an acknowledgement, so closing would have to wait for one. It does not cover a killed process |
 
 **Cost.** A client can retain 4 MiB more, and over 64 sessions without unrepeatable replies a further quota of exempt ones. While 64 sessions open and the quota is full, a paused instance loses its replies to reads before 30 s have passed.
-The record that proves its other requests unordered then expires as much earlier.
+The record that proves its other requests unordered then expires as much earlier. Those reads failed until the fix of [progress-1](progress-1-reads-of-an-evicted-session.md).
 
 **Open.** If the quota is full of replies that must stay, a new session is throttled like a short-lived one until it has outlived them. `short_lived_writers_starve_no_new_session` is the expected failure.
 Whether the 978 overloaded calls above had that cause, or the machine's load, is unknown.

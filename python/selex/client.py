@@ -29,7 +29,7 @@ class PreparedRequest(Generic[_T_co]):
     """A request, which executes at most once however often it is passed to `call`.
 
     Replicas retain its reply, and the later ones of its session, while this object exists. Do not
-    keep it once it is settled.
+    keep it once it is settled. Only a read executes again, once they have discarded its reply.
     """
 
     def __init__(

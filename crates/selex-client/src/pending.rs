@@ -339,13 +339,15 @@ impl<S: ResultSender> Pending<S> {
                 self.request.renumber_request(now);
                 Err(Rejection::NumberReused.into())
             }
+            Answer::Acknowledged | Answer::SessionExpired | Answer::SessionClosed
+                if self.request.has_idempotency_key() =>
+            {
+                self.request.limit_to_key_retention();
+                self.request.renumber_request(now);
+                Err(Uncertainty::SessionExpired.into())
+            }
             Answer::Acknowledged | Answer::SessionExpired => {
-                if self.request.has_idempotency_key() {
-                    self.request.limit_to_key_retention();
-                    self.request.renumber_request(now);
-                } else {
-                    self.request.expire_session();
-                }
+                self.request.expire_session();
                 Err(Uncertainty::SessionExpired.into())
             }
             // The process that signed it may have sent its command again in a new session.

@@ -77,7 +77,8 @@ pub enum Answer {
     /// The replica has applied a block that is later than `deadline`, and the request was not
     /// ordered up to there. So only an attempt with a later deadline can take effect.
     Expired { deadline: Timestamp },
-    /// The session was evicted before it reached this number, so the request never takes effect.
+    /// The session was evicted, and the request no longer executes. If it did earlier, it is a read or
+    /// has an idempotency key, so a new number cannot give it a second effect.
     SessionClosed,
 }
 

@@ -129,11 +129,11 @@ impl BorshDeserialize for ClientRecord {
     }
 }
 
-/// Proves that an evicted session's unordered requests had no effect.
+/// Proves which requests of an evicted session can get a new number without a second effect.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SessionEviction {
     pub session: SessionId,
-    /// No request with this number or a higher one has written anything.
+    /// No request with this number or a higher one has written anything without an idempotency key.
     pub first_unused: RequestNumber,
     /// Nor has one in these ranges below it, in ascending order.
     pub unused_ranges: Vec<Range<RequestNumber>>,

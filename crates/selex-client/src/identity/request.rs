@@ -30,7 +30,7 @@ pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
 const KEY_RETENTION_MARGIN: Duration = Duration::from_secs(60);
 
 /// A request with a number in its session. Sending it any number of times executes it at most once,
-/// and gives the same reply.
+/// and gives the same reply. Only a read executes again, once replicas have discarded its reply.
 ///
 /// Replicas retain its reply, and the later ones of its session, until every clone is dropped. They
 /// count against the client's quota, so drop it when it is settled.

@@ -357,6 +357,7 @@ async fn request_that_was_sent_to_another_cluster_is_not_reported_as_rejected() 
 async fn request_that_cannot_take_effect_twice_moves_to_a_new_session() {
     for (answer, options) in [
         (Answer::SessionExpired, create_keyed_options()),
+        (Answer::SessionClosed, create_keyed_options()),
         (Answer::Acknowledged, create_keyed_options()),
         (Answer::NumberReused, RequestOptions::default()),
     ] {
@@ -410,14 +411,18 @@ async fn calls_leave_a_session_that_a_kept_request_holds_at_the_reply_quota() {
 
 #[tokio::test]
 async fn keyed_request_is_not_signed_anew_after_the_retention_of_its_key() {
-    for first_cluster in [CLUSTER, ClusterId([4; 16])] {
+    for (first_cluster, answer) in [
+        (CLUSTER, Answer::SessionExpired),
+        (CLUSTER, Answer::SessionClosed),
+        (ClusterId([4; 16]), Answer::SessionExpired),
+    ] {
         let identity = Identity::new(first_cluster, ClientId(5), SecretKey::generate());
         let request = identity.prepare_request_with("payload".into(), create_keyed_options());
         request.sign_attempt(get_cluster_time() - limits::IDEMPOTENCY_KEY_RETENTION, LONG_TIMEOUT);
         let first_id = request.get_attempt().unwrap().body.id;
         let cluster = MockCluster::start(move |_, message| match message {
             Submit(request, _) if request.body.id != first_id => reply_with("second effect"),
-            _ => Response::Answers(vec![Answer::SessionExpired]),
+            _ => Response::Answers(vec![answer.clone()]),
         })
         .await;
         let expected = Err(Uncertainty::SessionExpired.into());

@@ -314,11 +314,23 @@ impl Oracle {
                 let known = self.expiries.entry(request_digest).or_default();
                 return *known = *deadline.max(known);
             }
+            Answer::SessionClosed if self.is_repeatable(request_digest) => self.latest_block_time,
             Answer::Invalid(_) | Answer::NumberReused | Answer::SessionClosed => Timestamp(0),
             Answer::Acknowledged | Answer::SessionExpired => self.latest_block_time,
         };
         let known = self.deadlines.entry(request_digest).or_insert(deadline);
         *known = deadline.min(*known);
+    }
+
+    /// Returns whether `request_digest` is that of a read or a keyed request in a final block.
+    fn is_repeatable(&self, request_digest: Digest) -> bool {
+        let Some(FinalRequest { request, .. }) = self.final_requests.get(&request_digest) else {
+            return false;
+        };
+        let Command::Service(payload) = &request.body.command else { return false };
+        request.body.get_idempotency_key().is_some()
+            || plan_request(&DigestService, payload)
+                .is_ok_and(|plan| plan.iter_writes().next().is_none())
     }
 
     /// Records that a caller sends a request, and waits until the block time `timeout_at`.

@@ -107,6 +107,15 @@ fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() 
     assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), MAX_SESSION_COUNT);
 }
 
+fn evict_first_session_and_restart(cluster: &mut Cluster) {
+    for _ in 0..2 * MAX_SESSION_COUNT {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    }
+    cluster.wait_for_checkpoint();
+    cut_power(cluster);
+}
+
 #[test]
 fn unordered_request_of_an_evicted_session_is_proven_so_between_ordered_ones() {
     let mut cluster = start_cluster(1);
@@ -117,14 +126,32 @@ fn unordered_request_of_an_evicted_session_is_proven_so_between_ordered_ones() {
         let handle = cluster.send_request(request, Duration::MAX);
         assert!(cluster.wait_for_answer(handle).get_result().is_ok());
     }
-    for _ in 0..2 * MAX_SESSION_COUNT {
-        cluster.open_session(CLIENT, create_client_key(CLIENT));
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    }
-    cluster.wait_for_checkpoint();
-    cut_power(&mut cluster);
+    evict_first_session_and_restart(&mut cluster);
     for (request, is_ordered) in requests.iter().zip(is_ordered) {
         let expected = if is_ordered { Answer::SessionExpired } else { Answer::SessionClosed };
+        let handle = cluster.send_request(request, Duration::MAX);
+        assert_eq!(cluster.wait_for_answer(handle).get_answer(), Some(&expected));
+    }
+}
+
+#[test]
+fn evicted_session_withholds_a_new_number_only_from_ordered_writes_without_a_key() {
+    let mut cluster = start_cluster(1);
+    let modes = [AccessMode::Read, AccessMode::Write].into_iter().cycle().take(5);
+    let requests = Vec::from_iter(modes.map(|mode| {
+        let operation = Operation::new(mode, [OBJECT]);
+        (mode, cluster.prepare_operation(CLIENT, operation, Default::default()))
+    }));
+    for (_, request) in &requests {
+        let handle = cluster.send_request(request, Duration::MAX);
+        assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    }
+    evict_first_session_and_restart(&mut cluster);
+    for (mode, request) in &requests {
+        let expected = match mode {
+            AccessMode::Read => Answer::SessionClosed,
+            _ => Answer::SessionExpired,
+        };
         let handle = cluster.send_request(request, Duration::MAX);
         assert_eq!(cluster.wait_for_answer(handle).get_answer(), Some(&expected));
     }

@@ -133,7 +133,7 @@ impl Evictor<'_> {
 
     fn evict_session(&self, record: &mut ClientRecord, id: SessionId, revision: Revision) {
         let session = record.sessions.remove(id).expect("the session was just selected");
-        let last_number = session.replies.iter().next_back().map(|(number, _)| number.0);
+        let last_number = iter_unrepeatable_numbers(&session).last().map(|number| number.0);
         // If the last number is `u64::MAX`, none is unused.
         let first_unused =
             last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
@@ -172,12 +172,18 @@ impl Evictor<'_> {
     }
 }
 
-/// Lists the numbers without a reply, from the acknowledged one to the last reply. The session would
-/// have ordered a request with any of them as a new one.
+/// Iterates over the unacknowledged numbers whose requests must not get a new number.
+fn iter_unrepeatable_numbers(session: &Session) -> impl Iterator<Item = RequestNumber> {
+    (session.replies.iter())
+        .filter(|(number, reply)| *number >= session.acknowledged && !reply.is_repeatable)
+        .map(|(number, _)| number)
+}
+
+/// Lists the other numbers, from the acknowledged one to the last unrepeatable one.
 fn list_unused_ranges(session: &Session) -> Vec<Range<RequestNumber>> {
     let mut start = session.acknowledged;
-    let ranges = session.replies.iter().map(|(number, _)| {
-        let next = start.max(RequestNumber(number.0.saturating_add(1)));
+    let ranges = iter_unrepeatable_numbers(session).map(|number| {
+        let next = RequestNumber(number.0.saturating_add(1));
         std::mem::replace(&mut start, next)..number
     });
     ranges.filter(|range| !range.is_empty()).collect()
@@ -206,23 +212,22 @@ fn raise_record_floor(record: &mut ClientRecord, session: SessionId) {
 
 /// Answers a request whose session is not open, and can no longer be opened.
 pub(super) fn answer_below_floor(record: &ClientRecord, id: RequestId) -> Answer {
-    let is_unordered =
-        match record.evictions.iter().rfind(|eviction| eviction.session == id.session) {
-            Some(SessionEviction { first_unused, unused_ranges, .. }) => {
-                let index = unused_ranges.partition_point(|range| range.end <= id.number);
-                id.number >= *first_unused
-                    || unused_ranges.get(index).is_some_and(|range| range.contains(&id.number))
-            }
-            // The session was never opened, if its eviction would be on record.
-            None => record.eviction_record_floor.is_some_and(|floor| id.session >= floor),
-        };
-    if is_unordered { Answer::SessionClosed } else { Answer::SessionExpired }
+    let is_closed = match record.evictions.iter().rfind(|eviction| eviction.session == id.session) {
+        Some(SessionEviction { first_unused, unused_ranges, .. }) => {
+            let index = unused_ranges.partition_point(|range| range.end <= id.number);
+            id.number >= *first_unused
+                || unused_ranges.get(index).is_some_and(|range| range.contains(&id.number))
+        }
+        // The session was never opened, if its eviction would be on record.
+        None => record.eviction_record_floor.is_some_and(|floor| id.session >= floor),
+    };
+    if is_closed { Answer::SessionClosed } else { Answer::SessionExpired }
 }
 
 #[cfg(test)]
 mod tests {
     use selex_types::limits::SESSION_ID_OFFSET;
-    use selex_types::{ClientId, ClientTemplate, PublicKey, Rules};
+    use selex_types::{ClientId, ClientTemplate, PublicKey, RetainedReply, Rules};
 
     use super::*;
 
@@ -273,6 +278,40 @@ mod tests {
         }
         let is_closed = answers.iter().map(|answer| *answer == Answer::SessionClosed);
         assert_eq!(Vec::from_iter(is_closed), [false, false, true, false]);
+    }
+
+    #[test]
+    fn no_acknowledged_or_unrepeatable_number_is_closed_and_every_other_is() {
+        let rules = &Rules::default().sessions;
+        let (client, id, time) = (ClientId(0), SessionId(0), Timestamp(0));
+        let evictor =
+            Evictor { rules, current: SessionId(1), quota: 0, required_bytes: None, time };
+        // Each base-3 digit of `pattern` gives a number no reply, a repeatable or an unrepeatable one.
+        for (pattern, acknowledged) in (0..243 * 6).map(|index| (index / 6, index % 6)) {
+            let get_digit = |number: u64| pattern / 3u64.pow(number as u32) % 3;
+            let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
+            let mut record = ClientRecord::new(profile);
+            let session = record.sessions.get_or_insert_with(id, Session::default);
+            session.acknowledged = RequestNumber(acknowledged);
+            for number in (0..5).filter(|&number| get_digit(number) > 0) {
+                session.replies.get_or_insert_with(RequestNumber(number), || RetainedReply {
+                    request_digest: Default::default(),
+                    sequence: Default::default(),
+                    reserved_bytes: 0,
+                    is_repeatable: get_digit(number) == 1,
+                    result: Default::default(),
+                });
+            }
+            evictor.evict_session(&mut record, id, Revision::CURRENT);
+            for number in 0..7 {
+                let request_id = RequestId { client, session: id, number: RequestNumber(number) };
+                assert_eq!(
+                    answer_below_floor(&record, request_id) == Answer::SessionClosed,
+                    number >= acknowledged && get_digit(number) < 2,
+                    "number {number}, pattern {pattern}, acknowledged {acknowledged}"
+                );
+            }
+        }
     }
 
     #[test]

@@ -6,8 +6,8 @@
 
 **Cause.** That of [margin-9](margin-9-numeric-owner.md), which was fixed only in the import: a number was never looked up as a name. `selex history --client` had the same mistake.
 
-**Fix.** Both refuse a number that is the name of a client with another identifier. Since then neither client might have a usable notation, `client-ID` now names any client,
-also without a key file. It was already the name of such files.
+**Fix.** Both refuse a number that is the name of a client with another identifier. Since then neither client might have a usable notation, `id:N` now names any client.
+The first version had two faults, [notation-1 and notation-2](notation-1-notation-2-names-of-owners.md).
 
 **Test.** `number_that_is_the_name_of_another_client_is_no_identifier`.
 

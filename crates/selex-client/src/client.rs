@@ -155,10 +155,16 @@ impl Client {
     ) -> Result<Accepted, CallError> {
         // Replicas would close the connection, which other requests share.
         let byte_count = request.get_command().map_or(0, get_encoded_length);
-        if byte_count + MAX_ENVELOPE_BYTES > MAX_CLIENT_MESSAGE_BYTES {
+        // An earlier call with the key may have applied in a shorter notation.
+        let may_be_repeat = request.has_idempotency_key()
+            && matches!(request.get_command(), Some(selex_types::Command::Service(payload)) if payload.len() > MAX_PAYLOAD_BYTES);
+        if may_be_repeat || byte_count + MAX_ENVELOPE_BYTES > MAX_CLIENT_MESSAGE_BYTES {
             let cause =
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
-            return Err(Rejection::Invalid(cause).into());
+            return Err(match may_be_repeat {
+                true => Uncertainty::KeyNotLookedUp { cause }.into(),
+                false => Rejection::Invalid(cause).into(),
+            });
         }
         let order_by = context.started_at + get_ordering_timeout(context.timeout);
         let send_guard = request.get_sends().start_send(order_by);

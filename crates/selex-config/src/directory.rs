@@ -222,11 +222,14 @@ impl ClusterDirectory {
     }
 
     /// Returns the identifier in the key file of the client `name`, if this directory has one.
-    /// Without one, `client-ID` names the client with that identifier.
-    pub fn find_client_id(&self, name: &str) -> Option<selex_types::ClientId> {
-        crate::check_client_name(name).ok()?;
-        let stored = self.load_client_key(name).ok().map(|key| key.client);
-        stored.or_else(|| name.strip_prefix("client-")?.parse().ok())
+    /// `id:N`, which is no valid name, is always the identifier N.
+    pub fn find_client_id(&self, name: &str) -> Result<Option<selex_types::ClientId>, String> {
+        if let Some(id) = name.strip_prefix("id:") {
+            return Ok(id.parse().ok());
+        }
+        let has_file = check_client_name(name).is_ok() && self.get_client_key_path(name).exists();
+        let key = has_file.then(|| self.load_client_key(name)).transpose();
+        Ok(key.map_err(|error| error.to_string())?.map(|key| key.client))
     }
 
     /// Loads the key of the client whose profile has this `name`.

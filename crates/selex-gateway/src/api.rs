@@ -70,7 +70,7 @@ pub trait Api: 'static {
     /// Replaces the client names in `operation` by their identifiers, which `find_client` returns.
     fn resolve_client_names(
         _operation: &mut Self::Operation,
-        _find_client: &dyn Fn(&str) -> Option<ClientId>,
+        _find_client: &dyn Fn(&str) -> Result<Option<ClientId>, String>,
     ) -> Result<(), String> {
         Ok(())
     }

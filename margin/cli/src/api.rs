@@ -60,7 +60,7 @@ impl Api for Margin {
 
     fn resolve_client_names(
         operation: &mut Operation,
-        find_client: &dyn Fn(&str) -> Option<ClientId>,
+        find_client: &dyn Fn(&str) -> Result<Option<ClientId>, String>,
     ) -> Result<(), String> {
         operation.resolve_owner(find_client).map_err(|error| error.to_string())
     }

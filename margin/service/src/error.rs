@@ -155,9 +155,11 @@ pub enum MarginError {
     UnknownOwner(Name),
     #[error(
         "owner {number} is both an identifier and the name of client {client}; write \
-         client-{number} or client-{client}"
+         id:{number} or id:{client}"
     )]
     AmbiguousOwner { number: u64, client: ClientId },
+    #[error("cannot read the key file with the owner's name: {0}; or write the owner as id:N")]
+    UnreadableOwner(String),
     #[error(
         "the lots of portfolio {portfolio} take {record_count} records; the limit is \
          {MAX_IMPORTED_RECORD_COUNT}"

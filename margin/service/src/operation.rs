@@ -301,10 +301,10 @@ impl Operation {
     /// Refuses a number that is the name of a client with another identifier.
     pub fn resolve_owner(
         &mut self,
-        find_client: impl FnOnce(&str) -> Option<ClientId>,
+        find_client: impl FnOnce(&str) -> Result<Option<ClientId>, String>,
     ) -> Result<(), MarginError> {
         let Self::OpenPortfolio { owner: Some(owner), .. } = self else { return Ok(()) };
-        match (&*owner, find_client(&owner.to_string())) {
+        match (&*owner, find_client(&owner.to_string()).map_err(MarginError::UnreadableOwner)?) {
             (&Name::Number(number), Some(client)) if number != u64::from(client.0) => {
                 return Err(MarginError::AmbiguousOwner { number, client });
             }

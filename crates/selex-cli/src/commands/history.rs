@@ -106,10 +106,10 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
 }
 
 fn find_client(client: &str, source: &SourceArgument) -> anyhow::Result<ClientId> {
-    let named = source.get_directory().and_then(|directory| directory.find_client_id(client));
-    match (client.parse(), named) {
+    let named = source.get_directory().map(|directory| directory.find_client_id(client));
+    match (client.parse(), named.transpose().map_err(anyhow::Error::msg)?.flatten()) {
         (Ok(id), Some(named)) if named != id => anyhow::bail!(
-            "--client {id} is both an identifier and the name of client {named}; pass client-{id} or client-{named}"
+            "--client {id} is both an identifier and the name of client {named}; pass id:{id} or id:{named}"
         ),
         (Ok(id), _) | (_, Some(id)) => return Ok(id),
         (Err(_), None) => {}

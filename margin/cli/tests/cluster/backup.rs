@@ -226,7 +226,7 @@ fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     let output = workspace.run_command("audit --archive archive --backup backup");
     assert!(output.contains("Verified 7 requests"), "{output}");
 
-    let path = workspace.get_path(format!("archive/{:020}.history", 6));
+    let path = workspace.get_path(format!("archive/{:020}.history", 7));
     fs::write(&path, [fs::read(&path).unwrap(), b"more".into()].concat()).unwrap();
     workspace.assert_error("audit --archive archive", "bytes after its certified contents");
 }

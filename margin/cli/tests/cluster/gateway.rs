@@ -182,6 +182,20 @@ fn keyed_call_with_a_number_that_release_0_3_accepted_has_an_unknown_outcome() {
 }
 
 #[test]
+fn keyed_call_that_may_have_applied_in_a_shorter_notation_has_an_unknown_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "prices", "--timeout 60");
+    let price = |index| serde_json::json!({"instrument": index, "price": "100.250000000000"});
+    let prices = Vec::from_iter((0..6000).map(price));
+    let update = serde_json::json!({"operation": "update_prices", "prices": prices}).to_string();
+    for (headers, expected) in [(&[("Idempotency-Key", "a")][..], 504), (&[], 400)] {
+        let (status, body) = gateway.post_operation(&update, headers);
+        assert!(status == expected && body.to_string().contains("is 65536"), "{body}");
+    }
+}
+
+#[test]
 fn keyed_call_that_fails_for_its_headers_or_its_transfer_has_an_unknown_outcome() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 600");

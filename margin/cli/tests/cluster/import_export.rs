@@ -384,13 +384,17 @@ fn number_that_is_the_name_of_another_client_is_no_identifier() {
     let key = workspace.get_directory().load_client_key("prices").unwrap();
     workspace.get_directory().write_client_keys([("101", &key)]).unwrap();
     let _cluster = workspace.start_cluster();
-    workspace.assert_error("call open_portfolio A --owner 101", "client-101 or client-1");
-    assert_eq!(workspace.call_operation("open_portfolio A --owner client-101")["owner"], 101);
+    workspace.assert_error("call open_portfolio A --owner 101", "id:101 or id:1");
+    assert_eq!(workspace.call_operation("open_portfolio A --owner id:101")["owner"], 101);
     assert_eq!(workspace.call_operation("open_portfolio B --owner 100")["owner"], 100);
 
     workspace.run_command("archive --output archive --until-sequence 2");
     let source = workspace.get_directory().path().display().to_string();
     let command = format!("history --archive archive --source-cluster {source} --client");
-    workspace.assert_error(&format!("{command} 101"), "client-101 or client-1");
-    assert_eq!(workspace.run_command(&format!("{command} client-101")), "");
+    workspace.assert_error(&format!("{command} 101"), "id:101 or id:1");
+    assert_eq!(workspace.run_command(&format!("{command} id:101")), "");
+
+    workspace.assert_error("call open_portfolio C --owner client-777", "neither the name");
+    fs::write(workspace.get_directory().get_client_key_path("101"), "damaged").unwrap();
+    workspace.assert_error("call open_portfolio C --owner 101", "cannot read the key file");
 }

@@ -35,6 +35,9 @@ pub enum LossEvidence {
     Answered,
     /// The replica had certified this before its restart, and only nodes of the key index are lost.
     Certified(CertifiedResult),
+    /// The input's loss is ordered, and the replica has found no copy in time. This states nothing
+    /// about results, so it counts only in a block in which the request is still suspended.
+    Suspended,
 }
 
 /// What an [`crate::OutcomeFingerprint`] shows of a result.
@@ -49,7 +52,7 @@ pub enum CertifiedResult {
 impl LossEvidence {
     /// Returns whether the voter promises to count no receipt while its vote is valid.
     pub fn needs_promise(self) -> bool {
-        !matches!(self, Self::Unexecuted | Self::Answered)
+        !matches!(self, Self::Unexecuted | Self::Answered | Self::Suspended)
     }
 }
 

@@ -2,6 +2,7 @@
 //! not know, as after a restart. Each search either confirms the loss or finds a returned copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use selex_types::{LocalTime, ObjectId, ObjectVersion, OrderedLosses, Sequence};
 
@@ -46,8 +47,14 @@ impl ListedObjects {
         self.cursor.get_or_insert(ObjectId(0));
     }
 
-    pub fn find_first_request(&self, object: ObjectId) -> Option<LocalTime> {
-        self.first_requests.get(&object).copied()
+    /// Returns whether `object` first suspended a request at least `duration` ago.
+    pub fn has_request_waited(
+        &self,
+        context: &Context,
+        object: ObjectId,
+        duration: Duration,
+    ) -> bool {
+        self.first_requests.get(&object).is_some_and(|&time| context.now >= time + duration)
     }
 
     /// Returns one version that is not in `lost` for each object that has suspended a request.

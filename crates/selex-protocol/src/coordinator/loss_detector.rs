@@ -30,6 +30,8 @@ use crate::PeerError;
 
 /// A version is searched for once it has been unavailable this long.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
+/// How long requests wait for a copy of a listed object whose search does not end.
+const RETURN_TIMEOUT: Duration = SEARCH_DELAY.saturating_mul(2);
 /// How long a version's first report counts. A longer unavailability starts the delay again.
 const REPORT_TTL: Duration = Duration::from_secs(60);
 /// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
@@ -195,6 +197,13 @@ impl LossDetector {
     /// Returns the objects with an ordered loss of which a worker has a copy.
     pub fn get_returned_objects(&self) -> &BTreeSet<ObjectId> {
         &self.listed.returned
+    }
+
+    /// Returns whether no worker has a copy of the listed `object`, [`RETURN_TIMEOUT`] after the first
+    /// request for it.
+    pub fn is_return_overdue(&self, context: &Context, object: ObjectId) -> bool {
+        !self.listed.returned.contains(&object)
+            && self.listed.has_request_waited(context, object, RETURN_TIMEOUT)
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
@@ -429,8 +438,7 @@ impl LossDetector {
         let mut has_new_losses = false;
         let is_decided = |key: &ObjectVersion, search: &mut Search| {
             // The delay lets replicas that are starting report their returned copies.
-            let is_overdue = (self.listed.find_first_request(key.object))
-                .is_some_and(|requested_at| context.now >= requested_at + SEARCH_DELAY);
+            let is_overdue = self.listed.has_request_waited(context, key.object, SEARCH_DELAY);
             let confirms_listing = search.listing.is_some()
                 && search.lacking.len() >= context.quorums.strong()
                 && search.lacking.contains(context.config.replica);

@@ -20,6 +20,7 @@ mod long_links;
 mod loss_votes;
 mod lost_key_index;
 mod lost_outcomes;
+mod object_votes;
 mod overload;
 mod repair;
 mod repeats;

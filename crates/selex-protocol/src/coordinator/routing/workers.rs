@@ -68,7 +68,7 @@ impl TrackingHalf {
         let (lost, returned) =
             (loss_detector.get_lost_versions(), loss_detector.get_returned_objects());
         tracker.send_object_vote(context, outbox, lost, returned, has_new_losses);
-        tracker.handle_lost_inputs(context, outbox, lost, has_new_losses);
+        tracker.handle_lost_inputs(context, outbox, loss_detector, has_new_losses);
     }
 
     fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {

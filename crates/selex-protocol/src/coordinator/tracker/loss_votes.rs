@@ -11,7 +11,9 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::LossEvidence::{Answered, Certified, MaybeAnswered, ReceiptSeen, Unexecuted};
+use selex_types::LossEvidence::{
+    Answered, Certified, MaybeAnswered, ReceiptSeen, Suspended, Unexecuted,
+};
 use selex_types::{
     AbortVote, CertifiedResult, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Outcome,
     Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
@@ -47,7 +49,8 @@ impl LossDecision {
         };
         // A worker names the lost inputs itself, so this one matters only if they have all returned.
         let &(_, object, _) = statements.first()?;
-        let voters = ReplicaSet::from_iter(statements.iter().map(|statement| statement.0));
+        let valid = statements.iter().filter(|statement| is_suspended || statement.2 != Suspended);
+        let voters = ReplicaSet::from_iter(valid.map(|statement| statement.0));
         // The order shows that no correct replica has executed a suspended request.
         let rejecters = if is_suspended { voters } else { find_voters(&[Unexecuted]) };
         if rejecters.len() >= quorums.weak() {
@@ -189,7 +192,7 @@ impl RequestTracker {
         let create_statement = |(sequence, statements): (Sequence, Vec<_>)| {
             let stored =
                 self.log.get(sequence).filter(|stored| stored.tally.get_trusted().is_some())?;
-            let is_waiting = |&(_, cause): &_| matches!(cause, NoResultCause::InputLost(_, evidence) if evidence != Answered);
+            let is_waiting = |&(_, cause): &_| matches!(cause, NoResultCause::InputLost(_, evidence) if ![Answered, Suspended].contains(&evidence));
             let voters: ReplicaSet =
                 statements.into_iter().filter(is_waiting).map(|(voter, _)| voter).collect();
             let object = stored.iter_inputs().next()?.object;
@@ -285,4 +288,20 @@ fn discard_outcome(outbox: &mut Outbox, sequence: Sequence) {
         "request {sequence} has lost an input, and at most f replicas have its outcome; \
          a restart discards this replica's"
     )));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A faulty leader could otherwise delay them, and lose the request's intact objects.
+    #[test]
+    fn votes_on_a_suspended_request_do_not_count_after_the_removal_of_its_listing() {
+        let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
+        let voters = quorums.all().iter().zip([ReceiptSeen, Suspended, Suspended, Suspended]);
+        let statements = Vec::from_iter(voters.map(|(voter, evidence)| (voter, object, evidence)));
+        let decision = LossDecision::from_statements(quorums, &statements, true);
+        assert_eq!(decision, Some(LossDecision::Reject(object)));
+        assert_eq!(LossDecision::from_statements(quorums, &statements, false), None);
+    }
 }

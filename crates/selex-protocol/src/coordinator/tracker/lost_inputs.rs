@@ -10,7 +10,7 @@ use selex_types::{
 
 use super::log::{Execution, Purpose};
 use super::{RequestLog, RequestTracker, StoredRequest};
-use crate::coordinator::loss_detector::LostVersions;
+use crate::coordinator::loss_detector::{LossDetector, LostVersions};
 use crate::coordinator::{Action, Context, Outbox};
 
 #[derive(Clone, Copy)]
@@ -62,13 +62,15 @@ impl RequestTracker {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        lost: &LostVersions,
+        detector: &LossDetector,
         has_new_losses: bool,
     ) {
+        let lost = detector.get_lost_versions();
+        let mut statements = self.list_overdue_suspensions(context, detector);
         self.record_failed_writes(outbox);
         if lost.is_empty() {
             // A peer may know of a loss that this replica does not need to search for.
-            return self.send_loss_vote(context, outbox, BTreeMap::new());
+            return self.send_loss_vote(context, outbox, statements);
         }
         self.check_for_returned_inputs(context, outbox, lost);
         self.lost_inputs =
@@ -84,7 +86,6 @@ impl RequestTracker {
         } else {
             self.log.iter_open().filter_map(find_lost_input).collect()
         };
-        let mut statements = BTreeMap::new();
         for (sequence, input) in affected {
             if self.lost_inputs.insert(sequence, input).is_none() {
                 self.cancel_execution(context, outbox, sequence);
@@ -119,6 +120,25 @@ impl RequestTracker {
             self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
         self.send_loss_vote(context, outbox, statements);
+    }
+
+    /// Returns the statements for the suspended requests that have waited too long for a copy. So each
+    /// correct replica votes for a rejection or for the return of all inputs, and one has a quorum.
+    fn list_overdue_suspensions(
+        &self,
+        context: &Context,
+        detector: &LossDetector,
+    ) -> BTreeMap<Sequence, (ObjectId, LossEvidence)> {
+        if context.state.control.ordered_losses.is_empty() {
+            return BTreeMap::new();
+        }
+        let create_statement = |stored: &StoredRequest| {
+            let mut inputs = stored.iter_suspending_inputs(context);
+            let input = inputs.find(|input| detector.is_return_overdue(context, input.object))?;
+            Some((stored.sequence, (input.object, LossEvidence::Suspended)))
+        };
+        let undecided = self.log.iter_open().filter(|stored| stored.tally.get_trusted().is_none());
+        undecided.filter_map(create_statement).collect()
     }
 
     /// Lets the workers have the requests again that need none of `lost`.

@@ -18,5 +18,7 @@ Their order depends only on the identifier and that time, so replicas with diffe
 
 **Cost.** With over 256 losses, and votes that are over 2 s of block time apart, an object may be listed only once a request names it.
 
-**Replayed votes.** This is from reading, without a test. A vote on objects names no version or listing, and is valid for 80 s, so a faulty leader can order it again.
+**Replayed votes.** The tester found by reading that a vote on objects named no listing. It is valid for 80 s, so a faulty leader can order it again.
 Replayed `Lost` votes list a returned object again. That suspends only later requests, whose rejection changes nothing, and the holders vote for the return again.
+Replayed `Returned` votes could remove the entry of a second loss, and a liar could then turn a rejection into `OutcomeLost`, which loses intact objects.
+They now name their listing: `replayed_votes_do_not_remove_a_later_listing`. Two listings with no request between them still look alike.

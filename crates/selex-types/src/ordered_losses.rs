@@ -13,8 +13,9 @@ use crate::{AbortVote, ObjectId, Quorums, ReplicaSet, Sequence};
 pub enum ObjectStatement {
     /// No replica had a copy when the voter searched for it.
     Lost(ObjectId),
-    /// The voter has a copy, although the loss is ordered.
-    Returned(ObjectId),
+    /// The voter has a copy, although the loss is ordered. It names the
+    /// [listing](OrderedLosses::find_listing), so that a replay does not remove a later one.
+    Returned(ObjectId, Sequence),
 }
 
 /// The objects that no request may be executed on, each with the last request before its listing.
@@ -67,8 +68,8 @@ impl OrderedLosses {
             ObjectStatement::Lost(object) => {
                 voters.len() >= quorums.strong() && !self.0.contains_key(object) && !self.is_full()
             }
-            ObjectStatement::Returned(object) => {
-                voters.len() >= quorums.weak() && self.0.contains_key(object)
+            ObjectStatement::Returned(object, listing) => {
+                voters.len() >= quorums.weak() && self.0.get(object) == Some(listing)
             }
         });
         voters.into_keys().collect()
@@ -79,7 +80,29 @@ impl OrderedLosses {
         match change {
             ObjectStatement::Lost(_) if self.is_full() => None,
             ObjectStatement::Lost(object) => Arc::make_mut(&mut self.0).insert(object, sequence),
-            ObjectStatement::Returned(object) => Arc::make_mut(&mut self.0).remove(&object),
+            ObjectStatement::Returned(object, _) => Arc::make_mut(&mut self.0).remove(&object),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timestamp;
+
+    #[test]
+    fn replayed_votes_do_not_remove_a_later_listing() {
+        let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
+        let statement = ObjectStatement::Returned(object, Sequence(5));
+        let votes = Vec::from_iter(quorums.all().iter().map(|voter| AbortVote {
+            object_statements: vec![statement],
+            ..AbortVote::new(voter, Vec::new(), Timestamp(0))
+        }));
+        let mut losses = OrderedLosses::default();
+        losses.apply_change(ObjectStatement::Lost(object), Sequence(5));
+        assert_eq!(losses.list_changes(quorums, votes.iter()), [statement]);
+        losses.apply_change(statement, Sequence(6));
+        losses.apply_change(ObjectStatement::Lost(object), Sequence(7));
+        assert_eq!(losses.list_changes(quorums, votes.iter()), []);
     }
 }

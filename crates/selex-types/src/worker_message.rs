@@ -141,7 +141,11 @@ pub enum WorkerCommand {
         sequence: Sequence,
     },
     /// Answer [`WorkerEvent::Present`] or [`WorkerEvent::Absent`], unless the copy is unreadable.
-    FindVersion(ObjectEntry),
+    FindVersion {
+        entry: ObjectEntry,
+        /// An older version with the same digest counts, and is stored as `entry`.
+        accepts_older_version: bool,
+    },
     /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
     /// it. Other tasks that need it wait until they are cancelled.
     DeclareLost(ObjectVersion),

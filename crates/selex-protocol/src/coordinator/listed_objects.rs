@@ -106,6 +106,13 @@ impl ListedObjects {
     }
 }
 
+/// Returns whether `key` is in the stable checkpoint, and suspends every later request that names it.
+pub(super) fn is_stable_listed_version(context: &Context, key: ObjectVersion) -> bool {
+    let (base, losses) = (&context.state.base, &context.state.control.ordered_losses);
+    losses.suspends_request(key.object, base.position().sequence.next())
+        && base.find_object(key.object).is_some_and(|entry| entry.version == key.version)
+}
+
 /// Returns the oldest version from which `key` is rebuilt without a change, as after failed writes.
 /// A returned copy has that version.
 fn find_original_version(

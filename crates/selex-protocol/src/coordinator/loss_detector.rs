@@ -21,7 +21,7 @@ use selex_types::{
     PeerMessage, ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
-use super::listed_objects::ListedObjects;
+use super::listed_objects::{ListedObjects, is_stable_listed_version};
 use super::monitor::MAX_LISTED_COUNT;
 use super::superseded_losses::SupersededLosses;
 use super::tracker::StoredRequest;
@@ -273,8 +273,13 @@ impl LossDetector {
             // A worker that has the version stays in the lookup, so a repeated query starts again.
             if !lookup.requesters.insert(sender) || lookup.remaining_workers.is_empty() {
                 lookup.remaining_workers = context.workers.iter_ids().collect();
+                // Requests could get two outcomes if a version returned while they may be executed.
+                let accepts_older_version = is_stable_listed_version(context, key);
                 for &worker in &lookup.remaining_workers {
-                    outbox.send_to_worker(worker, WorkerCommand::FindVersion(entry));
+                    outbox.send_to_worker(
+                        worker,
+                        WorkerCommand::FindVersion { entry, accepts_older_version },
+                    );
                 }
             }
         }

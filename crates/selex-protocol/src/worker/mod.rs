@@ -185,7 +185,9 @@ impl Worker {
             WorkerCommand::ReleaseOutputs(sequence) => {
                 context.memory.release_outputs_through(sequence)
             }
-            WorkerCommand::FindVersion(entry) => self.persister.find_version(context, entry),
+            WorkerCommand::FindVersion { entry, accepts_older_version } => {
+                self.persister.find_version(context, entry, accepts_older_version)
+            }
             WorkerCommand::DeclareLost(key) => {
                 context.lost.insert(key);
                 self.scheduler.request_inputs_again(key.object);

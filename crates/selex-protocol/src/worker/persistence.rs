@@ -90,7 +90,12 @@ struct Lane {
 /// A store operation whose result is awaited.
 enum PendingOperation {
     PresenceCheck(PersistPriority, Vec<Entry>),
-    Search(ObjectVersion),
+    Search {
+        entry: ObjectEntry,
+        accepts_older_version: bool,
+    },
+    /// Stores a searched version with the pages of an older one that has its digest.
+    SearchPatch(ObjectVersion),
     /// With the entries of each patch.
     Patch(Vec<Vec<Entry>>),
 }
@@ -202,10 +207,19 @@ impl Persister {
     }
 
     /// Reports whether the version is in memory or on disk, unless its copy is unreadable.
-    pub fn find_version(&mut self, context: &mut Context, entry: ObjectEntry) {
+    pub fn find_version(
+        &mut self,
+        context: &mut Context,
+        entry: ObjectEntry,
+        accepts_older_version: bool,
+    ) {
         if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
             let operation = StoreOperation::CheckPresence(vec![entry]);
-            self.store.request_result(context, operation, PendingOperation::Search(entry.key()));
+            self.store.request_result(
+                context,
+                operation,
+                PendingOperation::Search { entry, accepts_older_version },
+            );
         } else {
             context.outbox.report_event(WorkerEvent::Present(entry.key()));
         }
@@ -302,10 +316,16 @@ impl Persister {
                     self.handle_presence(context.now, entry, presence);
                 }
             }
-            Some((PendingOperation::Search(key), StoreResult::Presence(results))) => {
+            Some((
+                PendingOperation::Search { entry, accepts_older_version },
+                StoreResult::Presence(results),
+            )) => {
+                self.handle_search_result(context, entry, accepts_older_version, &results);
+            }
+            Some((PendingOperation::SearchPatch(key), StoreResult::Patched(results))) => {
+                self.store.schedule_sync(context.now);
                 match results[..] {
-                    [Presence::Present] => context.outbox.report_event(WorkerEvent::Present(key)),
-                    [Presence::Unreadable] => {}
+                    [true] => context.outbox.report_event(WorkerEvent::Present(key)),
                     _ => context.outbox.report_event(WorkerEvent::Absent(key)),
                 }
             }
@@ -325,6 +345,33 @@ impl Persister {
                 }
             }
             Some((_, result)) => panic!("store result {result:?} does not match its operation"),
+        }
+    }
+
+    fn handle_search_result(
+        &mut self,
+        context: &mut Context,
+        entry: ObjectEntry,
+        accepts_older_version: bool,
+        results: &[Presence],
+    ) {
+        let key = entry.key();
+        let create_empty_patch = |base: &[Digest]| {
+            ObjectPatch::verify(base, ObjectDelta { pages: vec![None; base.len()] }, entry.digest)
+        };
+        match results {
+            [Presence::Present] => context.outbox.report_event(WorkerEvent::Present(key)),
+            [Presence::Unreadable] => {}
+            // A rejected write raises the version and keeps the digest, so a returned copy is older.
+            [Presence::Outdated(base)]
+                if accepts_older_version
+                    && self.store.get_disk_space() != DiskSpace::Exhausted
+                    && let Some(patch) = create_empty_patch(base) =>
+            {
+                let operation = StoreOperation::Patch(vec![(key, patch)]);
+                self.store.request_result(context, operation, PendingOperation::SearchPatch(key));
+            }
+            _ => context.outbox.report_event(WorkerEvent::Absent(key)),
         }
     }
 

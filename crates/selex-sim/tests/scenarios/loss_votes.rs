@@ -418,12 +418,15 @@ fn rejections_have_one_outcome_while_one_of_two_lost_inputs_returns() {
 /// Votes that [`OBJECT`] has returned and that [`OTHER_OBJECT`] is lost, and states that it has a
 /// receipt of each request with a lost input.
 #[derive(Debug)]
-struct FalseObjectVotes;
+struct FalseObjectVotes {
+    listing: Sequence,
+}
 
 impl Behavior for FalseObjectVotes {
     fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
         let object_statements =
-            [ObjectStatement::Returned(OBJECT), ObjectStatement::Lost(OTHER_OBJECT)].repeat(7);
+            [ObjectStatement::Returned(OBJECT, self.listing), ObjectStatement::Lost(OTHER_OBJECT)]
+                .repeat(7);
         let vote = AbortVote::new(sender.replica, Vec::new(), Timestamp(u64::MAX));
         (sender.random.random_ratio(1, 10))
             .then(|| PeerMessage::AbortVote(sender.sign(AbortVote { object_statements, ..vote })))
@@ -448,9 +451,9 @@ fn liars_neither_order_a_loss_nor_remove_one() {
         cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
         cluster.wait_for_checkpoint();
         let expected = cluster.get_stable_snapshot().control().ordered_losses.clone();
-        assert!(expected.find_listing(OBJECT).is_some());
+        let listing = expected.find_listing(OBJECT).unwrap();
         for liar in get_ranked(&cluster, 0..max_faults).iter() {
-            cluster.add_behavior(liar, FalseObjectVotes);
+            cluster.add_behavior(liar, FalseObjectVotes { listing });
         }
         cluster.run_for(3 * SECOND);
         let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);

@@ -3,6 +3,7 @@
 use selex_sim::Operation;
 use selex_types::Failure;
 
+use crate::lost_outcomes::assert_only_lost;
 use crate::*;
 
 fn restore_objects(cluster: &mut Cluster, replica: ReplicaId, objects: &[ObjectId]) {
@@ -46,9 +47,7 @@ fn request_is_answered_with_one_returned_copy_while_f_replicas_are_down() {
     }
 }
 
-/// Shows journal/listing-3-returned-copy-after-a-rejected-write.md.
 #[test]
-#[should_panic(expected = "the returned object gives Err(ObjectLost")]
 fn copies_return_after_a_rejected_write_and_a_checkpoint() {
     let mut cluster = start_cluster_with_listed_object(1, Operation::write(OBJECT));
     for replica in cluster.get_replicas().iter() {
@@ -56,4 +55,7 @@ fn copies_return_after_a_rejected_write_and_a_checkpoint() {
     }
     let result = cluster.call_operation(CLIENT, Operation::read(OBJECT));
     assert!(result.is_ok(), "the returned object gives {result:?}");
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cut_power(&mut cluster);
+    assert_only_lost(&mut cluster, &[]);
 }

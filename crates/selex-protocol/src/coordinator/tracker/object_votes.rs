@@ -52,7 +52,10 @@ impl RequestTracker {
             let inputs = open.chain(self.log.iter()).flat_map(StoredRequest::iter_inputs);
             select_objects(objects, inputs.map(|input| input.object), context.state.position.time)
         };
-        let returns = select(returned.clone()).into_iter().map(ObjectStatement::Returned);
+        let returns = select(returned.clone()).into_iter().filter_map(|object| {
+            let listing = context.state.control.ordered_losses.find_listing(object)?;
+            Some(ObjectStatement::Returned(object, listing))
+        });
         let losses = select(self.list_unordered_losses(context, lost));
         let object_statements =
             Vec::from_iter(returns.chain(losses.into_iter().map(ObjectStatement::Lost)));

@@ -8,4 +8,4 @@
 
 **Fix.** The notation is `id:N`, since no name has a colon. A key file that exists and cannot be loaded fails the call, with an unknown outcome if it has a key.
 
-**Test.** The last two assertions of `number_that_is_the_name_of_another_client_is_no_identifier`.
+**Test.** The assertions with `client-777` and with a damaged file in `number_that_is_the_name_of_another_client_is_no_identifier`.

@@ -27,10 +27,7 @@ pub struct Config {
 
 impl Config {
     pub(crate) fn compute_log_owner(&self) -> Digest {
-        Digest::of_value(
-            "selex agreement log",
-            &(self.cluster, self.replica, self.key.public_key()),
-        )
+        crate::log::compute_owner(self.cluster, self.replica, self.key.public_key())
     }
 
     pub(crate) fn validate(&self) -> Result<(), Error> {

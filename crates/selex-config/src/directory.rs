@@ -227,7 +227,9 @@ impl ClusterDirectory {
         if let Some(id) = name.strip_prefix("id:") {
             return Ok(id.parse().ok());
         }
-        let has_file = check_client_name(name).is_ok() && self.get_client_key_path(name).exists();
+        let is_absent = |error: std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
+        let has_file = check_client_name(name).is_ok()
+            && !self.get_client_key_path(name).symlink_metadata().is_err_and(is_absent);
         let key = has_file.then(|| self.load_client_key(name)).transpose();
         Ok(key.map_err(|error| error.to_string())?.map(|key| key.client))
     }

@@ -14,10 +14,12 @@ mod scrubber;
 #[cfg(test)]
 mod tests;
 
+use std::path::Path;
+
 use futures::future::BoxFuture;
-use rand::RngExt;
 use rand::rngs::StdRng;
-use selex_types::{Digest, Height};
+use rand::{RngExt, SeedableRng};
+use selex_types::{ClusterId, Digest, Height, PublicKey, ReplicaId};
 
 pub use self::file_disk::FileDisk;
 pub use self::format::EpochRecord;
@@ -239,4 +241,19 @@ impl Log {
             self.file_heights.len() - 1
         })
     }
+}
+
+pub fn compute_owner(cluster: ClusterId, replica: ReplicaId, key: PublicKey) -> Digest {
+    Digest::of_value("selex agreement log", &(cluster, replica, key))
+}
+
+/// Fails if the log in `directory` is not that of `replica` with `key` in `cluster`.
+pub fn check_log_owner(
+    directory: &Path,
+    cluster: ClusterId,
+    replica: ReplicaId,
+    key: PublicKey,
+) -> Result<(), Error> {
+    let (owner, random) = (compute_owner(cluster, replica, key), StdRng::from_seed([0; 32]));
+    Log::recover(&mut FileDisk::open(directory)?, owner, Height(u64::MAX), random).map(drop)
 }

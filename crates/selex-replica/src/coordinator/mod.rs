@@ -97,7 +97,7 @@ async fn start_drivers(
     let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
     let CoordinatorStores { checkpoint_store, stable, history_store, history } =
-        CoordinatorStores::open(&data_directory, &cluster)?;
+        CoordinatorStores::open(&data_directory, &process)?;
     let (vote_file, abort_votes) = VoteFile::open(&data_directory, cluster.id)?;
     let position = stable.as_ref().map(|stable| stable.snapshot.position());
     let checkpoint_height = position.map(|position| position.height.0);

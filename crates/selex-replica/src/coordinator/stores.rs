@@ -4,11 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use selex_agreement::check_log_owner;
 use selex_config::ClusterConfig;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_types::{ControlState, StableCheckpoint, StoredHistory};
 
-use crate::layout::{CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
+use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
+use crate::process::Process;
 
 pub(super) struct CoordinatorStores {
     pub checkpoint_store: Arc<CheckpointStore>,
@@ -19,7 +21,8 @@ pub(super) struct CoordinatorStores {
 }
 
 impl CoordinatorStores {
-    pub fn open(data_directory: &Path, cluster: &ClusterConfig) -> anyhow::Result<Self> {
+    pub fn open(data_directory: &Path, process: &Process) -> anyhow::Result<Self> {
+        let cluster = &process.cluster;
         let checkpoint_store = CheckpointStore::open(&data_directory.join(CHECKPOINT_DIRECTORY))?;
         // Releases up to 0.3 recorded no cluster. Their stores are bound only after the checks.
         let is_unbound = checkpoint_store.has_unbound_data()?;
@@ -32,6 +35,11 @@ impl CoordinatorStores {
         };
         if let Some(stable) = &stable {
             check_cluster(stable.snapshot.control(), cluster, is_unbound, data_directory)?;
+        }
+        // Without a checkpoint, agreement opens its log only after the stores have changed.
+        let log_path = data_directory.join(AGREEMENT_DIRECTORY);
+        if stable.is_none() && log_path.try_exists()? {
+            check_log_owner(&log_path, cluster.id, process.id.replica, process.key.public_key())?;
         }
         let history_path = data_directory.join(HISTORY_DIRECTORY);
         let (mut history_store, mut history) = HistoryStore::open(&history_path)?;

@@ -328,6 +328,9 @@ impl Oracle {
             return false;
         };
         let Command::Service(payload) = &request.body.command else { return false };
+        if request.body.get_revision() < selex_types::Revision::R3 {
+            return false;
+        }
         request.body.get_idempotency_key().is_some()
             || plan_request(&DigestService, payload)
                 .is_ok_and(|plan| plan.iter_writes().next().is_none())

@@ -50,6 +50,21 @@ fn replica_starts_with_an_old_history_and_no_checkpoint() {
 }
 
 #[test]
+fn replica_without_a_checkpoint_refuses_a_foreign_log_before_it_binds_a_store() {
+    let [own, foreign] = [(); 2].map(|()| Workspace::with_cluster("--replicas 4"));
+    let log = foreign.get_path("cluster/replica-0/data/agreement");
+    let cluster = foreign.start_cluster();
+    foreign.wait_until_healthy();
+    drop(cluster);
+    let data = own.get_path("cluster/replica-0/data");
+    fs::remove_dir_all(&data).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::rename(log, data.join("agreement")).unwrap();
+    assert_exit(&own, own.start_process("replica --replica 0"), "belongs to another cluster");
+    assert!(!data.join("checkpoints/CLUSTER").exists());
+}
+
+#[test]
 fn migrate_refuses_the_checkpoint_of_another_cluster() {
     let [own, foreign] = [(); 2].map(|()| Workspace::with_cluster("--replicas 4"));
     let data = foreign.get_path("cluster/replica-0/data");

@@ -397,4 +397,7 @@ fn number_that_is_the_name_of_another_client_is_no_identifier() {
     workspace.assert_error("call open_portfolio C --owner client-777", "neither the name");
     fs::write(workspace.get_directory().get_client_key_path("101"), "damaged").unwrap();
     workspace.assert_error("call open_portfolio C --owner 101", "cannot read the key file");
+    std::os::unix::fs::symlink("absent", workspace.get_directory().get_client_key_path("102"))
+        .unwrap();
+    workspace.assert_error("call open_portfolio C --owner 102", "cannot read the key file");
 }

@@ -5,13 +5,17 @@
 //! the next one at once after a miss or a mismatch, and otherwise after a timeout. A late response
 //! still counts. After a failed round and a backoff, the worker retries or cancels. A new round
 //! skips the sources that are still sending responses to earlier requests.
+//!
+//! A request without a base asks for a *copy*, which has all pages. On a slow link, an object can be
+//! written faster than it is copied. So a copy is verified also after its acquisition has ended, and
+//! can be the base of a later version.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion,
-    Sequence, WorkerAddress, WorkerEvent, update_average,
+    Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectId,
+    ObjectVersion, Sequence, WorkerAddress, WorkerEvent, update_average,
 };
 
 use super::sources::Sources;
@@ -40,6 +44,8 @@ pub enum Progress {
         is_fetched: bool,
         is_repair: bool,
     },
+    /// A verified copy has arrived. [`Progress::Verified`] follows if its acquisition was running.
+    Copied(ObjectVersion, Object),
     Unavailable(ObjectVersion),
     /// The backoff has ended. Call [`ObjectFetcher::retry_acquisition`] or [`ObjectFetcher::cancel_acquisition`].
     RetryDue(ObjectVersion),
@@ -82,6 +88,8 @@ struct Acquisition {
     round_backoff: Backoff,
     /// The last round asked only the likely sources, so another worker may have the version.
     has_skipped_broadcast: bool,
+    /// See [`ObjectFetcher::wait_for_queued_copies`].
+    waits_for_queued_copies: bool,
 }
 
 impl Acquisition {
@@ -93,7 +101,7 @@ impl Acquisition {
         self.round_backoff == ROUND_BACKOFF
     }
 
-    /// The only way in which bytes from disk or from a peer become trusted.
+    /// The only way in which bytes from disk or from a peer become an acquisition's result.
     fn verify_object(&self, key: ObjectVersion, object: Object) -> Result<Progress, Object> {
         if object.digest() != self.digest {
             return Err(object);
@@ -122,6 +130,8 @@ pub struct ObjectFetcher {
     /// Unanswered requests by identifier, and so by age. They outlive their acquisitions, because
     /// late responses are what raises the timeout.
     requests: BTreeMap<u64, SentRequest>,
+    /// The expected digest for each of `requests` that asks for a copy.
+    copy_digests: BTreeMap<(ObjectId, u64), Digest>,
     next_fetch_id: u64,
     mean_bytes: usize,
     progress: VecDeque<Progress>,
@@ -134,6 +144,7 @@ impl ObjectFetcher {
             acquisitions: HashMap::default(),
             deadlines: BTreeSet::new(),
             requests: BTreeMap::new(),
+            copy_digests: BTreeMap::new(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
             progress: VecDeque::new(),
@@ -206,9 +217,40 @@ impl ObjectFetcher {
             timeout: Backoff::new(timeout.min(MAX_DOUBLED_TIMEOUT), MAX_DOUBLED_TIMEOUT),
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
+            waits_for_queued_copies: false,
         };
         start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
+    }
+
+    /// If the acquisition of `key` finds no base, it skips each source while a copy of another
+    /// version of the object is queued there. A faulty source thereby delays only requests to itself.
+    pub fn wait_for_queued_copies(&mut self, key: ObjectVersion) {
+        if let Some(acquisition) = self.acquisitions.get_mut(&key) {
+            acquisition.waits_for_queued_copies = true;
+        }
+    }
+
+    /// Treats the queued requests for copies of other versions as requests of `acquisition`.
+    fn adopt_queued_copies(
+        &self,
+        now: LocalTime,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+    ) {
+        for (&(_, fetch_id), _) in self.copy_digests.range((key.object, 0)..=(key.object, u64::MAX))
+        {
+            let SentRequest { key: copied_key, source, .. } = self.requests[&fetch_id];
+            // The oldest version's acquisition repeats a lost request on behalf of the later ones.
+            let is_awaited = copied_key < key
+                && (self.acquisitions.get(&copied_key))
+                    .is_some_and(|older| older.fetch_ids.get(&source) == Some(&fetch_id));
+            let is_queued = copied_key != key && self.sources.is_queued(source, fetch_id, now);
+            if (is_awaited || is_queued) && !acquisition.asked.contains(&source) {
+                acquisition.asked.push(source);
+                acquisition.fetch_ids.insert(source, fetch_id);
+            }
+        }
     }
 
     pub fn retry_acquisition(&mut self, context: &mut Context, key: ObjectVersion) {
@@ -253,6 +295,9 @@ impl ObjectFetcher {
             acquisition.base.get_or_insert(object);
         }
         if acquisition.stage == Stage::Loading(id) {
+            if acquisition.waits_for_queued_copies && acquisition.base.is_none() {
+                self.adopt_queued_copies(context.now, key, &mut acquisition);
+            }
             self.request_from_next_source(context, key, &mut acquisition);
         }
         self.insert_acquisition(key, acquisition);
@@ -270,12 +315,23 @@ impl ObjectFetcher {
         }
         let SentRequest { key, sent_at, is_repair, .. } =
             self.requests.remove(&fetch_id).expect("the request was just found");
+        let copy_digest = self.copy_digests.remove(&(key.object, fetch_id));
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
         if delta.is_some() {
             self.sources.get_ranking(is_repair).record_response(source, latency);
         }
-        let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        let Some(mut acquisition) = self.take_acquisition(key) else {
+            if let Some((digest, delta)) = copy_digest.zip(delta)
+                && let Ok(object) = Object::default().apply_delta(delta)
+                && object.digest() == digest
+            {
+                context.outbox.counters.fetch_count += 1;
+                context.outbox.counters.fetched_bytes += object.len() as u64;
+                self.progress.push_back(Progress::Copied(key, object));
+            }
+            return;
+        };
         if let Some(delta) = delta.filter(|_| fetch_id >= acquisition.first_fetch_id) {
             let byte_count: usize = delta.pages.iter().flatten().map(|page| page.len()).sum();
             acquisition.byte_count += byte_count;
@@ -283,6 +339,9 @@ impl ObjectFetcher {
             if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
                 context.outbox.counters.fetch_count += 1;
                 context.outbox.counters.fetched_bytes += byte_count as u64;
+                if let (Some(_), Progress::Verified { object, .. }) = (copy_digest, &verified) {
+                    self.progress.push_back(Progress::Copied(key, object.clone()));
+                }
                 return self.finish_acquisition(verified);
             }
             // The client did not cause these bytes.
@@ -313,7 +372,8 @@ impl ObjectFetcher {
             && let Some(oldest) = self.requests.first_entry()
             && oldest.get().sent_at + MIN_REQUEST_RETENTION <= now
         {
-            oldest.remove();
+            let (fetch_id, request) = oldest.remove_entry();
+            self.copy_digests.remove(&(request.key.object, fetch_id));
         }
         while let Some(&(_, key)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)
         {
@@ -421,6 +481,9 @@ impl ObjectFetcher {
         acquisition.fetch_ids.insert(source, fetch_id);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
         self.requests.insert(fetch_id, SentRequest { key, source, sent_at, is_repair });
+        if acquisition.base.is_none() {
+            self.copy_digests.insert((key.object, fetch_id), acquisition.digest);
+        }
         let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
         context.outbox.send(Peer::Worker(source), FetchMessage::Request { fetch_id, key, base });
         fetch_id

@@ -311,6 +311,7 @@ impl Worker {
                         self.context.memory.insert_cached(key, object);
                     }
                 }
+                Progress::Copied(key, object) => self.persister.store_base(key, object),
                 Progress::Unavailable(key) if self.is_needed(key) => {
                     self.context.outbox.report_event(WorkerEvent::Unavailable(key));
                 }

@@ -248,6 +248,16 @@ impl Persister {
         }
     }
 
+    /// Writes a copy that was superseded in transit, so that later versions need only changed pages.
+    pub fn store_base(&mut self, key: ObjectVersion, object: Object) {
+        let priority = PersistPriority::Maintainer;
+        if self.superseded.is_usable_base(key) && self.can_write(priority) {
+            // A damaged stored version may be why the request had no base.
+            let write = VersionWrite { key, object, verifies_stored_pages: true };
+            self.store.write_version(write, priority);
+        }
+    }
+
     /// Returns whether [`Self::handle_response`] takes this response.
     pub fn has_request(&self, source: WorkerAddress, fetch_id: u64) -> bool {
         self.patch_fetcher.has_request(source, fetch_id)
@@ -464,6 +474,7 @@ impl Persister {
                 &entry.producers,
                 is_background,
             );
+            fetcher.wait_for_queued_copies(key);
         }
         self.acquiring.entry(key).or_default().push(Entry { started_at: context.now, ..entry });
         let lane = &mut self.lanes[priority as usize];

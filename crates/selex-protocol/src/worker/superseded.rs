@@ -36,8 +36,19 @@ impl SupersededVersions {
             let release = self.releases.get(&get_bucket(object, self.bucket_count));
             release.is_some_and(|&(sequence, next_job)| version <= sequence && job < next_job)
         };
-        self.stable_versions.get(&object).is_some_and(|&stable| version < stable)
+        self.has_later_stable_version(object, version)
             || (!self.releases.is_empty() && is_released())
+    }
+
+    /// Returns whether a later version than `key` is stable, and no release includes `key`.
+    pub fn is_usable_base(&self, ObjectVersion { object, version }: ObjectVersion) -> bool {
+        self.has_later_stable_version(object, version)
+            && (self.releases.get(&get_bucket(object, self.bucket_count)))
+                .is_none_or(|&(sequence, _)| sequence < version)
+    }
+
+    fn has_later_stable_version(&self, object: ObjectId, version: Sequence) -> bool {
+        self.stable_versions.get(&object).is_some_and(|&stable| version < stable)
     }
 
     pub fn clear(&mut self) {

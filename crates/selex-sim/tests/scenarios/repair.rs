@@ -287,3 +287,39 @@ fn repair_finishes_on_a_link_on_which_every_fetch_times_out() {
         }
     });
 }
+
+/// Wipes a replica on a link of 400 KB/s, under 20 writes per second. A whole copy of each written
+/// version would exceed that rate several times, but one of each object takes under a minute.
+fn refill_under_write_load(object_count: u64, mean_object_bytes: usize) {
+    let mut cluster = Cluster::start(Options {
+        mean_object_bytes: Some(mean_object_bytes),
+        object_count,
+        max_standby_count: 0,
+        ..Options::new(1)
+    });
+    let replica = ReplicaId(0);
+    cluster.wait_for_checkpoint();
+    cluster.set_link_speed(replica, 400_000);
+    restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+    let mut objects = (0..object_count).cycle().map(ObjectId);
+    let is_refilled = (1..=240).any(|second| {
+        for object in objects.by_ref().take(20) {
+            cluster.submit_operation(CLIENT, Operation::write(object));
+            cluster.run_for(SECOND / 20);
+        }
+        second >= 10 && cluster.get_status(replica).incomplete_bucket_count == 0
+    });
+    assert!(is_refilled, "replica {replica} has incomplete buckets after 240 s");
+}
+
+#[test]
+fn refill_finishes_on_a_limited_link_under_write_load() {
+    refill_under_write_load(100, 200_000);
+}
+
+/// Known issue K27: the requests from before the first responses fill the link for minutes.
+#[test]
+#[should_panic(expected = "has incomplete buckets after 240 s")]
+fn refill_finishes_under_write_load_if_one_object_takes_seconds() {
+    refill_under_write_load(12, 1_200_000);
+}

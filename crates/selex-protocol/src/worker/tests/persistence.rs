@@ -264,3 +264,56 @@ fn search_does_not_report_an_unreadable_version_as_absent() {
     });
     assert_eq!(Vec::from_iter(absent_keys), [keys[1]]);
 }
+
+#[test]
+fn superseded_copy_is_stored_unless_it_is_wrong_or_released() {
+    let (older, newer) = (create_key(1, 1), create_key(1, 2));
+    for (value, is_released) in [(1, false), (99, false), (1, true)] {
+        // The acquisition has ended after the longer delay.
+        for delay_ms in [0, 60_000] {
+            let mut harness = Harness::new();
+            harness.send_command(create_job(0, PersistPriority::Maintainer, &[older]));
+            let request = harness.take_only_request();
+            harness.send_command(create_job(1, PersistPriority::Maintainer, &[newer]));
+            harness.stabilize(2, &[newer]);
+            if is_released {
+                let bucket = get_bucket(older.object, 64);
+                harness.send_command(WorkerCommand::Release { bucket, sequence: older.version });
+            }
+            harness.advance_ms(delay_ms);
+            harness.respond(&request, Some(value));
+            assert_eq!(harness.disk.contains_key(&older), value == 1 && !is_released);
+            assert!(!list_persisted_jobs(&harness).contains(&1));
+        }
+    }
+}
+
+#[test]
+fn unanswered_request_for_a_copy_delays_only_requests_to_its_source() {
+    let mut harness = Harness::new();
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]));
+    let unanswered = harness.take_only_request();
+    harness.send_command(create_job(1, PersistPriority::Maintainer, &[create_key(1, 2)]));
+    for value in [None, Some(2)] {
+        let request = harness.take_only_request();
+        assert_ne!(request.source, unanswered.source);
+        harness.respond(&request, value);
+    }
+    harness.advance_ms(30);
+    assert_eq!(list_persisted_jobs(&harness), [1]);
+}
+
+#[test]
+fn lost_request_for_an_unavailable_copy_does_not_block_a_later_version() {
+    let mut harness = Harness::new();
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]));
+    let lost = harness.take_only_request();
+    let newer = create_key(1, 2);
+    harness.send_command(create_job(1, PersistPriority::Maintainer, &[newer]));
+    for _ in 0..50 {
+        harness
+            .respond_to_all(|sent| (sent.key == newer && sent.source == lost.source).then_some(2));
+        harness.advance_ms(10);
+    }
+    assert_eq!(list_persisted_jobs(&harness), [1]);
+}

@@ -160,13 +160,11 @@ impl Pool {
         let indexes: Vec<_> = self.timers.drain_expired(time).take(MAX_STEP_COUNT).collect();
         let mut expired = Vec::new();
         for index in indexes {
-            match self.requests.get_mut(index).filter(|pooled| pooled.timer < time) {
-                Some(pooled) if pooled.request.get_deadline() < time => {
-                    pooled.timer = Timestamp(u64::MAX);
-                    expired.push(pooled.digest);
-                }
-                Some(_) => self.promote_request(index),
-                None => {}
+            let pooled = &self.requests[index];
+            if pooled.request.get_deadline() < time {
+                expired.push(pooled.digest);
+            } else {
+                self.promote_request(index);
             }
         }
         expired
@@ -252,6 +250,7 @@ impl Pool {
             self.indexes.find_entry(self.hasher.hash_one(digest), is_match).ok()?.remove();
         self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
+        self.timers.remove(pooled.timer, index as usize);
         self.timely_count -= usize::from(pooled.is_timely);
         self.queue.remove_request(pooled.demand, pooled.tag);
         for object in
@@ -303,9 +302,14 @@ impl Pool {
 
     /// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.
     fn schedule_urgency(&mut self, index: usize, time: Timestamp) {
-        let pooled = &mut self.requests[index];
-        pooled.timer = time + pooled.request.get_deadline().duration_since(time) * 2 / 3;
-        self.timers.insert(pooled.timer, index);
+        let deadline = self.requests[index].request.get_deadline();
+        self.set_timer(index, time + deadline.duration_since(time) * 2 / 3);
+    }
+
+    /// Replaces the request's timer.
+    fn set_timer(&mut self, index: usize, time: Timestamp) {
+        self.timers.remove(std::mem::replace(&mut self.requests[index].timer, time), index);
+        self.timers.insert(time, index);
     }
 
     /// Moves an urgent request ahead in the fair order, so that what was admitted is also served.
@@ -317,8 +321,8 @@ impl Pool {
             self.lanes.insert(lane, tag, index);
         }
         pooled.tag = tag;
-        pooled.timer = pooled.request.get_deadline();
-        self.timers.insert(pooled.timer, index);
+        let deadline = pooled.request.get_deadline();
+        self.set_timer(index, deadline);
     }
 
     fn rank_arrivals(&mut self) {
@@ -360,7 +364,7 @@ mod tests {
 
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use selex_types::{ClientId, RequestNumber};
+    use selex_types::{ClientId, RequestNumber, RequestTerms, Revision};
 
     use super::*;
     use crate::coordinator::admission::fairness::Class;
@@ -443,6 +447,24 @@ mod tests {
             assert_eq!(expired.len(), pool.len().min(MAX_STEP_COUNT));
             expired.into_iter().for_each(|digest| drop(pool.remove(digest)));
         }
+    }
+
+    #[test]
+    fn request_has_one_timer_however_many_attempts_arrive_without_a_block() {
+        let mut pool = Pool::default();
+        let mut attempt =
+            PlannedRequest::clone(&insert_request(&mut pool, 0, 0, Class::Normal, 0).request);
+        for deadline in (1..=1000).map(|number| Timestamp(number * 10_000)) {
+            let (revision, options) = (Revision::CURRENT, Default::default());
+            attempt.request.body.terms = Some(RequestTerms { revision, deadline, options });
+            pool.update_attempt(&Arc::new(attempt.clone()), Timestamp(0)).unwrap();
+        }
+        assert_eq!(pool.timers.len(), 1);
+        assert_eq!(pool.handle_timers(Timestamp(9_000_000)), []);
+        assert!(pool.get(attempt.digest).unwrap().is_urgent());
+        assert_eq!(pool.timers.len(), 1);
+        pool.remove(attempt.digest).unwrap();
+        assert_eq!(pool.timers.len(), 0);
     }
 
     #[test]

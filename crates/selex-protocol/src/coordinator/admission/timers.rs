@@ -1,29 +1,31 @@
-//! Coarse timers for the pooled requests. None is ever canceled, so their users check each one.
+//! Coarse timers for the pooled requests. Each request has at most one, so the pool's quotas bound them.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use selex_types::Timestamp;
 
 const SLOT_US: u64 = 16_000;
 
-/// Indexes of requests, by the slot of their times.
+/// Indexes of requests, each after the slot of its time.
 #[derive(Default)]
-pub(super) struct Timers(BTreeMap<u64, Vec<u32>>);
+pub(super) struct Timers(BTreeSet<(u64, usize)>);
 
 impl Timers {
+    #[cfg(test)]
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn insert(&mut self, time: Timestamp, index: usize) {
-        self.0.entry(time.0 / SLOT_US).or_default().push(index as u32);
+        self.0.insert((time.0 / SLOT_US, index));
+    }
+
+    pub fn remove(&mut self, time: Timestamp, index: usize) {
+        self.0.remove(&(time.0 / SLOT_US, index));
     }
 
     /// Removes the timers whose slots precede that of `time`, as they are iterated over.
     pub fn drain_expired(&mut self, time: Timestamp) -> impl Iterator<Item = usize> {
-        std::iter::from_fn(move || {
-            let mut slot = self.0.first_entry().filter(|slot| *slot.key() < time.0 / SLOT_US)?;
-            let index = slot.get_mut().pop()?;
-            if slot.get().is_empty() {
-                slot.remove();
-            }
-            Some(index as usize)
-        })
+        self.0.extract_if(..(time.0 / SLOT_US, 0), |_| true).map(|(_, index)| index)
     }
 }

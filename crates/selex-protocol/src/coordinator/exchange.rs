@@ -136,6 +136,8 @@ pub(crate) struct Conditions {
     pub quorum_delay: std::time::Duration,
     /// See [`super::Context::checkpoint_backlog`].
     pub checkpoint_backlog: f64,
+    /// A stable checkpoint that the voters have too.
+    pub common_checkpoint: Option<Arc<Snapshot>>,
     /// Clients that have used up their share of the records that an archiver lacks.
     pub over_share_clients: Vec<ClientId>,
     /// No block has had this process's start nonce, so it would not know a new request as new.

@@ -25,6 +25,7 @@ mod announcer;
 mod base_round_trip;
 mod checkpointer;
 mod clock;
+mod common_checkpoint;
 mod context;
 mod detector;
 mod exchange;
@@ -64,6 +65,7 @@ use announcer::Announcer;
 pub use announcer::HEARTBEAT_INTERVAL;
 use checkpointer::Checkpointer;
 use clock::TimerClock;
+use common_checkpoint::CommonCheckpoint;
 use context::{Context, TrackedState};
 use detector::{FailureDetector, Observation, Prober, VoteReviewer};
 pub use exchange::{OrderingEvents, TrackingEvents};
@@ -96,6 +98,7 @@ pub struct TrackingHalf {
 
     tracker: RequestTracker,
     checkpointer: Checkpointer,
+    common_checkpoint: CommonCheckpoint,
     history: History,
     replicator: Replicator,
     scrubs: ScrubTracker,
@@ -135,6 +138,7 @@ impl TrackingHalf {
             reported_height: context.state.position.height,
             tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
+            common_checkpoint: CommonCheckpoint::default(),
             history: History::new(
                 service.clone(),
                 &context.config,
@@ -261,6 +265,7 @@ impl TrackingHalf {
         self.advance_loss_detection();
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
+        self.common_checkpoint.handle_tick(&self.context);
         self.send_conditions();
     }
 

@@ -84,6 +84,13 @@ impl Peers {
         self.quorum_height
     }
 
+    /// Returns whether a running peer claims a stable checkpoint below `height`.
+    pub fn is_any_stable_below(&self, height: Height, now: LocalTime) -> bool {
+        self.peers
+            .iter()
+            .any(|peer| now < peer.running_until && peer.heartbeat.stable_height < height)
+    }
+
     /// Returns the ordering delay of the slowest among the fastest 2f + 1 running replicas, or zero
     /// if fewer run. Those set the pace of the cluster, and apply a block at most this far apart.
     ///

@@ -97,7 +97,10 @@ impl Admission {
                     thread_count: context.conditions.median_thread_count.min(u16::MAX.into())
                         as u16,
                     size_classes: context.state.list_size_classes(&requests),
-                    full_nodes: context.state.list_full_nodes(&requests),
+                    full_nodes: context.state.list_full_nodes(
+                        &requests,
+                        context.conditions.common_checkpoint.as_deref(),
+                    ),
                 },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),

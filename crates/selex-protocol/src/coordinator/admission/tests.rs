@@ -6,8 +6,9 @@ use selex_testing::IncrementService;
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_BLOCK_BYTES};
 use selex_types::{
     Access, AccessMode, AdminCommand, Answer, Block, ClientProfile, ClientRecord, Command,
-    ControlState, Digest, Height, Now, ObjectId, PublicKey, RequestNumber, RequestOptions,
-    RequestPriority, RequestTerms, Revision, ServerMessage, Snapshot, get_encoded_length,
+    ControlState, Digest, Height, Now, ObjectEntry, ObjectId, PublicKey, RequestNumber,
+    RequestOptions, RequestPriority, RequestTerms, Revision, ServerMessage, SizeClass, Snapshot,
+    get_encoded_length,
 };
 
 use super::*;
@@ -346,6 +347,35 @@ fn proposal_stays_within_the_limit_of_the_voters_at_any_measured_throughput() {
     assert_eq!(fixture.submit_writes(BUSY, 0..2000), 2000);
     let verdict = fixture.check_own_proposal();
     assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
+}
+
+#[test]
+fn proposer_declares_a_node_full_only_once_the_voters_have_its_checkpoint() {
+    let mut fixture = Fixture::new();
+    let (earlier, table) =
+        (fixture.context.state.base.clone(), ObjectId::key_index(BUSY, Digest::ZERO));
+    let root = table.get_root_node();
+    let size_class = SizeClass::from_byte_count(root.get_full_node_bytes());
+    let entry =
+        ObjectEntry { size_class, ..ObjectEntry::from_digest(root, Sequence(0), Digest::ZERO) };
+    let (position, control) = (earlier.position(), earlier.control().clone());
+    let later = Arc::new(earlier.create_successor(position, Digest::ZERO, control, [entry], []));
+    for (object, common, expected) in [(1, earlier, vec![]), (2, later.clone(), vec![root])] {
+        fixture.submit_modified_writes(BUSY, [object], |planned| {
+            planned.plan.accesses.push(Access { object: table, mode: AccessMode::Write })
+        });
+        let Fixture { admission, context, .. } = &mut fixture;
+        context.state.base = later.clone();
+        context.conditions.common_checkpoint = Some(common.clone());
+        let time = context.block_clock;
+        let proposal = admission.propose(context, &mut Default::default(), time, &[]).unwrap();
+        context.state.base = common;
+        let payload = proposal.payload.clone();
+        let block = Block { height: Height(1), time, digest: Digest::ZERO, payload };
+        let verdict = admission.check_block(context, &DecodedBlock::new(&block), &[]);
+        assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
+        assert_eq!(proposal.hints.full_nodes, expected);
+    }
 }
 
 #[test]

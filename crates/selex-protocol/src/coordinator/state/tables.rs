@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use selex_service::{Service, find_last_node, resolve_tables, restrict_to_key_tables};
-use selex_types::{Caller, Failure, ObjectId, Revision, Rules};
+use selex_types::{Caller, Failure, ObjectId, Revision, Rules, Snapshot};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -33,14 +33,28 @@ pub(super) fn resolve_request(
     Some(Arc::new(request))
 }
 
+fn is_nearly_full(snapshot: &Snapshot, node: ObjectId) -> bool {
+    get_byte_count(snapshot, node) >= node.get_full_node_bytes() / 2
+}
+
+fn get_byte_count(snapshot: &Snapshot, object: ObjectId) -> usize {
+    snapshot.get_size_class(object).get_byte_count() as usize
+}
+
 impl ReplicatedState {
-    /// Returns [`selex_types::SelectionHints::full_nodes`] for a block of `requests`.
-    pub fn list_full_nodes(&self, requests: &[Arc<PlannedRequest>]) -> Vec<ObjectId> {
+    /// Returns [`selex_types::SelectionHints::full_nodes`] for a block of `requests`. A voter that has
+    /// `common_checkpoint` accepts them.
+    pub fn list_full_nodes(
+        &self,
+        requests: &[Arc<PlannedRequest>],
+        common_checkpoint: Option<&Snapshot>,
+    ) -> Vec<ObjectId> {
         let accesses = requests.iter().flat_map(|request| &request.plan.accesses);
         let mut nodes: Vec<_> = (accesses.map(|access| access.object))
             .filter(|object| object.is_deepest_node())
             .filter_map(|table| find_last_node(table, |node| self.contains_object(node)))
-            .filter(|&node| self.get_stable_byte_count(node) >= node.get_full_node_bytes())
+            .filter(|&node| get_byte_count(&self.base, node) >= node.get_full_node_bytes())
+            .filter(|&node| common_checkpoint.is_some_and(|common| is_nearly_full(common, node)))
             .collect();
         nodes.sort_unstable();
         nodes.dedup();
@@ -50,11 +64,7 @@ impl ReplicatedState {
     /// Returns whether a correct proposer, whose stable checkpoint may be newer, can find `node` full.
     /// A faulty one could otherwise create an object with each request.
     pub fn is_node_nearly_full(&self, node: ObjectId) -> bool {
-        self.get_stable_byte_count(node) >= node.get_full_node_bytes() / 2
-    }
-
-    fn get_stable_byte_count(&self, object: ObjectId) -> usize {
-        self.base.get_size_class(object).get_byte_count() as usize
+        is_nearly_full(&self.base, node)
     }
 
     fn contains_object(&self, object: ObjectId) -> bool {

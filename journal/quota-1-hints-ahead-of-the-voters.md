@@ -1,0 +1,17 @@
+# quota-1: a firm's keys made voters abstain from correct leaders' blocks
+
+**Found by** a model that compared the proposer's rules with the voters'.
+
+**Symptom.** An ordinary firm sent 90 keyed reads with chosen keys to one table of its key index after another, and repeated some. Views of correct leaders timed out.
+
+**Cause.** A proposer declared a node full by its own stable checkpoint, and a voter demands half of that size in its own. A node of 64 KiB can fill between two checkpoints,
+and each replica saves a checkpoint at its own time.
+
+**Fix.** A proposer also applies the voters' rule, to a stable checkpoint that all running peers have announced. It waits for them at most 2 s plus the quorum's ordering delay.
+Waiting for a quorum without a limit would let a liar keep tables from growing while one replica is down.
+
+**Tests.** `proposer_declares_a_node_full_only_once_the_voters_have_its_checkpoint`, and those in `common_checkpoint.rs`.
+
+**Cost.** While a peer lags or lies, a node that fills at once gets its children up to two such waits later, and a coordinator keeps up to two earlier snapshots.
+
+**What remains.** Voters still abstain if over f of them save a checkpoint later than that.

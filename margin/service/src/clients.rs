@@ -73,3 +73,21 @@ pub fn list_standard_clients(firm_count: u32) -> Vec<ClientTemplate> {
     clients.extend((0..firm_count).map(get_firm_client).map(create_firm_template));
     clients
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
+    use selex_types::{ClientRecord, PublicKey, Rules};
+
+    use super::*;
+
+    /// Under half of the 40,000 requests per second at the peak are writes.
+    #[test]
+    fn one_client_of_the_clearing_house_can_key_all_writes_at_the_peak_rate() {
+        let mut templates = list_standard_clients(0).into_iter();
+        let template = templates.find(|client| client.roles == ROLE_CLEARING_HOUSE).unwrap();
+        let record = ClientRecord::new(template.into_profile(PublicKey([0; 32])));
+        let key_quota = Rules::default().get_key_quota(&record);
+        assert!(key_quota >= 20_000 * IDEMPOTENCY_KEY_RETENTION.as_secs(), "{key_quota} keys");
+    }
+}

@@ -2,7 +2,7 @@
 
 use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
 use selex_margin::*;
-use selex_service::{Revision, Sequence, TableLoss};
+use selex_service::{Caller, Digest, ObjectId, Revision, Sequence, TableLoss};
 use serde_json::{Value, json};
 
 use crate::amendments::{cancel_trade, clear_trade, get_trade};
@@ -173,4 +173,54 @@ fn cancellation_reverses_the_terms_of_a_correction_whose_table_node_was_omitted(
     let reply = fixture.call(HOUSE, "cancel_trade", json!({"portfolio": 1, "trade_id": 1}));
     assert_eq!(reply["status"], "applied");
     assert_eq!(fixture.get_portfolio(1).lots.iter().map(|lot| lot.quantity).sum::<i64>(), 0);
+}
+
+#[test]
+fn firm_without_a_further_role_adds_no_record_to_a_table() {
+    let mut fixture = create_book();
+    let list_tables = |fixture: &Fixture| {
+        Vec::from_iter(fixture.list_trade_tables().iter().map(|id| fixture.objects[id].digest()))
+    };
+    for seed in 0..2_000 {
+        let Request { caller, name, fields } = generate_request(seed, Revision::CURRENT, 0);
+        let expected = list_tables(&fixture);
+        _ = fixture.try_call(Caller { roles: ROLE_FIRM, ..FIRM }, name, fields.clone());
+        assert_eq!(list_tables(&fixture), expected, "seed {seed}");
+        _ = fixture.try_call(caller, name, fields);
+    }
+    assert!(!fixture.list_trade_tables().is_empty());
+}
+
+/// Returns the 24 bits of the path of `trade_id` in the table of `portfolio`.
+fn compute_path(portfolio: u64, trade_id: u64) -> u32 {
+    let Digest(key) =
+        Digest::of_value("selex margin trade", &(ObjectId(portfolio), Name::Number(trade_id)));
+    u32::from_be_bytes([0, key[8], key[9], key[10]])
+}
+
+fn count_table_bytes(fixture: &Fixture) -> usize {
+    fixture.list_trade_tables().iter().map(|id| fixture.objects[id].len()).sum()
+}
+
+/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
+#[test]
+#[should_panic(expected = "expired trades keep their space")]
+fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
+    let measure_table_bytes = |node_count| {
+        let mut fixture = create_traded(Revision::CURRENT, 0);
+        fixture.table_node_bytes = 1_000;
+        let mut trade_ids = 0..;
+        for node in (0..node_count).cycle().take(16) {
+            for id in trade_ids.by_ref().filter(|&id| compute_path(1, id) >> 20 == node).take(100) {
+                assert_eq!(fixture.book_with_id(id, 1, 100), "applied");
+            }
+            fixture.advance_time(2 * TRADE_RETENTION);
+        }
+        count_table_bytes(&fixture)
+    };
+    let [expected, actual] = [1, 16].map(measure_table_bytes);
+    assert!(
+        actual < 4 * expected,
+        "expired trades keep their space: {actual} bytes, not {expected}"
+    );
 }

@@ -224,3 +224,68 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
         "expired trades keep their space: {actual} bytes, not {expected}"
     );
 }
+
+/// Books each day's trades, whose portfolios and identifiers `list_trades` returns, by `callers` in turn.
+fn measure_days(
+    callers: &[Caller],
+    day_count: u64,
+    list_trades: &dyn Fn(u64) -> Vec<(u64, u64)>,
+) -> String {
+    let (mut fixture, mut sizes, mut refused_count) = (Fixture::with_empty_portfolios(), vec![], 0);
+    for day in 0..day_count {
+        for (index, (portfolio, id)) in list_trades(day).into_iter().enumerate() {
+            // A new owner stands for another source's portfolio with the same table.
+            let caller = callers[index % callers.len()];
+            fixture.set_portfolio(&Portfolio::new(portfolio.into(), caller.client, 1_000.into()));
+            let operation = Operation::BookTrade {
+                portfolio: portfolio.into(),
+                trade_id: id.into(),
+                instrument: 0.into(),
+                quantity: 1,
+                price: 100.into(),
+                order_id: None,
+                confirm: false,
+            };
+            refused_count += u32::from(fixture.run_payload(caller, &operation.encode()).is_err());
+        }
+        fixture.advance_time(TRADE_RETENTION + std::time::Duration::from_mins(1));
+        if [1, 4, 16].contains(&(day + 1)) {
+            sizes.push(count_table_bytes(&fixture) as f64 / 1e6);
+        }
+    }
+    format!("{sizes:.1?} MB, {} nodes, {refused_count} refused", fixture.list_trade_tables().len())
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_growth_with_shares() {
+    const DAILY_COUNT: u64 = 40_000;
+    let group_by_node = |shift: u32| {
+        let mut groups = vec![Vec::new(); 16];
+        let paths = (0..).map(|id| (compute_path(1, id) >> shift, id)).filter(|pair| pair.0 < 16);
+        paths
+            .take(16 * DAILY_COUNT as usize)
+            .for_each(|(node, id)| groups[node as usize].push((1, id)));
+        groups
+    };
+    let [depth_2, depth_3] = [16, 12].map(group_by_node);
+    let list_uniform = |portfolio, day: u64, count: u64| {
+        Vec::from_iter((day * count..(day + 1) * count).map(|id| (portfolio, id)))
+    };
+    let sources =
+        Vec::from_iter((0..16).map(|index| Caller { client: get_firm_client(index), ..FIRM }));
+    let print_case = |name: &str, day_count, list_trades: &dyn Fn(u64) -> Vec<(u64, u64)>| {
+        for (label, callers) in
+            [("unlimited", &[HOUSE][..]), ("1 source", &[FIRM]), ("16 sources", &sources)]
+        {
+            println!("{name}; {label}: {}", measure_days(callers, day_count, list_trades));
+        }
+    };
+    print_case("uniform", 16, &|day| list_uniform(1, day, DAILY_COUNT));
+    print_case("another node at depth 2", 16, &|day| depth_2[day as usize].clone());
+    print_case("another node at depth 3", 16, &|day| depth_3[day as usize].clone());
+    print_case("another portfolio", 16, &|day| list_uniform(day, day, DAILY_COUNT));
+    for count in [300_000, 500_000] {
+        print_case(&format!("{count} uniform"), 1, &|day| list_uniform(1, day, count));
+    }
+}

@@ -135,30 +135,6 @@ impl RetentionTable {
         })
     }
 
-    /// Iterates over the unexpired values on the path of `key` whose keys start with the same
-    /// `prefix_bits`, and share its node at depth 2.
-    pub fn iter_neighbor_values(
-        object: &ObjectView,
-        key: Digest,
-        prefix_bits: u32,
-        now: Timestamp,
-    ) -> impl Iterator<Item = &[u8]> {
-        let mask = u8::MAX >> prefix_bits;
-        let (mut first, mut last) = ([0; KEY_BYTES], [u8::MAX; KEY_BYTES]);
-        (first[0], last[0]) = (key.0[0] & !mask, key.0[0] | mask);
-        let entries = once(object).chain(&object.ancestors).flat_map(move |node| {
-            let indexes = find_leaf(node, first).root_index..=find_leaf(node, last).root_index;
-            indexes.flat_map(move |index| {
-                let entry = has_root(node).then(|| get_root_entries(node)[index]);
-                iter_leaf(node, entry.map_or(0, get_page_index), now)
-            })
-        });
-        entries
-            .filter(move |entry| entry[0] & !mask == first[0] && entry[8] == key.0[8])
-            .filter(|entry| get_namespace(entry) == Namespace::Default)
-            .map(|entry| &entry[HEADER_BYTES..])
-    }
-
     /// Inserts or replaces the value of `key`, and retains it for at least `retention` from `now`.
     /// After an error the object is unchanged. In a growing table, a replaced value may be found again
     /// if it outlasts its replacement, so use one `retention` per key.

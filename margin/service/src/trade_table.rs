@@ -16,7 +16,6 @@ use selex_service::{
 use crate::limits::{SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::order_table::ORDER_PREFIX;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
-use crate::trailing::{read_trailing, write_trailing};
 use crate::varint::{read_varint, write_varint};
 use crate::{
     Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name, Portfolio,
@@ -24,10 +23,6 @@ use crate::{
 };
 
 const LEGACY_TABLE_COUNT: u8 = 16;
-/// A node at depth 2 has 2 to the power of this many key ranges.
-const RANGE_BITS: u32 = 5;
-/// A source's unexpired trades per key range. Two ranges fit a page, so it cannot fill the node alone.
-const MAX_RANGE_TRADE_COUNT: usize = 64;
 /// The [`TradeRecord::contract_credit`] of a record that the trade's own request did not write.
 const UNKNOWN_CREDIT: i64 = -1;
 /// The bytes of a key that a table stores.
@@ -103,9 +98,6 @@ pub(crate) struct TradeRecord {
     /// The portfolio's count at that time. The credit is pending while the count stays the same.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub settlement_count: u32,
-    /// The client that booked the trade, unless it is of the clearing house.
-    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
-    pub source: Option<u32>,
 }
 
 /// What a portfolio knows of a trade beyond its terms.
@@ -122,15 +114,7 @@ impl TradeRecord {
     /// Returns the record of a trade that has no pending credit.
     pub fn new(instrument: u32, quantity: i64, price: Decimal, state: TradeState) -> Self {
         let price = price.normalize();
-        Self {
-            instrument,
-            quantity,
-            price,
-            state,
-            contract_credit: 0,
-            settlement_count: 0,
-            source: None,
-        }
+        Self { instrument, quantity, price, state, contract_credit: 0, settlement_count: 0 }
     }
 
     fn with_unknown_credit(self) -> Self {
@@ -164,15 +148,6 @@ impl TradeRecord {
         let value =
             tables.find_map(|table| RetentionTable::find_value(table, key.to_digest(), now));
         Ok(value.map(|value| selex_types::decode(&value)).transpose()?)
-    }
-
-    /// Counts only the trades of the same source, so no other client can cause a refusal.
-    pub fn exceeds_share(&self, table: &ObjectView, key: TradeKey, now: Timestamp) -> bool {
-        let values = RetentionTable::iter_neighbor_values(table, key.to_digest(), RANGE_BITS, now);
-        let records = values.filter_map(|value| selex_types::decode::<Self>(value).ok());
-        self.source.is_some()
-            && records.filter(|record| record.source == self.source).count()
-                >= MAX_RANGE_TRADE_COUNT
     }
 
     pub fn insert(

@@ -362,11 +362,6 @@ impl Execution<'_> {
         }
         let table = account.trade_table.as_mut().expect("the plan names the trade's table");
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let is_limited = self.revision >= Revision::R3 && !is_clearing_house(self.caller);
-        record.source = is_limited.then_some(self.caller.client.0);
-        if record.exceeds_share(table, key, self.running_time) {
-            return Err(MarginError::RetentionFull(summary.name.clone()));
-        }
         let result = record.insert(table, key, self.running_time);
         result.map_err(|_| MarginError::RetentionFull(summary.name.clone()))
     }

@@ -92,6 +92,28 @@ A service's own entries, such as trade identifiers, have no such bound. They can
 | A depth | A firm that chooses a portfolio number with another's table can fill that table's last nodes |
 | A quota of new nodes per client | A firm fills the nodes of its own portfolio, and the clearing house's trades create their children. That uses up the clearing house's quota |
 
-They need an operation of its own in the order, which sweeps any table and removes empty nodes. It was not built.
+**Who can cause it.** Only a trade or its amendment adds an entry, so only the clearing house and a `trade_source`. Both are trusted, since they can create money.
+An ordinary firm adds none (`firm_without_a_further_role_adds_no_record_to_a_table`). It chooses its orders' identifiers, and so the node of one entry per order that the clearing house fills.
+A trade takes about 43 bytes per side. One source booked 1,660 trades/s on four real replicas of a busy machine, which would be 6 GB a day. Uniform identifiers in the same portfolios level off.
 
-**Expected to fail:** `space_of_expired_records_is_reused_by_records_of_other_tables`.
+**A failed attempt: a share per source.** The commit "Try a share of each table node per trade source" has it, and the next one reverts it. A record names its source. A source may have 64 unexpired
+trades in each of 32 key ranges of a node at depth 2, which is too few to fill that node. Only its own trades count, so it cannot fail another's, and nothing is forgotten early.
+`measure_growth_with_shares` booked 40,000 trades a day. These are the tables' MB:
+
+| Each day's identifiers | Day 1 | Day 16 | Day 16 with shares | The same, from 16 sources |
+|---|---|---|---|---|
+| Uniform | 1.7 | 3.1 | 3.3 | 3.3 |
+| In another node at depth 2 | 1.6 | 26.4 | 0.1, with 95% refused | 29.2 |
+| In another node at depth 3 | 1.6 | 25.8 | 0.1, with 95% refused | 28.3 |
+| Uniform, in another portfolio | 1.7 | 27.3 | **30.4** | 30.4 |
+
+It was not kept:
+
+- It bounds one table, but a source may open 10,000 portfolios. With another one each day, it keeps its full rate for 27 years.
+- It limits an honest source to at most 524,288 trades a day per portfolio, a quarter of the documented figure. Each further level multiplies the bound by 16.
+- A table's growth can hide a source's records in other children, so a refusal would depend on the proposers' hints.
+
+Any limit that admits each portfolio's busiest day has the first flaw. A useful bound has to reclaim space: by an operation of its own in the order, which sweeps any table and removes empty nodes.
+No checkpoint, store, state sync or backup can remove an object yet. It was not built.
+
+**Expected to fail:** `space_of_expired_records_is_reused_by_records_of_other_tables` and `space_of_expired_trades_is_reused_by_trades_of_other_nodes`.

@@ -12,6 +12,9 @@ Waiting for a quorum without a limit would let a liar keep tables from growing w
 
 **Tests.** `proposer_declares_a_node_full_only_once_the_voters_have_its_checkpoint`, and those in `common_checkpoint.rs`.
 
+With four real replicas, two of which took 200 ms longer to sync a checkpoint, 33, 37 and 40 views timed out in 40 s before the fix, and 2 in each run after it.
+Arbitrary keys gave 1 before it, on a busy machine.
+
 **Cost.** While a peer lags or lies, a node that fills at once gets its children up to two such waits later, and a coordinator keeps up to two earlier snapshots.
 
 **What remains.** Voters still abstain if over f of them save a checkpoint later than that.

@@ -191,11 +191,9 @@ fn firm_without_a_further_role_adds_no_record_to_a_table() {
     assert!(!fixture.list_trade_tables().is_empty());
 }
 
-/// Returns the 24 bits of the path of `trade_id` in the table of `portfolio`.
-fn compute_path(portfolio: u64, trade_id: u64) -> u32 {
-    let Digest(key) =
-        Digest::of_value("selex margin trade", &(ObjectId(portfolio), Name::Number(trade_id)));
-    u32::from_be_bytes([0, key[8], key[9], key[10]])
+/// Bytes 8 to 10 are the path in the table of `portfolio`.
+fn compute_trade_key(portfolio: u64, trade_id: u64) -> Digest {
+    Digest::of_value("selex margin trade", &(ObjectId(portfolio), Name::Number(trade_id)))
 }
 
 fn count_table_bytes(fixture: &Fixture) -> usize {
@@ -211,7 +209,11 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
         fixture.table_node_bytes = 1_000;
         let mut trade_ids = 0..;
         for node in (0..node_count).cycle().take(16) {
-            for id in trade_ids.by_ref().filter(|&id| compute_path(1, id) >> 20 == node).take(100) {
+            for id in trade_ids
+                .by_ref()
+                .filter(|&id| compute_trade_key(1, id).0[8] >> 4 == node)
+                .take(100)
+            {
                 assert_eq!(fixture.book_with_id(id, 1, 100), "applied");
             }
             fixture.advance_time(2 * TRADE_RETENTION);
@@ -223,4 +225,34 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
         actual < 4 * expected,
         "expired trades keep their space: {actual} bytes, not {expected}"
     );
+}
+
+/// Shows journal/quota-2-source-fills-a-shared-table.md.
+#[test]
+#[should_panic(expected = "portfolio 3 has no space")]
+fn trade_source_cannot_fail_another_firms_trade_while_tables_cannot_grow() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.table_node_bytes = usize::MAX;
+    // Each step adds 1 to the placement hash.
+    let numbers = (1 << 10..).map(|step: u64| step.wrapping_mul(0xF1DE_83E1_9937_733D) + 3);
+    let table = ObjectId::table(ObjectId(3), Digest::ZERO);
+    let ObjectId(portfolio) = numbers.map(ObjectId).find(|&id| table.is_table_node_of(id)).unwrap();
+    let mut book_trade = |caller: Caller, portfolio: u64, trade_id: u64| {
+        fixture.set_portfolio(&Portfolio::new(portfolio.into(), caller.client, 1_000.into()));
+        let operation = Operation::BookTrade {
+            portfolio: portfolio.into(),
+            trade_id: trade_id.into(),
+            instrument: 0.into(),
+            quantity: 1,
+            price: 100.into(),
+            order_id: None,
+            confirm: false,
+        };
+        fixture.run_payload(caller, &operation.encode()).map(drop)
+    };
+    // Ascending keys leave each page half empty.
+    let mut trade_ids = Vec::from_iter(0..200_000);
+    trade_ids.sort_by_cached_key(|&id| compute_trade_key(portfolio, id));
+    _ = trade_ids.into_iter().try_for_each(|id| book_trade(FIRM, portfolio, id));
+    (0..1_000).try_for_each(|id| book_trade(OTHER_FIRM, 3, id)).unwrap();
 }

@@ -30,10 +30,10 @@ NODE_INDEX_BIT_COUNT = 25
 
 
 async def send_http_request(
-    port: int, method_and_path: str, body: Json, headers: dict[str, str] | None = None
+    port: int, method_and_path: str, body: Json | str, headers: dict[str, str] | None = None
 ) -> tuple[int, bytes]:
     """Returns the status and the body. Raises `OSError` if the response is incomplete."""
-    content = json.dumps(body)
+    content = body if isinstance(body, str) else json.dumps(body)
     lines = [f"{method_and_path} HTTP/1.1", f"Host: 127.0.0.1:{port}", "Connection: close"]
     lines += ["Content-Type: application/json", f"Content-Length: {len(content)}"]
     lines += [f"{name}: {value}" for name, value in (headers or {}).items()]

@@ -58,6 +58,10 @@ class Routes:
             case _:
                 return lambda timeout_s: self._call_command(client, operation, key, timeout_s)
 
+    def prepare_raw_attempt(self, body: str, key: str | None) -> Attempt:
+        """Sends `body` to the gateway, whether or not it is JSON."""
+        return lambda timeout_s: self._call_gateway(body, key, timeout_s)
+
     async def _call_python(
         self, client: str, request: selex.PreparedRequest[Any], timeout_s: float
     ) -> Json | str:
@@ -73,7 +77,9 @@ class Routes:
         except selex.RejectedError as error:
             return {"code": "rejected", "message": str(error), "sequence": error.sequence}
 
-    async def _call_gateway(self, operation: Json, key: str | None, timeout_s: float) -> Json | str:
+    async def _call_gateway(
+        self, operation: Json | str, key: str | None, timeout_s: float
+    ) -> Json | str:
         headers = {"Request-Timeout": str(timeout_s)} | ({"Idempotency-Key": key} if key else {})
         port = self.cluster.gateway_port
         try:

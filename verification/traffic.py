@@ -1,6 +1,7 @@
 """Sends random requests, repeats or abandons some of them, and records all outcomes."""
 
 import asyncio
+import json
 import math
 import random
 import time
@@ -154,8 +155,18 @@ class Traffic:
         if self.generator.random() < REPEATED_SHARE or "code" in call.outcomes[0]:
             await asyncio.sleep(self.generator.uniform(0, 3))
             await self._record_outcome(call, attempt)
+            if call.route == "http" and not call.old_release:
+                await self._send_unreadable_repeats(call)
         if call.idempotency_key and call.sequence and self.generator.random() < KEY_REUSE_SHARE:
             await self._reuse_key(call)
+
+    async def _send_unreadable_repeats(self, call: Call) -> None:
+        """Repeats the call with a truncated body or an invalid timeout. It must not be rejected."""
+        body = json.dumps(call.operation)
+        for text, timeout_s in ((body[: call.sequence % len(body)], ATTEMPT_TIMEOUT_S), (body, 0)):
+            outcome = await self.routes.prepare_raw_attempt(text, call.idempotency_key)(timeout_s)
+            if not isinstance(outcome, str):
+                call.outcomes.append(outcome)
 
     async def _reuse_key(self, call: Call) -> None:
         """Sends another operation with the call's key: a trade, or a write to the market."""

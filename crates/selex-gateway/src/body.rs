@@ -25,9 +25,6 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
         let has_key = request.headers().contains_key(KEY_HEADER);
         match tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
             Ok(Ok(Json(operation))) => Ok(Self(operation)),
-            Ok(Err(rejection @ JsonRejection::JsonSyntaxError(_))) => {
-                Err(convert_rejection(rejection))
-            }
             Ok(Err(rejection)) => Err(convert_rejection(rejection).widen_to_key(has_key)),
             Err(_) => Err(ErrorCode::BodyTimeout
                 .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))

@@ -246,3 +246,13 @@ async fn padded_header_finds_the_key_that_release_0_3_computed_from_its_text() {
     assert_eq!(read_status(write_deposit(&gateway, "Idempotency-Key: DEP-17   \r\n", "")), 200);
     assert_eq!(get_collateral(&gateway), collateral);
 }
+
+#[test]
+fn keyed_call_whose_body_is_not_json_has_an_unknown_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 600");
+    for body in ["", r#"{"operation": "adjust_coll"#, "{}{}"] {
+        assert_eq!(gateway.post_operation(&body, &[("Idempotency-Key", "a")]).0, 504, "{body}");
+        assert_eq!(gateway.post_operation(&body, &[]).0, 400, "{body}");
+    }
+}

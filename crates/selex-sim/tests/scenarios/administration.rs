@@ -109,3 +109,26 @@ fn restarted_replica_does_not_refuse_a_key_that_it_has_yet_to_register_again() {
         cluster.run_for(MILLISECOND);
     }
 }
+
+#[test]
+fn restarted_replica_reports_no_outdated_position_as_the_present() {
+    let mut cluster = start_cluster(1);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    cluster.crash_replica(ReplicaId(0), DataLoss::UnsyncedWrites);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(5000 * MILLISECOND);
+    cluster.resume_replica(ReplicaId(0));
+    let (key, mut position) = (create_client_key(CLIENT).public_key(), None);
+    for _ in 0..5000 {
+        let query =
+            Query::Changes { client: CLIENT, after: Sequence(u64::MAX), is_cluster_known: true };
+        if let QueryResponse::Changes(batch) = cluster.query_replica(ReplicaId(0), Some(key), query)
+        {
+            position = Some(batch.through);
+            break;
+        }
+        cluster.run_for(MILLISECOND);
+    }
+    assert_eq!(position, Some(Sequence(2)));
+}

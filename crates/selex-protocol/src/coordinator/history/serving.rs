@@ -80,6 +80,10 @@ impl History {
         Some(QueryResponse::HistoryCheckpoint(latest.cloned()))
     }
 
+    pub fn get_certified_sequence(&self) -> Sequence {
+        self.certified.as_ref().map_or(Sequence(0), |header| header.sequence())
+    }
+
     /// Answers an authenticated client's query for its changes, now or after a read.
     pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
         if !query.is_cluster_known

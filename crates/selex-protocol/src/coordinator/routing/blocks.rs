@@ -1,6 +1,6 @@
 //! The ordering half's events, and the changes of membership and demotion that its blocks bring.
 
-use selex_types::{Command, Membership, ReplicaSet, StageHistograms};
+use selex_types::{Command, Membership, QueryResponse, ReplicaSet, StageHistograms};
 
 use crate::coordinator::exchange::{AppliedBlock, Conditions, OrderingEvent, TrackingEvent};
 use crate::coordinator::prefetching::handle_in_groups;
@@ -34,6 +34,13 @@ impl TrackingHalf {
                 if let Some(response) = self.answer_query(requester, query) {
                     self.outbox.respond_to_query(requester, response);
                 }
+            }
+            // A checkpoint that lacks requests from before the start can have any age.
+            OrderingEvent::ChangeQuery(query)
+                if query.is_for_present()
+                    && !tracker.is_start_covered(self.history.get_certified_sequence()) =>
+            {
+                outbox.respond_to_query(query.requester, QueryResponse::NotReady)
             }
             OrderingEvent::ChangeQuery(query) => {
                 self.history.serve_changes(outbox, query, context.now)

@@ -166,6 +166,11 @@ impl RequestTracker {
         self.vote_state.first_new_sequence.is_some()
     }
 
+    /// Returns whether no request after `sequence` was ordered before this process's start.
+    pub fn is_start_covered(&self, sequence: Sequence) -> bool {
+        self.vote_state.first_new_sequence.is_some_and(|first_new| sequence.next() >= first_new)
+    }
+
     /// Returns the deferred events, which must be handled again.
     pub fn handle_votes_saved(&mut self, outbox: &mut Outbox) -> Vec<(WorkerId, WorkerEvent)> {
         let state = &mut self.vote_state;

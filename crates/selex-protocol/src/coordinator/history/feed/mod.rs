@@ -55,6 +55,11 @@ pub(crate) struct ChangeQuery {
 }
 
 impl ChangeQuery {
+    /// Returns whether the client asks for the position at which to start a new feed.
+    pub fn is_for_present(&self) -> bool {
+        self.after == Sequence(u64::MAX) && self.is_cluster_known
+    }
+
     /// A refusal ends the client's feed, so it must not rest on an outdated state.
     pub fn send_refusal(&self, outbox: &mut Outbox, refusal: QueryResponse) {
         let response = if self.is_ready { refusal } else { QueryResponse::NotReady };

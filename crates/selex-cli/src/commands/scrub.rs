@@ -8,8 +8,8 @@ use futures::{FutureExt, StreamExt};
 use selex_client::Client;
 use selex_types::limits::{MAX_OBJECT_BYTES, MIN_SCRUB_BYTES};
 use selex_types::{
-    LocalTime, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus, Sequence,
-    SizeClass,
+    LocalTime, Membership, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus,
+    Sequence, SizeClass,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -37,9 +37,8 @@ pub struct Arguments {
 pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (client, timeout) = (administrator.create_client()?, administrator.get_timeout());
-        // It makes the client adopt the current members.
-        client.get_cluster_status(QUERY_TIMEOUT).await;
-        let quorums = client.watch_membership().borrow().quorums();
+        let membership = fetch_membership(&client).await;
+        let quorums = membership.quorums();
         let all = quorums.all();
         if let Some(index) = indexes.iter().find(|&&index| usize::from(index) >= all.len()) {
             bail!("--replica is {index}; the cluster has replicas 0 to {}", all.len() - 1);
@@ -67,8 +66,22 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
             "{failed_count} of {} replicas are not verified",
             replicas.len()
         );
+        let latest = fetch_membership(&client).await;
+        let is_replaced =
+            |&replica: &ReplicaId| latest.get_member(replica) != membership.get_member(replica);
+        let replaced: ReplicaSet = replicas.iter().filter(is_replaced).collect();
+        ensure!(
+            replaced.is_empty(),
+            "replicas {replaced:?} were replaced during the scrub, and are not verified; repeat it"
+        );
         Ok(())
     })
+}
+
+async fn fetch_membership(client: &Client) -> Membership {
+    // It makes the client adopt the current members.
+    client.get_cluster_status(QUERY_TIMEOUT).await;
+    client.watch_membership().borrow().clone()
 }
 
 /// Passes each replica's result to `handle_result` as it arrives. Faulty replicas can report progress

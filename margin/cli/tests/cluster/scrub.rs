@@ -1,13 +1,14 @@
 //! Damage on disk that no request has found.
 
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use selex_config::ProcessId;
 use selex_types::ReplicaId;
 use serde_json::Value;
 
-use crate::common::Workspace;
 use crate::common::deposits::Deposits;
+use crate::common::{ChildGuard, Workspace};
 
 #[test]
 fn scrub_finds_and_repairs_a_damaged_page() {
@@ -76,4 +77,25 @@ fn scrub_finds_and_repairs_damage_in_every_other_store() {
             paths.any(|path| std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"damage")));
         assert!(is_reported || !is_present, "the damage to {pattern} in {store} was not found");
     }
+}
+
+#[test]
+fn scrub_fails_if_a_verified_replica_is_replaced_before_its_end() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    // A full pipe delays the command after the replica's result, as another replica's scrub would.
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let scrub = workspace.create_command("scrub --replica 1").stdout(writer).spawn();
+    let mut scrub = ChildGuard(scrub.unwrap());
+    workspace.wait_for_status("the scrub", |status| {
+        status["replicas"][1]["status"]["scrub"]["finished_request_number"].as_u64() > Some(0)
+    });
+    workspace.wait_until_healthy();
+    workspace.run_command("replace --replica 1 --output new --force");
+    std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    assert_eq!(scrub.0.wait().unwrap().code(), Some(1));
 }

@@ -19,6 +19,7 @@ mod cluster;
 mod directory;
 mod file;
 mod genesis;
+mod host;
 mod key;
 mod settings;
 
@@ -26,6 +27,7 @@ pub use cluster::*;
 pub use directory::*;
 pub use file::{ConfigError, FORMAT_VERSION, read_toml};
 pub use genesis::*;
+pub use host::check_host;
 pub use key::*;
 pub use selex_types::ADMINISTRATOR_NAME;
 pub use settings::*;

@@ -4,7 +4,7 @@ use std::fs::File;
 
 use anyhow::{Context, ensure};
 use selex_config::{
-    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings,
+    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings, check_host,
 };
 use selex_replica::{allocate_ports, provide_process_key};
 use selex_types::{PublicKey, ReplicaId, WorkerId};
@@ -51,15 +51,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             )
         }
     };
+    check_host(address.rsplit_once(':').map_or(&address, |(host, _port)| host))
+        .map_err(anyhow::Error::msg)?;
     check_address_unused(&directory, replica, &replica_settings, &address)?;
     let process = ProcessId::worker(replica, id);
     let settings = WorkerSettings { address, metrics_address, ..WorkerSettings::default() };
     directory.save_worker(replica, id, &settings)?;
-    let key = provide_process_key(&directory, process, public_key)?;
-    replica_settings.workers.push(AuthorizedWorker { id, key });
-    if let Err(error) = directory.save_replica(replica, &replica_settings) {
+    let authorization = provide_process_key(&directory, process, public_key).and_then(|key| {
+        replica_settings.workers.push(AuthorizedWorker { id, key });
+        Ok(directory.save_replica(replica, &replica_settings)?)
+    });
+    if let Err(error) = authorization {
         std::fs::remove_dir_all(directory.get_process_path(process))?;
-        return Err(error.into());
+        return Err(error);
     }
     let path = directory.path().display();
     println!(

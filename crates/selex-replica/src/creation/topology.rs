@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use selex_config::{
     AuthorizedWorker, ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, ReplicaSettings,
-    WorkerSettings, read_toml,
+    WorkerSettings, check_host, read_toml,
 };
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
@@ -201,6 +201,7 @@ pub fn provide_process_key(
     existing_key: Option<PublicKey>,
 ) -> anyhow::Result<PublicKey> {
     if let Some(key) = existing_key {
+        key.validate().map_err(anyhow::Error::msg)?;
         return Ok(key);
     }
     let key = SecretKey::generate();
@@ -231,6 +232,7 @@ impl AddressAllocator {
         &mut self,
         host: &str,
     ) -> anyhow::Result<[Endpoint; PORT_COUNT_PER_PROCESS as usize]> {
+        check_host(host).map_err(anyhow::Error::msg)?;
         let first_port = self.defaults.first_port.unwrap_or(DEFAULT_FIRST_PORT);
         let next_port = self.next_ports.entry(host.into()).or_insert(first_port);
         let port = *next_port;

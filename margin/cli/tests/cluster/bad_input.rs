@@ -9,7 +9,7 @@ use selex_config::ClusterConfig;
 use selex_margin::Operation;
 use selex_transport::{Endpoint, Limits, Priority, Purpose};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
-use selex_types::{Answer, ClientMessage, ServerMessage, decode, encode};
+use selex_types::{Answer, ClientMessage, SecretKey, ServerMessage, decode, encode};
 
 use crate::common::{TIMEOUT, Workspace};
 
@@ -149,4 +149,33 @@ fn removed_flags_are_refused() {
     ] {
         Workspace::new().assert_error(arguments, "unexpected argument");
     }
+}
+
+#[test]
+fn new_process_needs_a_valid_host_and_key() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let write_host_list = |entry: String| {
+        let text = format!("[[replicas]]\n{entry}\n").repeat(4);
+        fs::write(workspace.get_path("hosts.toml"), text).unwrap();
+    };
+    let replacement = "replace --replica 3 --hosts hosts.toml --output new --force";
+    for host in ["127.0.0.9:7400", "http://localhost", "a,b", "a..b", "127.0.0.256", "0.0.0.0"] {
+        write_host_list(format!("coordinator = '{host}'"));
+        let addition = format!("add-worker --replica 1 --address {host}:7402");
+        for command in ["init --cluster other --hosts hosts.toml", replacement, &addition] {
+            workspace.assert_error(command, "expected a machine's name or IP address");
+        }
+    }
+    let (key, mistyped_key) = (SecretKey::generate().public_key(), format!("02{:062}", 0));
+    let keys = format!("keys = ['{key}', '{mistyped_key}']");
+    write_host_list(format!("coordinator = '127.0.0.9'\nworkers = ['127.0.0.9']\n{keys}"));
+    for command in [replacement, &format!("add-worker --replica 1 --public-key {mistyped_key}")] {
+        workspace.assert_error(command, "not a public key");
+    }
+    for path in ["new", "cluster/replica-1-worker-1"] {
+        assert!(!workspace.get_path(path).exists(), "{path} exists");
+    }
+    write_host_list("coordinator = 'a_1.b-2.test.'\nworkers = ['::1', '[fe80::1%2]']".into());
+    workspace.run_command("init --cluster other --hosts hosts.toml");
 }

@@ -66,8 +66,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts the processes of every replica that has not been replaced, without waiting until
-    /// they are ready.
+    /// Starts the local processes of every replica that has not been replaced, without waiting
+    /// until they are ready.
     pub fn start(
         directory: ClusterDirectory,
         options: LocalClusterOptions,
@@ -81,6 +81,10 @@ impl LocalCluster {
                 continue;
             }
             for process in cluster.directory.list_processes(replica)? {
+                if !cluster.directory.get_process_path(process).try_exists()? {
+                    tracing::warn!(%process, "not starting a worker whose directory is absent; start it on its machine");
+                    continue;
+                }
                 cluster.start_process(process)?;
             }
         }

@@ -104,3 +104,17 @@ fn replica_is_not_healthy_while_its_peers_cannot_reach_a_worker() {
     wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
     workspace.wait_until_healthy();
 }
+
+#[test]
+fn cluster_starts_without_a_worker_that_was_moved_to_its_machine() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    workspace.run_command("add-worker --replica 1");
+    let [source, target] = ["cluster", "machine"].map(|name| workspace.get_path(name));
+    let name = get_worker(1, 1).to_string();
+    std::fs::create_dir(&target).unwrap();
+    std::fs::rename(source.join(&name), target.join(&name)).unwrap();
+    std::fs::copy(source.join("cluster.toml"), target.join("cluster.toml")).unwrap();
+    let _cluster = workspace.start_cluster();
+    let _worker = workspace.start_process("worker --cluster machine --replica 1 --worker 1");
+    wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
+}

@@ -41,12 +41,13 @@ fn find_token_end(text: &str) -> Option<usize> {
 
 /// Returns the digits of `token` if it is an integer, and else its shortest form with an exponent.
 fn check_float(token: &str) -> Result<Option<String>, MarginError> {
-    let Some(value) = token.parse::<f64>().ok().filter(|_| !token.ends_with('.')) else {
+    let (mantissa, exponent_text) = token.split_once(['e', 'E']).unwrap_or((token, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let is_malformed = mantissa.ends_with('.') || (whole.len() > 1 && whole.starts_with('0'));
+    let Some(value) = token.parse::<f64>().ok().filter(|_| !is_malformed) else {
         // The parser reports it.
         return Ok(None);
     };
-    let (mantissa, exponent_text) = token.split_once(['e', 'E']).unwrap_or((token, "0"));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let digits = format!("{whole}{fraction}");
     let exponent = exponent_text.parse::<i8>().ok().filter(|exponent| {
         exponent.unsigned_abs() <= MAX_EXPONENT

@@ -296,3 +296,10 @@ fn change_has_the_name_of_a_portfolio_that_the_request_gave_by_number() {
         assert_eq!(Value::from_iter(sides.iter().map(|side| side["portfolio"].clone())), expected);
     }
 }
+
+#[test]
+fn normalization_does_not_repair_a_malformed_number() {
+    for json in ["01.5", "-01.25", "00e1", "1.e2", "1.", "1.5.0"] {
+        assert_eq!(normalize_json_numbers(json).unwrap(), json);
+    }
+}

@@ -54,6 +54,8 @@ impl CallerArguments {
             }
         };
         let identity = Identity::new(connection.cluster.id, client, key);
+        // Ctrl-C must not leave a request queued for the rest of the timeout.
+        identity.shorten_attempts();
         Ok((connection, identity))
     }
 }

@@ -9,6 +9,7 @@ mod application;
 mod commands;
 pub mod connection;
 mod logging;
+mod outcome;
 mod pipe;
 pub mod progress;
 pub mod runtime;

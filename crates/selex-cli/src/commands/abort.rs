@@ -8,6 +8,7 @@ use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument};
+use crate::outcome::convert_admin_error;
 use crate::runtime::block_on;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,7 +43,7 @@ pub fn run_command(
             let voters = format!("all replicas except {replicas:?}");
             (AdminCommand::ExcludeFromAbort { sequence, replicas }, voters)
         };
-        connection.client.call_admin(&identity, command).await?;
+        connection.client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
         println!(
             "The command is ordered. Request {sequence} is aborted once {voters} have stopped it \
              without a result."

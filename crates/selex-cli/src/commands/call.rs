@@ -7,10 +7,11 @@ use selex_gateway::encode_for_cluster;
 use selex_types::{Failure, IdempotencyKey, RequestOptions};
 use serde_json::Value;
 
+use crate::Application;
 use crate::connection::{CallerArguments, ClusterArgument};
+use crate::outcome::Outcome;
 use crate::output::print_line;
 use crate::runtime::block_on;
-use crate::{Application, StatusError};
 
 /// Without --as or --key-file, it calls as the service's default client for the operation.
 #[derive(clap::Args)]
@@ -33,20 +34,6 @@ pub struct Arguments<A: Application> {
     operation: A::CallArguments,
 }
 
-/// What became of a call that had no effect, or may have had none.
-#[derive(Clone, Copy, Debug)]
-enum Outcome {
-    Rejected = 3,
-    NeverTakesEffect = 4,
-    Unknown = 5,
-}
-
-impl Outcome {
-    fn with_message(self, message: impl Display) -> anyhow::Error {
-        StatusError { status: self as u8, message: message.to_string() }.into()
-    }
-}
-
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
     let Arguments { cluster, caller, json, idempotency_key, operation } = arguments;
     let (mut operation, directory) = (operation.into(), cluster.get_directory());
@@ -60,8 +47,6 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
     block_on(async {
         let (connection, identity) =
             caller.connect(directory, A::get_default_caller(&operation))?;
-        // Ctrl-C must not leave the request queued for the rest of the timeout.
-        identity.shorten_attempts();
         let options = RequestOptions { idempotency_key, ..Default::default() };
         let result = connection.client.call_with(&identity, payload.clone(), options).await;
         let accepted = result.map_err(|error| convert_error::<A>(&operation, options, error))?;

@@ -8,6 +8,7 @@ use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
+use crate::outcome::convert_admin_error;
 use crate::output::print_line;
 use crate::runtime::block_on;
 
@@ -49,7 +50,12 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
                 check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
                 let command = AdminCommand::SetLogicVersion { version };
-                let sequence = connection.client.call_admin(&identity, command).await?.sequence;
+                let sequence = connection
+                    .client
+                    .call_admin(&identity, command)
+                    .await
+                    .map_err(convert_admin_error)?
+                    .sequence;
                 println!("{}", describe_activation(&status, version, sequence));
                 Ok(())
             }

@@ -14,9 +14,11 @@ use selex_replica::{StagingDirectory, Topology};
 use selex_types::{AdminCommand, Member, Membership, ReplicaId};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
+use crate::outcome::{Outcome, convert_admin_error};
 use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
+const REPEAT_ADVICE: &str = "repeat the command with the same --output";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -71,12 +73,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .await?;
             member
         };
-        let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT).await?;
+        let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT)
+            .await
+            .map_err(mark_unfinished)?;
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
         // The old replica is already excluded, so this file must not keep the new one from starting.
         let update_result = directory.save_cluster(&cluster);
-        output_directory.save_cluster(&cluster)?;
+        output_directory.save_cluster(&cluster).map_err(mark_unfinished)?;
         if let Err(error) = update_result {
             eprintln!("warning: {error}; replace it with a copy of {output}/cluster.toml");
         }
@@ -88,6 +92,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
         Ok(())
     })
+}
+
+/// Converts an error that follows the request, which may therefore have taken effect.
+fn mark_unfinished(error: impl std::fmt::Display) -> anyhow::Error {
+    Outcome::Unknown.with_message(format!("{error:#}; {REPEAT_ADVICE}"))
 }
 
 fn load_topology(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Result<Topology> {
@@ -244,7 +253,7 @@ async fn order_replacement(
         Err(error @ CallError::Rejected(_)) => {
             return Err(error).context("delete --output before you try again");
         }
-        Err(error) => return Err(error).context("repeat the command with the same --output"),
+        Err(error) => return Err(convert_admin_error(error)).context(REPEAT_ADVICE),
     }
     Ok(())
 }
@@ -258,9 +267,9 @@ async fn wait_for_member(
 ) -> anyhow::Result<Membership> {
     let mut memberships = client.watch_membership();
     let activation = memberships.wait_for(|current| current.get_member(replica) == Some(member));
-    let membership = tokio::time::timeout(timeout, activation).await.with_context(|| {
-        format!("no new epoch within {timeout:?}; repeat the command with the same --output")
-    })?;
+    let membership = tokio::time::timeout(timeout, activation)
+        .await
+        .with_context(|| format!("no new epoch within {timeout:?}"))?;
     Ok(membership?.clone())
 }
 

@@ -51,7 +51,6 @@ impl Sweep {
     fn connect(arguments: &Arguments) -> anyhow::Result<Self> {
         let directory = arguments.cluster.get_directory();
         let (connection, identity) = arguments.caller.connect(directory, DEFAULT_CALLER)?;
-        identity.shorten_attempts();
         let default_path = connection.directory.get_client_key_path(ADMINISTRATOR_NAME);
         let key_path = arguments.administrator_key_file.as_ref().unwrap_or(&default_path);
         let cluster = RemoteCluster::connect(&connection.cluster, &ClientKey::load(key_path)?.key);

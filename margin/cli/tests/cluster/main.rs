@@ -15,6 +15,7 @@ mod host_names;
 mod idempotency;
 mod import_export;
 mod lifecycle;
+mod lost_requests;
 mod recovery;
 mod repetition;
 mod restore;

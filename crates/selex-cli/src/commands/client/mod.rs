@@ -11,6 +11,7 @@ use selex_types::{AdminCommand, ClientId, PublicKey, SecretKey};
 
 use super::keygen::check_key_file_absent;
 use crate::connection::{CallerArguments, ClusterArgument};
+use crate::outcome::convert_admin_error;
 use crate::runtime::block_on;
 use crate::{Application, ClientTemplate};
 
@@ -161,7 +162,8 @@ impl NewKey {
         if let (Some(path), Err(CallError::Rejected(_))) = (&self.new_key_file, &result) {
             std::fs::remove_file(path)?;
         }
-        println!("Client {id} has the key {key} from sequence {} on.", result?.sequence);
+        let sequence = result.map_err(convert_admin_error)?.sequence;
+        println!("Client {id} has the key {key} from sequence {sequence} on.");
         Ok(())
     }
 }
@@ -197,13 +199,15 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
         Change::Update { update: UpdateArguments { roles, weight, object_quota }, .. } => {
             let roles = roles.as_deref().map(parse_roles::<A>).transpose()?;
             let command = AdminCommand::UpdateClient { client: id, roles, weight, object_quota };
-            let accepted = client.call_admin(&identity, command).await?;
+            let accepted =
+                client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
             println!("Client {id} is updated from sequence {} on.", accepted.sequence);
             Ok(())
         }
         Change::Revoke { .. } => {
             let command = AdminCommand::RevokeClient { client: id };
-            let accepted = client.call_admin(&identity, command).await?;
+            let accepted =
+                client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
             println!("Client {id} is revoked from sequence {} on.", accepted.sequence);
             Ok(())
         }

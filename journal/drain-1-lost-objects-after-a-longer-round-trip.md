@@ -42,12 +42,25 @@ Overloaded links of 1 Mbit/s, with fast logs and with writes of 400 ms, gave the
 ## Still open
 
 - With 400 ms, a call that finds an object lost takes about 9 s, and only about 10 calls on lost objects are answered per second. So at that rate the backlog of the rise stays, as in the table's third row.
-  The simulator has the same latencies without any limit on repeats. The likely cause is that a vote has only the 32 oldest undecided requests, until a block has decided them. No fix was tried.
+  The simulator has the same latencies without any limit on repeats. The cause is that a vote has only the 32 oldest undecided requests, until a block has decided them. Two [attempts](#attempts-to-decide-more-requests-per-vote) failed.
   `thirty_calls_per_second_on_lost_objects_are_answered_on_long_links` is an expected failure.
 - Calls fail for about 10 s after a rise to 600 ms, while the view timeout and the windows adapt. If the client's link has that delay too, a call takes 6.6 s without load. At 400 per second, up to 36% of the calls
   of a later 5 s missed a timeout of 10 s in the simulator.
 - The base of a route whose jitter exceeds the permitted queue still rises only by the old steps.
 - With the final version, 1,577 and 4,124 calls failed in the table's first case, the latter over 25 s. Each replica then waited seven times as long for a core as it ran. It was not tried on an idle machine.
+
+## Attempts to decide more requests per vote
+
+The table counts the calls that time out from 20 to 30 s in the expected failure's scenario, with one simulated seed.
+
+| A vote has | 10 calls/s, of 100 | 20, of 200 | 30, of 300 | 100, of 1,000 |
+|---|---|---|---|---|
+| 32 statements, as in the product | 0 | 200 | 300 | 1,000 |
+| 128, or 512 | 0 | 0 | 0 | 1,000 |
+| 32, of which one covers all suspended requests up to a sequence number | 1 | 0 | 152 | 1,000 |
+
+A larger vote only moves the limit, and lets a faulty replica enlarge blocks within f faults. The range cannot cover the requests from before a listing, which each need a promise. At 100 calls/s it did not help even after
+each object had been rejected once, so there is a further limit, which is not diagnosed. Neither was kept.
 
 ## A log that becomes slow
 

@@ -21,4 +21,6 @@ Their order depends only on the identifier and that time, so replicas with diffe
 **Replayed votes.** The tester found by reading that a vote on objects named no listing. It is valid for 80 s, so a faulty leader can order it again.
 Replayed `Lost` votes list a returned object again. That suspends only later requests, whose rejection changes nothing, and the holders vote for the return again.
 Replayed `Returned` votes could remove the entry of a second loss, and a liar could then turn a rejection into `OutcomeLost`, which loses intact objects.
-They now name their listing: `replayed_votes_do_not_remove_a_later_listing`. Two listings with no request between them still look alike.
+A first fix named the last request before the listing, which two listings share if no request is between them. The votes now name the height of the listing's block.
+`replayed_return_loses_no_intact_object_after_a_second_loss_without_a_request` gives a transfer `OutcomeLost` with the first fix. It needs a faulty leader, so it was not run on real processes.
+A listed object adds 24 bytes to a manifest, instead of 16.

@@ -24,7 +24,7 @@ confirm a listed loss without the answers of all. The quorum of 2f + 1 promises 
 
 **Tests.** `read_of_a_lost_object_is_rejected_while_a_replica_is_down_and_another_has_restarted` fails without the fix. The six scenarios after it in `loss_votes.rs` cover power losses, returned copies and false votes.
 A random scenario lost two objects, and restarted replicas under load. It passed 400 seeds each with f replicas down, with f liars, and with returned copies. The oracle now accepts that a rejection names the
-next lost input once a copy of the first is back.
+next lost input if a block had removed the listing of the first before the rejection.
 
 On four real replicas, three runs each:
 
@@ -35,10 +35,19 @@ On four real replicas, three runs each:
 | All are killed, and three start | Unknown outcome after 15 s | Rejected 3.9 to 4.3 s after the start |
 | Two get their intact stores back | Not run | A deposit succeeds and survives a restart of all; no replica exits |
 
-**Cost.** None within f faults. State version 5, votes, and the messages between a coordinator and its workers have changed. Each listed object adds 16 bytes to a manifest.
+**Cost.** None within f faults. State version 5, votes, and the messages between a coordinator and its workers have changed. Each listed object adds 24 bytes to a manifest.
 If at most f running replicas know a loss while another is down, the first request for it waits 2 s.
 
-**What remains.** These requests for a lost object still wait for all replicas: those ordered before its listing, and those beyond 65,536 listed objects. The second kind needed only 2f + 1 before.
-An object is listed only once a search has ended for its newest version, which writes without a pause [can prevent](leads-5-new-request-after-start.md).
+**Continuous writes.** An object was listed only once a search had ended for its newest version, which writes without a pause [prevented](leads-5-new-request-after-start.md). A replica now also votes if only writes
+without a receipt follow a lost version. Should one of them have a result after all, the listing only suspends later requests until its holders vote for the return.
+`continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops` fails without that.
 
-**Expected to fail:** `continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops`. No fix was tried.
+**Rejections from before the listing.** After a power loss, their tasks waited for a search that needed all replicas. They now start the search for the listed object, which goes back through the rejected writes.
+`rejections_from_before_a_listing_stop_no_checkpoint_after_a_power_loss_without_one_replica` fails without that.
+
+**What remains.** Requests that were ordered before the listing need the votes of all replicas, since a silent one may have a result. So do those for objects beyond the first 65,536, which needed only 2f + 1 before.
+
+An attempt removed that limit. With 400,000 losses, the manifest had 9.6 MB, which exceeds the largest message between replicas, so no state sync could have sent it. Each block with a change also copied the list, which took 42 ms.
+The losses would have to move into the buckets' tables. Evicting old entries does not help, since the next request for such an object precedes its new listing.
+
+**Expected to fail:** `every_ordered_loss_suspends_later_requests`.

@@ -252,12 +252,11 @@ impl Cluster {
 
     pub(crate) fn apply_block(&mut self, node: NodeId, block: Block) {
         let height = block.height;
-        self.handle_ordering_input(node, OrderingInput::Block(block));
+        self.handle_ordering_input(node, OrderingInput::Block(block.clone()));
         if self.oracle.needs_position(height)
             && let Some(process) = &self.nodes[node].process
         {
-            let position = process.ordering.get_position();
-            self.oracle.record_position(position.height, position.sequence);
+            self.oracle.record_position(&block, process.ordering.get_position());
         }
     }
 

@@ -6,24 +6,33 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AbortVote, ObjectId, Quorums, ReplicaSet, Sequence};
+use crate::{AbortVote, Height, ObjectId, Quorums, ReplicaSet, Sequence};
 
 /// What a voter states about the newest version of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ObjectStatement {
     /// No replica had a copy when the voter searched for it.
     Lost(ObjectId),
-    /// The voter has a copy, although the loss is ordered. It names the
-    /// [listing](OrderedLosses::find_listing), so that a replay does not remove a later one.
-    Returned(ObjectId, Sequence),
+    /// The voter has a copy, although the block at this height has listed the object. So a replay
+    /// does not remove a later listing.
+    Returned(ObjectId, Height),
 }
 
-/// The objects that no request may be executed on, each with the last request before its listing.
+/// Where the order has listed an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Listing {
+    /// The last request before it.
+    sequence: Sequence,
+    /// Unlike `sequence`, it differs between any two listings of an object.
+    height: Height,
+}
+
+/// The objects that no request may be executed on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OrderedLosses(Arc<BTreeMap<ObjectId, Sequence>>);
+pub struct OrderedLosses(Arc<BTreeMap<ObjectId, Listing>>);
 
 impl OrderedLosses {
-    /// That many entries add 1 MiB to a checkpoint's manifest.
+    /// That many entries add 1.5 MiB to a checkpoint's manifest.
     pub const MAX_COUNT: usize = 1 << 16;
 
     pub fn is_empty(&self) -> bool {
@@ -36,14 +45,19 @@ impl OrderedLosses {
 
     /// Returns the last request before the listing of `object`.
     pub fn find_listing(&self, object: ObjectId) -> Option<Sequence> {
-        self.0.get(&object).copied()
+        Some(self.0.get(&object)?.sequence)
+    }
+
+    /// Returns the height of the block that has listed `object`.
+    pub fn find_listing_height(&self, object: ObjectId) -> Option<Height> {
+        Some(self.0.get(&object)?.height)
     }
 
     pub fn iter_listings(
         &self,
         objects: RangeFrom<ObjectId>,
     ) -> impl Iterator<Item = (ObjectId, Sequence)> {
-        self.0.range(objects).map(|(&object, &listing)| (object, listing))
+        self.0.range(objects).map(|(&object, listing)| (object, listing.sequence))
     }
 
     /// Returns whether `object` has been listed ever since the request `sequence` was ordered.
@@ -68,18 +82,19 @@ impl OrderedLosses {
             ObjectStatement::Lost(object) => {
                 voters.len() >= quorums.strong() && !self.0.contains_key(object) && !self.is_full()
             }
-            ObjectStatement::Returned(object, listing) => {
-                voters.len() >= quorums.weak() && self.0.get(object) == Some(listing)
+            &ObjectStatement::Returned(object, height) => {
+                voters.len() >= quorums.weak() && self.find_listing_height(object) == Some(height)
             }
         });
         voters.into_keys().collect()
     }
 
-    /// Applies one of [`Self::list_changes`] after the request `sequence`.
-    pub fn apply_change(&mut self, change: ObjectStatement, sequence: Sequence) {
+    /// Applies one of [`Self::list_changes`] in the block at `height`, after the request `sequence`.
+    pub fn apply_change(&mut self, change: ObjectStatement, height: Height, sequence: Sequence) {
+        let listing = Listing { sequence, height };
         match change {
             ObjectStatement::Lost(_) if self.is_full() => None,
-            ObjectStatement::Lost(object) => Arc::make_mut(&mut self.0).insert(object, sequence),
+            ObjectStatement::Lost(object) => Arc::make_mut(&mut self.0).insert(object, listing),
             ObjectStatement::Returned(object, _) => Arc::make_mut(&mut self.0).remove(&object),
         };
     }
@@ -93,16 +108,27 @@ mod tests {
     #[test]
     fn replayed_votes_do_not_remove_a_later_listing() {
         let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
-        let statement = ObjectStatement::Returned(object, Sequence(5));
+        let statement = ObjectStatement::Returned(object, Height(1));
         let votes = Vec::from_iter(quorums.all().iter().map(|voter| AbortVote {
             object_statements: vec![statement],
             ..AbortVote::new(voter, Vec::new(), Timestamp(0))
         }));
         let mut losses = OrderedLosses::default();
-        losses.apply_change(ObjectStatement::Lost(object), Sequence(5));
+        losses.apply_change(ObjectStatement::Lost(object), Height(1), Sequence(5));
         assert_eq!(losses.list_changes(quorums, votes.iter()), [statement]);
-        losses.apply_change(statement, Sequence(6));
-        losses.apply_change(ObjectStatement::Lost(object), Sequence(7));
+        losses.apply_change(statement, Height(2), Sequence(5));
+        losses.apply_change(ObjectStatement::Lost(object), Height(3), Sequence(5));
         assert_eq!(losses.list_changes(quorums, votes.iter()), []);
+    }
+
+    /// Shows the open part of journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
+    #[test]
+    #[should_panic(expected = "is not listed")]
+    fn every_ordered_loss_suspends_later_requests() {
+        let mut losses = OrderedLosses::default();
+        for object in (0..100_000).map(ObjectId) {
+            losses.apply_change(ObjectStatement::Lost(object), Height(1), Sequence(1));
+            assert!(losses.suspends_request(object, Sequence(2)), "object {object} is not listed");
+        }
     }
 }

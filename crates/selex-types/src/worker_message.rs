@@ -140,12 +140,9 @@ pub enum WorkerCommand {
         bucket: BucketId,
         sequence: Sequence,
     },
-    /// Answer [`WorkerEvent::Present`] or [`WorkerEvent::Absent`], unless the copy is unreadable.
-    FindVersion {
-        entry: ObjectEntry,
-        /// An older version with the same digest counts, and is stored as `entry`.
-        accepts_older_version: bool,
-    },
+    /// Answer [`WorkerEvent::Absent`] without a copy, and [`WorkerEvent::Present`] with a verified one.
+    /// Any other copy gives no answer.
+    FindVersion(VersionSearch),
     /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
     /// it. Other tasks that need it wait until they are cancelled.
     DeclareLost(ObjectVersion),
@@ -218,6 +215,17 @@ pub enum PersistPriority {
 
 impl PersistPriority {
     pub const ALL: [Self; 4] = [Self::Maintainer, Self::Substitute, Self::Repair, Self::Standby];
+}
+
+/// The argument of [`WorkerCommand::FindVersion`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VersionSearch {
+    pub entry: ObjectEntry,
+    /// An older version with the same digest counts, and is stored as `entry`. The empty object
+    /// precedes every version, and is only cached.
+    pub accepts_older_version: bool,
+    /// Read and verify a stored copy of `entry`.
+    pub verifies_copy: bool,
 }
 
 /// Put these versions durably on disk, fetching them if need be, then report [`WorkerEvent::Persisted`].
@@ -316,7 +324,7 @@ pub enum WorkerEvent {
     StepDurations(Box<crate::DurationHistogram>),
     /// The version of a [`WorkerCommand::FindVersion`] is neither in memory nor on disk.
     Absent(ObjectVersion),
-    /// It is in memory or on disk.
+    /// The worker has a verified copy of it.
     Present(ObjectVersion),
     /// Every stored version has been verified in the last `duration_us`, after the request of this
     /// number, or 0.

@@ -1,5 +1,6 @@
 //! Selects the versions to search for when the replicated state lists a loss that this replica does
 //! not know, as after a restart. Each search either confirms the loss or finds a returned copy.
+//! For a known loss, the replica searches its own workers once a checkpoint covers the listing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::{Context, RequestLog};
 pub(super) struct ListedObjects {
     /// The listings to which the other fields refer.
     losses: OrderedLosses,
-    /// When a suspended request first named each object.
+    /// When a request first waited for each object.
     first_requests: BTreeMap<ObjectId, LocalTime>,
     /// The oldest version of each object that such a request has named, until it is known to be lost.
     requested_versions: BTreeMap<ObjectId, ObjectVersion>,
@@ -21,6 +22,8 @@ pub(super) struct ListedObjects {
     checked_sequence: Sequence,
     /// The objects of which a worker has a copy.
     pub returned: BTreeSet<ObjectId>,
+    /// The objects of which no current worker had a copy after a checkpoint had covered their listings.
+    pub absent: BTreeSet<ObjectId>,
     /// The next object of the pass over all listings. `None` between two passes.
     cursor: Option<ObjectId>,
 }
@@ -33,9 +36,11 @@ impl ListedObjects {
         if previous == *current {
             return Vec::new();
         }
-        let is_kept = |object| previous.find_listing(object) == current.find_listing(object);
+        let is_kept =
+            |object| previous.find_listing_height(object) == current.find_listing_height(object);
         self.first_requests.retain(|&object, _| is_kept(object));
         self.returned.retain(|&object| is_kept(object));
+        self.absent.retain(|&object| is_kept(object));
         self.requested_versions.retain(|&object, _| is_kept(object));
         self.checked_sequence = self.checked_sequence.min(context.state.base.position().sequence);
         self.start_pass();
@@ -57,7 +62,7 @@ impl ListedObjects {
         self.first_requests.get(&object).is_some_and(|&time| context.now >= time + duration)
     }
 
-    /// Returns one version that is not in `lost` for each object that has suspended a request.
+    /// Returns one version that is not in `lost` for each listed object that a request waits for.
     pub fn select_requested_versions(
         &mut self,
         context: &Context,
@@ -72,7 +77,8 @@ impl ListedObjects {
         // After a restart, a block can reject a write whose output the next checkpoint waits for.
         let new_requests = (first_new.0..).map_while(|number| log.get(Sequence(number)));
         let inputs = (log.iter_open().chain(new_requests))
-            .flat_map(|stored| stored.iter_suspending_inputs(context));
+            .flat_map(|stored| stored.iter_suspending_inputs(context))
+            .chain(list_awaited_versions(&self.losses, log, lost));
         let is_retained = |key: ObjectVersion| {
             log.get(key.version).is_some() || log.find_entry(context, key).is_some()
         };
@@ -86,7 +92,7 @@ impl ListedObjects {
         versions.map(|&key| find_original_version(context, log, lost, key)).collect()
     }
 
-    /// Continues the pass, and returns up to `max_count` stable versions that are not in `lost`.
+    /// Continues the pass, and returns up to `max_count` stable versions that may have a copy.
     pub fn select_stable_versions(
         &mut self,
         context: &Context,
@@ -99,18 +105,43 @@ impl ListedObjects {
         let mut unknown = (self.losses.iter_listings(cursor..))
             .filter(|&(_, listing)| listing <= base.position().sequence)
             .filter_map(|(object, _)| Some(base.find_object(object)?.key()))
-            .filter(|&key| !lost.contains(key));
+            .filter(|&key| !lost.contains(key) || !self.absent.contains(&key.object));
         let versions = unknown.by_ref().take(max_count).collect();
         self.cursor = unknown.next().map(|key| key.object);
         versions
     }
 }
 
-/// Returns whether `key` is in the stable checkpoint, and suspends every later request that names it.
-pub(super) fn is_stable_listed_version(context: &Context, key: ObjectVersion) -> bool {
-    let (base, losses) = (&context.state.base, &context.state.control.ordered_losses);
-    losses.suspends_request(key.object, base.position().sequence.next())
-        && base.find_object(key.object).is_some_and(|entry| entry.version == key.version)
+/// Returns the newest version of each listed object for which a rejection from before the listing
+/// waits, as after a restart.
+fn list_awaited_versions(
+    losses: &OrderedLosses,
+    log: &RequestLog,
+    lost: &LostVersions,
+) -> Vec<ObjectVersion> {
+    let mut versions = BTreeMap::new();
+    for stored in log.iter_open().filter(|stored| stored.is_rejected_for_loss) {
+        let is_awaited = |&input: &ObjectVersion| {
+            losses.find_listing(input.object) >= Some(stored.sequence) && !lost.contains(input)
+        };
+        versions.extend(stored.iter_inputs().filter(is_awaited).map(|input| (input.object, input)));
+    }
+    if !versions.is_empty() {
+        for (stored, object) in log.iter_writes() {
+            versions.entry(object).and_modify(|newest| newest.version = stored.sequence);
+        }
+    }
+    versions.into_values().collect()
+}
+
+/// Returns whether `object` suspends every request after the stable checkpoint that names it.
+pub(super) fn is_listing_stable(context: &Context, object: ObjectId) -> bool {
+    let first_sequence = context.state.base.position().sequence.next();
+    context.state.control.ordered_losses.suspends_request(object, first_sequence)
+}
+
+pub(super) fn is_stable_version(context: &Context, key: ObjectVersion) -> bool {
+    context.state.base.find_object(key.object).is_some_and(|entry| entry.version == key.version)
 }
 
 /// Returns the oldest version from which `key` is rebuilt without a change, as after failed writes.
@@ -125,7 +156,10 @@ fn find_original_version(
     while let Some(producer) = log.get(key.version)
         && let Some(previous) = producer.iter_inputs().find(|input| input.object == key.object)
         && !lost.contains(previous)
-        && find_digest(key).is_some_and(|digest| find_digest(previous) == Some(digest))
+        && match find_digest(key).zip(find_digest(previous)) {
+            Some((digest, previous_digest)) => digest == previous_digest,
+            None => producer.is_rejected_for_loss && !key.object.is_key_table(),
+        }
     {
         key = previous;
     }

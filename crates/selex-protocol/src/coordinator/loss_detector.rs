@@ -18,10 +18,10 @@ use std::time::Duration;
 
 use selex_types::{
     Backoff, BucketId, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion,
-    PeerMessage, ReplicaId, ReplicaSet, Sequence, WorkerCommand, WorkerId,
+    PeerMessage, ReplicaId, ReplicaSet, Sequence, VersionSearch, WorkerCommand, WorkerId,
 };
 
-use super::listed_objects::{ListedObjects, is_stable_listed_version};
+use super::listed_objects::{ListedObjects, is_listing_stable, is_stable_version};
 use super::monitor::MAX_LISTED_COUNT;
 use super::superseded_losses::SupersededLosses;
 use super::tracker::StoredRequest;
@@ -177,6 +177,8 @@ pub(super) struct LossDetector {
     checked_sequence: Sequence,
     /// The outputs of requests with a lost input. Each is searched for once it has a trusted digest.
     dependent_versions: Vec<ObjectVersion>,
+    /// [`super::tracker::RequestTracker::list_voted_inputs`].
+    pub voted_inputs: Option<BTreeSet<ObjectId>>,
 }
 
 /// What is valid only under one stable checkpoint.
@@ -209,6 +211,8 @@ impl LossDetector {
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
         // The running lookups have not asked it.
         self.round.lookups.clear();
+        self.listed.absent.clear();
+        self.listed.start_pass();
         for (&object, versions) in &self.lost.objects {
             for &version in versions.keys() {
                 outbox.send_to_worker(
@@ -266,24 +270,34 @@ impl LossDetector {
             if self.round.count_requesters(key) >= context.quorums.weak() {
                 self.open_search(context, log, key, Duration::ZERO);
             }
-            let Some(entry) = log.find_entry(context, key).filter(|_| has_all_workers) else {
+            let entry = log.find_entry(context, key).filter(|_| has_all_workers);
+            let Some(search) = entry.and_then(|entry| self.define_search(context, entry)) else {
                 continue;
             };
             let lookup = self.round.lookups.entry(key).or_default();
             // A worker that has the version stays in the lookup, so a repeated query starts again.
             if !lookup.requesters.insert(sender) || lookup.remaining_workers.is_empty() {
                 lookup.remaining_workers = context.workers.iter_ids().collect();
-                // Requests could get two outcomes if a version returned while they may be executed.
-                let accepts_older_version = is_stable_listed_version(context, key);
                 for &worker in &lookup.remaining_workers {
-                    outbox.send_to_worker(
-                        worker,
-                        WorkerCommand::FindVersion { entry, accepts_older_version },
-                    );
+                    outbox.send_to_worker(worker, WorkerCommand::FindVersion(search));
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns how the workers search for `entry`, or `None` while the earlier votes are unknown.
+    fn define_search(&self, context: &Context, entry: ObjectEntry) -> Option<VersionSearch> {
+        let (key, object) = (entry.key(), entry.object);
+        // A request could get two outcomes if its lost input returned while it is not suspended.
+        let may_be_lost = self.voted_inputs.as_ref()?.contains(&object) || self.lost.contains(key);
+        Some(VersionSearch {
+            entry,
+            accepts_older_version: is_stable_version(context, key)
+                && (!may_be_lost || is_listing_stable(context, object)),
+            verifies_copy: self.round.checks_listing(key)
+                && !self.listed.returned.contains(&object),
+        })
     }
 
     /// Handles a replica's answer that it lacks `versions`.
@@ -319,9 +333,7 @@ impl LossDetector {
 
     /// Handles a worker's answer that it has `key`.
     pub fn handle_present(&mut self, key: ObjectVersion) {
-        if let Some(search) = self.round.searches.get(&key)
-            && search.listing.is_some()
-        {
+        if self.round.checks_listing(key) {
             self.listed.returned.insert(key.object);
         }
     }
@@ -444,15 +456,24 @@ impl LossDetector {
         let is_decided = |key: &ObjectVersion, search: &mut Search| {
             // The delay lets replicas that are starting report their returned copies.
             let is_overdue = self.listed.has_request_waited(context, key.object, SEARCH_DELAY);
+            let has_quorum = is_overdue && search.lacking.len() >= context.quorums.strong();
             let confirms_listing = search.listing.is_some()
-                && search.lacking.len() >= context.quorums.strong()
-                && search.lacking.contains(context.config.replica);
-            search.lacking == context.quorums.all() || (is_overdue && confirms_listing)
+                && search.lacking.contains(context.config.replica)
+                && (has_quorum || self.lost.contains(*key));
+            search.lacking == context.quorums.all() || confirms_listing
         };
         let decided = Vec::from_iter(self.round.searches.extract_if(.., is_decided));
         for (_, Search { entry, last_applied, listing, .. }) in decided {
             let last_applied = listing.unwrap_or(last_applied);
             self.listed.returned.remove(&entry.object);
+            if listing.is_some() && self.lost.contains(entry.key()) {
+                if is_listing_stable(context, entry.object)
+                    && is_stable_version(context, entry.key())
+                {
+                    self.listed.absent.insert(entry.object);
+                }
+                continue;
+            }
             tracing::error!(object = %entry.object, "no replica has this object; requests that name it fail");
             self.lost.declare_lost(context, outbox, entry.key(), last_applied);
             has_new_losses = true;
@@ -556,6 +577,10 @@ impl Round {
             });
         }
         recent.extend(versions);
+    }
+
+    fn checks_listing(&self, key: ObjectVersion) -> bool {
+        self.searches.get(&key).is_some_and(|search| search.listing.is_some())
     }
 
     fn count_requesters(&self, key: ObjectVersion) -> usize {

@@ -185,9 +185,7 @@ impl Worker {
             WorkerCommand::ReleaseOutputs(sequence) => {
                 context.memory.release_outputs_through(sequence)
             }
-            WorkerCommand::FindVersion { entry, accepts_older_version } => {
-                self.persister.find_version(context, entry, accepts_older_version)
-            }
+            WorkerCommand::FindVersion(search) => self.persister.find_version(context, search),
             WorkerCommand::DeclareLost(key) => {
                 context.lost.insert(key);
                 self.scheduler.request_inputs_again(key.object);
@@ -295,6 +293,7 @@ impl Worker {
             }
         };
         self.server.handle_load(context, id, found.as_ref());
+        self.persister.handle_load(context, id, key, found.as_ref());
         self.fetcher.handle_load(context, id, key, found);
     }
 

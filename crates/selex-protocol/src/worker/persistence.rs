@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use selex_types::{
     BucketId, Digest, DiskSpace, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch,
-    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
+    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, VersionSearch,
+    WorkerAddress, WorkerEvent, get_bucket,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -22,13 +23,15 @@ use super::budget::{Budget, MAX_WINDOW_BYTES};
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
 use super::superseded::{JobNumber, SupersededVersions};
-use super::{Context, Presence, StoreOperation, StoreResult, VersionWrite};
+use super::{Context, LoadId, LoadPurpose, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
 /// The floor and the limit of each lane's concurrent acquisitions.
 const MIN_ACQUISITION_COUNT: usize = 2;
 const MAX_ACQUISITION_COUNT: usize = 512;
+/// A further search gets no answer until it is repeated.
+const MAX_SEARCH_LOAD_COUNT: usize = 256;
 /// How long background fetches may make a request's input wait.
 const TARGET_FETCH_DELAY: Duration = Duration::from_millis(10);
 /// The least that an entry counts for against the budget and the rate limit.
@@ -90,12 +93,7 @@ struct Lane {
 /// A store operation whose result is awaited.
 enum PendingOperation {
     PresenceCheck(PersistPriority, Vec<Entry>),
-    Search {
-        entry: ObjectEntry,
-        accepts_older_version: bool,
-    },
-    /// Stores a searched version with the pages of an older one that has its digest.
-    SearchPatch(ObjectVersion),
+    Search(VersionSearch),
     /// With the entries of each patch.
     Patch(Vec<Vec<Entry>>),
 }
@@ -117,6 +115,8 @@ pub struct Persister {
     unwritten_patch_count: usize,
     superseded: SupersededVersions,
     store: StoreQueue<PendingOperation>,
+    /// The load that verifies a copy of each searched version.
+    search_loads: HashMap<ObjectVersion, (LoadId, VersionSearch)>,
 }
 
 impl Persister {
@@ -134,6 +134,7 @@ impl Persister {
             unwritten_patch_count: 0,
             superseded: SupersededVersions::default(),
             store: StoreQueue::new(),
+            search_loads: HashMap::default(),
         }
     }
 
@@ -197,6 +198,8 @@ impl Persister {
             self.superseded.record_release(bucket, sequence, self.next_job);
             self.finish_superseded_acquisitions(context);
         }
+        let bucket_count = self.superseded.bucket_count;
+        self.search_loads.retain(|key, _| get_bucket(key.object, bucket_count) != bucket);
         self.submit_patches(context);
         self.store.delete_versions(context, StoreOperation::Release { bucket, sequence });
     }
@@ -206,22 +209,54 @@ impl Persister {
         self.finish_superseded_acquisitions(context);
     }
 
-    /// Reports whether the version is in memory or on disk, unless its copy is unreadable.
-    pub fn find_version(
-        &mut self,
-        context: &mut Context,
-        entry: ObjectEntry,
-        accepts_older_version: bool,
-    ) {
+    /// See [`selex_types::WorkerCommand::FindVersion`].
+    pub fn find_version(&mut self, context: &mut Context, search: VersionSearch) {
+        let entry = search.entry;
         if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
             let operation = StoreOperation::CheckPresence(vec![entry]);
-            self.store.request_result(
-                context,
-                operation,
-                PendingOperation::Search { entry, accepts_older_version },
-            );
+            self.store.request_result(context, operation, PendingOperation::Search(search));
         } else {
             context.outbox.report_event(WorkerEvent::Present(entry.key()));
+        }
+    }
+
+    /// Continues the search that has started the load `id`, if any. A failed load gives no answer: the
+    /// store removes a damaged copy, but an unreadable one may be intact.
+    pub fn handle_load(
+        &mut self,
+        context: &mut Context,
+        id: LoadId,
+        key: ObjectVersion,
+        found: Option<&(Sequence, Object)>,
+    ) {
+        let Some(&(_, search)) = self.search_loads.get(&key).filter(|load| load.0 == id) else {
+            return;
+        };
+        self.search_loads.remove(&key);
+        match found.filter(|(_, object)| object.digest() == search.entry.digest) {
+            Some((version, _)) if *version == key.version => {
+                context.outbox.report_event(WorkerEvent::Present(key))
+            }
+            Some((_, object)) if search.accepts_older_version => {
+                self.store_unchanged_version(context, key, object.clone())
+            }
+            _ => {}
+        }
+    }
+
+    /// Stores `object`, an older version with the digest of `key`, as `key`.
+    fn store_unchanged_version(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        object: Object,
+    ) {
+        let priority = PersistPriority::Maintainer;
+        if self.can_write(priority) {
+            self.store
+                .write_version(VersionWrite { key, object, verifies_stored_pages: true }, priority);
+            self.store.schedule_sync(context.now);
+            context.outbox.report_event(WorkerEvent::Present(key));
         }
     }
 
@@ -326,18 +361,8 @@ impl Persister {
                     self.handle_presence(context.now, entry, presence);
                 }
             }
-            Some((
-                PendingOperation::Search { entry, accepts_older_version },
-                StoreResult::Presence(results),
-            )) => {
-                self.handle_search_result(context, entry, accepts_older_version, &results);
-            }
-            Some((PendingOperation::SearchPatch(key), StoreResult::Patched(results))) => {
-                self.store.schedule_sync(context.now);
-                match results[..] {
-                    [true] => context.outbox.report_event(WorkerEvent::Present(key)),
-                    _ => context.outbox.report_event(WorkerEvent::Absent(key)),
-                }
+            Some((PendingOperation::Search(search), StoreResult::Presence(results))) => {
+                self.handle_search_result(context, search, &results[0]);
             }
             Some((PendingOperation::Patch(entries), StoreResult::Patched(results))) => {
                 if self.store.get_disk_space() == DiskSpace::Full {
@@ -361,27 +386,29 @@ impl Persister {
     fn handle_search_result(
         &mut self,
         context: &mut Context,
-        entry: ObjectEntry,
-        accepts_older_version: bool,
-        results: &[Presence],
+        search: VersionSearch,
+        presence: &Presence,
     ) {
-        let key = entry.key();
-        let create_empty_patch = |base: &[Digest]| {
-            ObjectPatch::verify(base, ObjectDelta { pages: vec![None; base.len()] }, entry.digest)
+        let (key, digest) = (search.entry.key(), search.entry.digest);
+        // A failed write raises the version and keeps the digest.
+        let is_unchanged_since = |base: &[Digest]| {
+            let delta = ObjectDelta { pages: vec![None; base.len()] };
+            search.accepts_older_version && ObjectPatch::verify(base, delta, digest).is_some()
         };
-        match results {
-            [Presence::Present] => context.outbox.report_event(WorkerEvent::Present(key)),
-            [Presence::Unreadable] => {}
-            // A rejected write raises the version and keeps the digest, so a returned copy is older.
-            [Presence::Outdated(base)]
-                if accepts_older_version
-                    && self.store.get_disk_space() != DiskSpace::Exhausted
-                    && let Some(patch) = create_empty_patch(base) =>
-            {
-                let operation = StoreOperation::Patch(vec![(key, patch)]);
-                self.store.request_result(context, operation, PendingOperation::SearchPatch(key));
+        let needs_load = match presence {
+            Presence::Present => search.verifies_copy,
+            Presence::Unreadable => false,
+            _ if is_unchanged_since(&[]) => {
+                // Every worker gets here, and only the holders of its bucket would delete it from disk.
+                context.memory.insert_cached(key, Object::default());
+                return context.outbox.report_event(WorkerEvent::Present(key));
             }
-            _ => context.outbox.report_event(WorkerEvent::Absent(key)),
+            Presence::Outdated(base) if is_unchanged_since(base) => true,
+            _ => return context.outbox.report_event(WorkerEvent::Absent(key)),
+        };
+        if needs_load && self.search_loads.len() < MAX_SEARCH_LOAD_COUNT {
+            let start_load = || (context.outbox.start_load(key, LoadPurpose::Repair), search);
+            self.search_loads.entry(key).or_insert_with(start_load);
         }
     }
 

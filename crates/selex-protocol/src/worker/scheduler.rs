@@ -9,8 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
-    Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
-    TaskInput,
+    ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -381,19 +380,22 @@ impl Scheduler {
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
         self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
-        let inputs = inputs.into_iter().flatten().collect();
-        let find_lost_input = |(access, input): (&Access, &TaskInput)| {
-            let TaskInput::Version { version, location: Some(location) } = input else {
-                return None;
-            };
+        let mut inputs = Vec::from_iter(inputs.into_iter().flatten());
+        let mut lost_inputs = Vec::new();
+        for ((access, input), object) in
+            task.plan.accesses.iter().zip(&task.inputs).zip(&mut inputs)
+        {
+            let TaskInput::Version { version, location } = input else { continue };
             let key = ObjectVersion { object: access.object, version: *version };
-            (context.lost.contains(&key)
-                || omitted_objects.contains(&key.object)
-                || task.mode.omits_input(key.object))
-            .then_some((key.object, location.digest))
-        };
-        let lost_inputs =
-            task.plan.accesses.iter().zip(&task.inputs).filter_map(find_lost_input).collect();
+            let digest = location.as_ref().map(|location| location.digest);
+            if task.mode.omits_input(key.object) {
+                // It has no location if this worker has just rebuilt it from a returned copy.
+                let copy = std::mem::take(object);
+                lost_inputs.push((key.object, digest.unwrap_or_else(|| copy.digest())));
+            } else if context.lost.contains(&key) || omitted_objects.contains(&key.object) {
+                lost_inputs.extend(digest.map(|digest| (key.object, digest)));
+            }
+        }
         context.outbox.push(Action::Execute(Execution { task, inputs, lost_inputs }));
     }
 

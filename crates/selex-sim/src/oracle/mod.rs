@@ -7,6 +7,7 @@
 
 mod keys;
 mod model;
+mod returns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -15,13 +16,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
-    AbortVote, AccessMode, AdminCommand, Answer, Block, ClientId, Command, Digest, Failure, Height,
-    LossEvidence, NoResultCause, ObjectEntry, ObjectId, Outcome, PublicKey, Receipt,
-    ReceiptContent, Request, RequestBody, RequestId, RequestResult, Sequence, Snapshot,
-    StableCheckpoint, Task, TaskInput, Timestamp,
+    AbortVote, AccessMode, AdminCommand, Answer, Block, BlockPayload, ClientId, Command, Digest,
+    Failure, Height, LossEvidence, NoResultCause, ObjectEntry, ObjectId, Outcome, Position,
+    PublicKey, Receipt, ReceiptContent, Request, RequestBody, RequestId, RequestResult, Sequence,
+    Snapshot, StableCheckpoint, Task, TaskInput, Timestamp,
 };
 
 use self::model::Model;
+use self::returns::OrderedReturns;
 use crate::genesis::{CLUSTER, Genesis};
 use crate::service::DigestService;
 
@@ -65,6 +67,7 @@ pub(crate) struct Oracle {
     /// The requests for which a vote in a final block states that a result may have existed. Only
     /// for these can a block impose [`Failure::OutcomeLost`].
     uncertain_requests: BTreeSet<Sequence>,
+    returns: OrderedReturns,
     /// The last sequence of each block.
     positions: BTreeMap<Height, Sequence>,
     roots: BTreeMap<Height, Option<Digest>>,
@@ -101,6 +104,7 @@ impl Oracle {
             call_timeouts: BTreeMap::new(),
             expiries: BTreeMap::new(),
             uncertain_requests: BTreeSet::new(),
+            returns: OrderedReturns::default(),
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
@@ -122,11 +126,7 @@ impl Oracle {
             self.advance_model();
         }
         self.model.lost_objects.insert(object);
-        self.model.restored_objects.remove(&object);
-    }
-
-    pub fn record_restored_object(&mut self, object: ObjectId) {
-        self.model.restored_objects.insert(object);
+        self.returns.record_lost_object(object);
     }
 
     pub fn record_timeout(&mut self, sequence: Sequence) {
@@ -194,8 +194,18 @@ impl Oracle {
         Some(pairs.find(|(_, input)| matches!(input, TaskInput::Version { .. }))?.0.object)
     }
 
-    pub fn record_position(&mut self, height: Height, sequence: Sequence) {
-        self.positions.insert(height, sequence);
+    /// Records the `position` of the first replica that has handled `block`.
+    pub fn record_position(&mut self, block: &Block, position: Position) {
+        self.positions.insert(position.height, position.sequence);
+        if position.height != block.height {
+            return;
+        }
+        let payload = BlockPayload::decode(&block.payload).expect("a final block is decodable");
+        let membership = &self.stable.control().membership;
+        let votes = (payload.abort_votes.into_iter())
+            .filter(|vote| vote.is_valid(CLUSTER, membership, block.time))
+            .map(|vote| vote.body);
+        self.returns.apply_votes(membership.quorums(), position, &Vec::from_iter(votes));
     }
 
     pub fn record_task(&mut self, task: &Task) {
@@ -398,8 +408,12 @@ impl Oracle {
             let stated_failure =
                 stated_failure.filter(|&failure| is_uncertain || *failure != Failure::OutcomeLost);
             let stated_digests = record.and_then(|record| record.write_digests.as_deref());
-            let outcome =
-                self.model.execute_task(task, stated_failure, stated_digests.unwrap_or_default());
+            let outcome = self.model.execute_task(
+                task,
+                stated_failure,
+                stated_digests.unwrap_or_default(),
+                &self.returns.get_returned_objects(self.modeled_sequence),
+            );
             self.record_outcome(self.modeled_sequence, &outcome);
         }
     }

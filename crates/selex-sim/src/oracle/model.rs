@@ -18,8 +18,6 @@ pub(crate) struct Model {
     objects: BTreeMap<ObjectId, Vec<(Sequence, Object)>>,
     /// A test has destroyed every copy of these.
     pub lost_objects: BTreeSet<ObjectId>,
-    /// Those of them of which a test has put a copy back, so that a block may order their return.
-    pub restored_objects: BTreeSet<ObjectId>,
     /// These were computed from a lost object, so their versions cannot be rebuilt.
     pub derived_objects: BTreeSet<ObjectId>,
     /// Only these can be aborted, since the service never crashes.
@@ -34,7 +32,6 @@ impl Model {
         Self {
             objects: objects.collect(),
             lost_objects: BTreeSet::new(),
-            restored_objects: BTreeSet::new(),
             derived_objects: BTreeSet::new(),
             timed_out_requests: BTreeSet::new(),
             first_unknown_versions: BTreeMap::new(),
@@ -44,11 +41,13 @@ impl Model {
     /// Executes the next task on the latest versions, which must be the ones that it names.
     /// `stated_failure` tells whether the replicas gave an outcome without a call of the service.
     /// `stated_digests` tell whether they recovered it without a lost key index.
+    /// A rejection need not name one of `returned_objects`.
     pub fn execute_task(
         &mut self,
         task: &Task,
         stated_failure: Option<&Failure>,
         stated_digests: &[Digest],
+        returned_objects: &BTreeSet<ObjectId>,
     ) -> Outcome {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
@@ -92,10 +91,8 @@ impl Model {
         let objects = plan.accesses.iter().map(|access| access.object);
         let lost = objects.filter(|object| self.lost_objects.contains(object));
         let loss_failure = find_loss_failure(&context, lost.clone());
-        let remaining_failure = find_loss_failure(
-            &context,
-            lost.filter(|object| !self.restored_objects.contains(object)),
-        );
+        let remaining_failure =
+            find_loss_failure(&context, lost.filter(|object| !returned_objects.contains(object)));
         let may_lack_input = loss_failure.is_some()
             || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
         let imposed_failure = stated_failure.filter(|&failure| match failure {

@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{Ending, Operation};
 use selex_types::{
-    AbortVote, AccessMode, Failure, LossEvidence, ObjectStatement, PeerMessage, Receipt, Sequence,
-    Timestamp,
+    AbortVote, AccessMode, Failure, Height, LossEvidence, ObjectStatement, PeerMessage, Receipt,
+    Sequence, Timestamp,
 };
 
 use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence, restart_all_workers};
@@ -253,16 +253,12 @@ fn assert_delayed_write_succeeds(cluster: &mut Cluster, restored: ReplicaSet) {
 fn replicas_that_know_a_loss_reject_no_write_that_others_execute_with_returned_copies() {
     for (max_faults, seed) in [1, 2].into_iter().cycle().zip(1..=8) {
         let (mut cluster, restored) = start_cluster_with_returned_object(max_faults, seed);
-        let others = cluster.get_replicas().difference(restored);
-        others.iter().for_each(|replica| cluster.allow_overruling(replica));
         if seed <= 4 {
             assert_delayed_write_succeeds(&mut cluster, restored);
         } else {
             cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
         }
         cluster.run_for(7 * SECOND);
-        // They have exited, and so forget the loss.
-        others.iter().for_each(|replica| cluster.resume_replica(replica));
         cluster.wait_until_ready(cluster.get_replicas());
         assert_eq!(cluster.sum_statuses(|status| status.lost_object_count), 0);
         cut_power(&mut cluster);
@@ -419,7 +415,7 @@ fn rejections_have_one_outcome_while_one_of_two_lost_inputs_returns() {
 /// receipt of each request with a lost input.
 #[derive(Debug)]
 struct FalseObjectVotes {
-    listing: Sequence,
+    listing: Height,
 }
 
 impl Behavior for FalseObjectVotes {
@@ -451,7 +447,7 @@ fn liars_neither_order_a_loss_nor_remove_one() {
         cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
         cluster.wait_for_checkpoint();
         let expected = cluster.get_stable_snapshot().control().ordered_losses.clone();
-        let listing = expected.find_listing(OBJECT).unwrap();
+        let listing = expected.find_listing_height(OBJECT).unwrap();
         for liar in get_ranked(&cluster, 0..max_faults).iter() {
             cluster.add_behavior(liar, FalseObjectVotes { listing });
         }
@@ -535,9 +531,7 @@ fn replicas_agree_under_load_despite_random_statements_and_restarts() {
     }
 }
 
-/// Shows the open part of journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
 #[test]
-#[should_panic(expected = "has no answer")]
 fn continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops() {
     let mut cluster = start_seeded_cluster(1, 1);
     cluster.lose_object(OBJECT);
@@ -549,4 +543,21 @@ fn continuous_writes_of_a_lost_object_are_rejected_after_a_replica_stops() {
         cluster.run_for(SECOND / 50);
     }
     cluster.wait_for_all_answers();
+}
+
+#[test]
+fn rejections_from_before_a_listing_stop_no_checkpoint_after_a_power_loss_without_one_replica() {
+    for (seed, mode) in (1..=6).zip([AccessMode::Read, AccessMode::Write].into_iter().cycle()) {
+        let mut cluster = start_seeded_cluster(1, seed);
+        cluster.lose_object(OBJECT);
+        for _ in 0..3 {
+            cluster.submit_operation(CLIENT, Operation::new(mode, [OTHER_OBJECT, OBJECT]));
+        }
+        cluster.wait_for_all_answers();
+        cluster.run_for(SECOND);
+        cut_power(&mut cluster);
+        let stopped = ReplicaId(seed as u8 % 3 + 1);
+        cluster.crash_replica(stopped, DataLoss::None);
+        assert_only_lost(&mut cluster, &[OBJECT]);
+    }
 }

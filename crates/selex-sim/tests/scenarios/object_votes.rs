@@ -1,9 +1,12 @@
-//! Losses and returned copies that too few replicas know for a quorum.
+//! The listing of lost objects, and the copies that return with old stores.
 
-use selex_sim::Operation;
-use selex_types::Failure;
+use bytes::Bytes;
+use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
+use selex_sim::{Ending, Operation};
+use selex_types::ObjectStatement::{Lost, Returned};
+use selex_types::{AccessMode, BlockPayload, Failure, LossEvidence, ObjectStatement, PeerMessage};
 
-use crate::lost_outcomes::assert_only_lost;
+use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence};
 use crate::*;
 
 fn restore_objects(cluster: &mut Cluster, replica: ReplicaId, objects: &[ObjectId]) {
@@ -58,4 +61,170 @@ fn copies_return_after_a_rejected_write_and_a_checkpoint() {
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cut_power(&mut cluster);
     assert_only_lost(&mut cluster, &[]);
+}
+
+fn is_listed(cluster: &Cluster) -> bool {
+    cluster.get_stable_snapshot().control().ordered_losses.find_listing(OBJECT).is_some()
+}
+
+/// Proposes the votes of the first block with a matching statement again, and states that it has a
+/// receipt of each request.
+#[derive(Debug)]
+struct ReplayedVotes(fn(&ObjectStatement) -> bool);
+
+impl Behavior for ReplayedVotes {
+    fn rewrite_proposal(&self, sender: &mut Sender, payload: Bytes) -> Bytes {
+        let has_statement = |payload: &BlockPayload| {
+            payload.abort_votes.iter().flat_map(|vote| &vote.body.object_statements).any(self.0)
+        };
+        let mut payloads =
+            sender.chain.iter().flat_map(|block| BlockPayload::decode(&block.payload));
+        let abort_votes = payloads.find(has_statement).unwrap().abort_votes;
+        BlockPayload { abort_votes, ..BlockPayload::decode(&payload).unwrap() }.encode()
+    }
+
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        replace_evidence(sender, &mut message, LossEvidence::ReceiptSeen);
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn replayed_return_loses_no_intact_object_after_a_second_loss_without_a_request() {
+    let mut cluster = start_cluster_with_listed_object(1, Operation::read(OBJECT));
+    for replica in cluster.get_maintainers(OBJECT).iter() {
+        restore_objects(&mut cluster, replica, &[OBJECT]);
+    }
+    cluster.run_for(3 * SECOND);
+    assert!(!is_listed(&cluster));
+    cluster.lose_object(OBJECT);
+    cut_power(&mut cluster);
+    let liar = cluster.rank_replicas(OBJECT)[3];
+    cluster.add_behavior(liar, ReplayedVotes(|statement| matches!(statement, Lost(_))));
+    cluster.run_for(20 * SECOND);
+    assert!(is_listed(&cluster));
+    cluster.add_behavior(liar, ReplayedVotes(|statement| matches!(statement, Returned(..))));
+    for _ in 0..10 {
+        cluster.run_for(SECOND);
+        if !is_listed(&cluster) {
+            break;
+        }
+    }
+    let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+    assert_eq!(cluster.call_operation(CLIENT, transfer), Err(Failure::ObjectLost(OBJECT)));
+    assert_only_lost(&mut cluster, &[OBJECT]);
+}
+
+/// Every replica has a backup from before a failed write of [`OBJECT`], which a checkpoint covers.
+fn start_cluster_after_failed_write(max_faults: usize, checkpoint_interval_ms: u32) -> Cluster {
+    let mut cluster = Cluster::start(Options {
+        max_standby_count: 0,
+        checkpoint_interval_ms,
+        ..Options::new(max_faults)
+    });
+    cluster.wait_for_checkpoint();
+    cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
+    let operation = Operation { ending: Ending::Error, ..Operation::write(OBJECT) };
+    cluster.call_operation(CLIENT, operation).unwrap_err();
+    cluster.wait_for_checkpoint();
+    cluster.run_for(SECOND);
+    cluster
+}
+
+#[test]
+fn copies_from_before_a_failed_write_return_before_a_checkpoint_covers_the_listing() {
+    let mut cluster = start_cluster_after_failed_write(1, 10_000);
+    cluster.lose_object(OBJECT);
+    cut_power(&mut cluster);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap_err();
+    for replica in cluster.get_maintainers(OBJECT).iter() {
+        restore_objects(&mut cluster, replica, &[OBJECT]);
+    }
+    cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    cluster.wait_for_all_answers();
+    assert!(!is_listed(&cluster));
+    cluster.wait_for_checkpoint();
+    assert_only_lost(&mut cluster, &[]);
+}
+
+#[test]
+fn copies_return_with_workers_whose_coordinators_know_the_loss() {
+    let mut cluster = start_cluster_with_listed_object(1, Operation::write(OBJECT));
+    cluster.run_for(3 * SECOND);
+    cluster.get_replicas().iter().for_each(|replica| cluster.restore_object(replica, OBJECT));
+    crate::lost_outcomes::restart_all_workers(&mut cluster);
+    cluster.run_for(3 * SECOND);
+    assert_only_lost(&mut cluster, &[]);
+}
+
+#[test]
+fn damaged_copies_do_not_remove_a_listing() {
+    // After the write, the copies have an older version.
+    for operation in [Operation::write(OBJECT), Operation::read(OBJECT)] {
+        let mut cluster = start_cluster(1);
+        cluster.wait_for_checkpoint();
+        cluster.lose_object(OBJECT);
+        cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
+        cluster.call_operation(CLIENT, operation).unwrap_err();
+        cluster.run_for(3 * SECOND);
+        let expected = cluster.get_stable_snapshot().control().ordered_losses.clone();
+        cluster.call_operation(CLIENT, Operation::read(OTHER_OBJECT)).unwrap();
+        cluster.get_replicas().iter().for_each(|replica| cluster.restore_object(replica, OBJECT));
+        cut_power(&mut cluster);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_stable_snapshot().control().ordered_losses, expected);
+    }
+}
+
+/// Gives one maintainer of [`OBJECT`] the store of its backup. Stops and returns the f others.
+fn roll_back_only_running_maintainer(cluster: &mut Cluster) -> ReplicaSet {
+    let restored = cluster.rank_replicas(OBJECT)[0];
+    let stopped = cluster.get_maintainers(OBJECT).without(restored);
+    // Each replica saves the stable checkpoint, so that no log rebuilds its versions.
+    cluster.run_for(SECOND);
+    cluster.lose_worker_disk(restored, cluster.get_workers(restored)[0], DataLoss::Rollback);
+    cut_power(cluster);
+    crash_replicas(cluster, stopped, DataLoss::None);
+    stopped
+}
+
+#[test]
+fn store_from_before_a_failed_write_suffices_while_the_other_maintainers_are_down() {
+    for max_faults in [1, 2] {
+        let mut cluster = start_cluster_after_failed_write(max_faults, 1000);
+        roll_back_only_running_maintainer(&mut cluster);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
+    }
+}
+
+/// The first rejection creates the object's key table, which stays empty.
+#[test]
+fn store_from_before_a_rejected_keyed_write_suffices_while_the_other_maintainer_is_down() {
+    let mut cluster = start_cluster_with_listed_object(1, Operation::read(OBJECT));
+    cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "first");
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    roll_back_only_running_maintainer(&mut cluster);
+    cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "second");
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn request_waits_for_the_only_replica_that_has_an_accepted_write() {
+    let mut cluster = start_cluster_after_failed_write(1, 1000);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    let stopped = roll_back_only_running_maintainer(&mut cluster);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_submission(request).get_latency(), None);
+    restart_replicas(&mut cluster, stopped, DataLoss::None);
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
 }

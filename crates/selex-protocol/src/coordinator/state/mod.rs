@@ -131,7 +131,7 @@ impl ReplicatedState {
         let valid = (votes.iter().filter(|vote| !vote.body.object_statements.is_empty()))
             .filter(|vote| vote.is_valid(cluster, &control.membership, position.time));
         for change in control.list_loss_changes(valid) {
-            control.ordered_losses.apply_change(change, position.sequence);
+            control.ordered_losses.apply_change(change, position.height, position.sequence);
         }
     }
 

@@ -102,6 +102,10 @@ impl Aborts {
         self.ordered.get(&sequence).copied()
     }
 
+    pub fn iter_loss_decisions(&self) -> impl Iterator<Item = Sequence> {
+        self.ordered.iter().filter(|entry| *entry.1 != Decision::Abort).map(|entry| *entry.0)
+    }
+
     pub fn is_any_aborted_through(&self, sequence: Sequence) -> bool {
         self.ordered.range(..=sequence).any(|(_, &decision)| decision == Decision::Abort)
     }

@@ -47,6 +47,8 @@ pub(crate) struct StoredRequest {
     pub(super) abort_rule: AbortRule,
     /// A worker has left while it had the task.
     pub(super) has_lost_worker: bool,
+    /// A block has rejected it for a lost input, so it changes at most key tables.
+    pub is_rejected_for_loss: bool,
     /// How many requests are executed again if an output of this one is unavailable.
     pub(super) rebuild_count: u32,
     pub request: Arc<PlannedRequest>,

@@ -9,7 +9,7 @@
 //! A faulty replica can sign several votes, but all replicas decide from those in one block.
 //! docs/poison-requests.md has the argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::LossEvidence::{
     Answered, Certified, MaybeAnswered, ReceiptSeen, Suspended, Unexecuted,
@@ -19,10 +19,10 @@ use selex_types::{
     Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
 };
 
-use super::RequestTracker;
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
 use super::statements::REPEAT_INTERVAL;
 use super::tally::Tally;
+use super::{RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,6 +183,17 @@ impl RequestTracker {
         self.propose_loss_votes(context, outbox);
     }
 
+    /// Returns the objects on whose absence a decision can depend: the inputs of the requests with a
+    /// decision or a promise, except suspended ones. `None` until all earlier blocks are applied.
+    pub fn list_voted_inputs(&self, context: &Context) -> Option<BTreeSet<ObjectId>> {
+        let inputs = (self.aborts.iter_loss_decisions().chain(self.vote_state.iter_loss_votes()))
+            .filter(|sequence| !self.loss_votes.omitted_inputs.contains_key(sequence))
+            .filter_map(|sequence| self.log.get(sequence))
+            .filter(|stored| !stored.is_suspended(context))
+            .flat_map(StoredRequest::iter_inputs);
+        self.is_start_ordered().then(|| inputs.map(|input| input.object).collect())
+    }
+
     /// Returns the statements for the requests with a trusted outcome on which f + 1 replicas have
     /// voted. One of them is correct, so an input is lost.
     fn list_answered_requests(
@@ -214,6 +225,7 @@ impl RequestTracker {
         if !omitted.is_empty() {
             self.loss_votes.omitted_inputs.insert(sequence, omitted);
         }
+        self.log[sequence].is_rejected_for_loss = matches!(decision, LossDecision::Reject(_));
         let tally = &mut self.log[sequence].tally;
         match (tally.get_trusted(), decision) {
             (Some(outcome), _) if decision.replaces_outcome(outcome) => {

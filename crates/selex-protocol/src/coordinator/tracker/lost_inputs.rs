@@ -41,6 +41,14 @@ impl StoredRequest {
 }
 
 impl RequestLog {
+    /// Iterates over the objects that get a new version, each with its request, oldest first.
+    pub fn iter_writes(&self) -> impl Iterator<Item = (&StoredRequest, ObjectId)> {
+        let executed = self.iter().filter(|stored| !stored.assignment.executors.is_empty());
+        executed.flat_map(|stored| {
+            stored.request.plan.iter_writes().map(move |object| (stored, object))
+        })
+    }
+
     /// Returns the digest of the version of `object` that `stored` overwrites, once it is trusted.
     pub fn find_overwritten_digest(
         &self,

@@ -53,8 +53,8 @@ impl RequestTracker {
             select_objects(objects, inputs.map(|input| input.object), context.state.position.time)
         };
         let returns = select(returned.clone()).into_iter().filter_map(|object| {
-            let listing = context.state.control.ordered_losses.find_listing(object)?;
-            Some(ObjectStatement::Returned(object, listing))
+            let height = context.state.control.ordered_losses.find_listing_height(object)?;
+            Some(ObjectStatement::Returned(object, height))
         });
         let losses = select(self.list_unordered_losses(context, lost));
         let object_statements =
@@ -67,29 +67,31 @@ impl RequestTracker {
         }
     }
 
-    /// Returns the objects that are not listed although their newest version is in `lost`.
+    /// Returns the objects that are not listed although their newest version is in `lost`, or only
+    /// writes without a receipt follow such a version. Continuous writes would outrun the searches.
     fn list_unordered_losses(&self, context: &Context, lost: &LostVersions) -> BTreeSet<ObjectId> {
         let losses = &context.state.control.ordered_losses;
         if losses.is_full() {
             return BTreeSet::new();
         }
-        let find_stable_version = |object| Some(context.state.base.find_object(object)?.version);
-        let mut newest_versions: BTreeMap<_, _> = (lost.iter_objects())
+        let is_stable_version_lost = |object| {
+            context.state.base.find_object(object).is_some_and(|entry| lost.contains(entry.key()))
+        };
+        let mut candidates: BTreeMap<_, _> = (lost.iter_objects())
             .filter(|&object| losses.find_listing(object).is_none())
-            .map(|object| (object, find_stable_version(object)))
+            .map(|object| (object, is_stable_version_lost(object)))
             .collect();
-        if newest_versions.is_empty() {
+        if candidates.is_empty() {
             return BTreeSet::new();
         }
-        for stored in self.log.iter().filter(|stored| !stored.assignment.executors.is_empty()) {
-            for object in stored.request.plan.iter_writes() {
-                newest_versions.entry(object).and_modify(|newest| *newest = Some(stored.sequence));
+        for (stored, object) in self.log.iter_writes() {
+            if let Some(is_lost) = candidates.get_mut(&object) {
+                *is_lost = lost.contains(ObjectVersion { object, version: stored.sequence })
+                    || (*is_lost && stored.tally.get_senders().is_empty());
             }
         }
-        newest_versions.retain(|&object, newest| {
-            newest.is_some_and(|version| lost.contains(ObjectVersion { object, version }))
-        });
-        newest_versions.into_keys().collect()
+        candidates.retain(|_, is_lost| *is_lost);
+        candidates.into_keys().collect()
     }
 }
 

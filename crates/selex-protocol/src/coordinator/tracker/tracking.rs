@@ -54,6 +54,7 @@ impl RequestTracker {
             caller,
             abort_rule: AbortRule::default(),
             has_lost_worker: false,
+            is_rejected_for_loss: false,
             rebuild_count: 1,
             logic_version,
             charge: request.get_charge(assignment.input_bytes),

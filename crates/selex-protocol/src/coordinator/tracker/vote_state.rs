@@ -53,6 +53,10 @@ impl VoteState {
         self.current.loss_deadlines.contains_key(&sequence)
     }
 
+    pub fn iter_loss_votes(&self) -> impl Iterator<Item = Sequence> {
+        self.current.loss_deadlines.keys().copied()
+    }
+
     /// Makes the promise of a vote until `deadline`, and returns whether it is on disk.
     pub fn record_vote(&mut self, sequence: Sequence, deadline: Timestamp) -> bool {
         extend_promise(&mut self.current.deadlines, &self.saved.deadlines, sequence, deadline)

@@ -255,9 +255,13 @@ fn search_does_not_report_an_unreadable_version_as_absent() {
     harness.disk.insert(keys[0], create_object(1));
     harness.is_disk_unreadable = true;
     let entries = keys.map(|key| ObjectEntry::new(key.object, key.version, &create_object(1)));
-    harness.send_commands(
-        entries.map(|entry| WorkerCommand::FindVersion { entry, accepts_older_version: false }),
-    );
+    harness.send_commands(entries.map(|entry| {
+        WorkerCommand::FindVersion(selex_types::VersionSearch {
+            entry,
+            accepts_older_version: false,
+            verifies_copy: true,
+        })
+    }));
     let absent_keys = harness.events.iter().filter_map(|event| match event {
         WorkerEvent::Absent(key) => Some(*key),
         _ => None,

@@ -112,3 +112,19 @@ fn omitted_input_of_a_queued_task_keeps_its_digest_after_the_loss_is_cleared() {
     harness.send_command(WorkerCommand::ClearLoss(key.object));
     harness.assert_executions(&[(2, 1), (3, 1), (4, 5)]);
 }
+
+#[test]
+fn rejection_names_its_omitted_input_even_if_the_worker_has_just_produced_it() {
+    let (mut harness, object) = (Harness::new(), ObjectId(7));
+    let input = TaskInput::Version { version: Sequence(1), location: None };
+    let mut rejection = create_increment_task(2, object, input, 4000);
+    rejection.mode = selex_types::TaskMode::FailWithout([object].into());
+    harness.send_commands([
+        create_task(1, object, TaskInput::Absent),
+        WorkerCommand::Execute(rejection),
+    ]);
+    harness.assert_executions(&[(1, 1), (2, 1)]);
+    let expected = Err(selex_types::Failure::ObjectLost(object));
+    let is_rejection = |event: &_| matches!(event, WorkerEvent::Executed { outcome, .. } if outcome.result == expected);
+    assert!(harness.events.iter().any(is_rejection));
+}

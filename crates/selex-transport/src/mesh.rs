@@ -61,7 +61,12 @@ impl Mesh {
         let runtime = Handle::current();
         let mesh = Self(Arc::new(Shared { runtime, endpoint, local, limits, peers, new_streams }));
         mesh.set_membership(membership);
-        (mesh, MeshReceiver { new_streams: stream_receiver, streams: SelectAll::new() })
+        let receiver = MeshReceiver {
+            new_streams: stream_receiver,
+            streams: SelectAll::new(),
+            new_connections: ReplicaSet::EMPTY,
+        };
+        (mesh, receiver)
     }
 
     /// Replaces the links of the members that changed. No frame of a replaced member is received
@@ -92,6 +97,7 @@ impl Mesh {
             link,
             is_connected: is_connected.clone(),
             has_logged_failure: false,
+            has_received_frame: false,
         };
         let (stream, handle) = futures::stream::abortable(stream);
         // Without a receiver, the link closes here.
@@ -148,6 +154,7 @@ impl Mesh {
 pub struct MeshReceiver {
     new_streams: mpsc::UnboundedReceiver<Abortable<PeerStream>>,
     streams: SelectAll<Abortable<PeerStream>>,
+    new_connections: ReplicaSet,
 }
 
 impl MeshReceiver {
@@ -160,8 +167,26 @@ impl MeshReceiver {
         while let Poll::Ready(Some(stream)) = self.new_streams.poll_recv(context) {
             self.streams.push(stream);
         }
-        ready!(self.streams.poll_next_unpin(context)).map_or(Poll::Pending, Poll::Ready)
+        let Some(frame) = ready!(self.streams.poll_next_unpin(context)) else {
+            return Poll::Pending;
+        };
+        if frame.is_first {
+            self.new_connections.insert(frame.sender);
+        }
+        Poll::Ready((frame.sender, frame.bytes))
     }
+
+    /// Returns the peers from which the first frame of a connection was received since the last call.
+    pub fn take_new_connections(&mut self) -> ReplicaSet {
+        std::mem::take(&mut self.new_connections)
+    }
+}
+
+struct PeerFrame {
+    sender: ReplicaId,
+    bytes: Bytes,
+    /// Its connection has had no earlier frame.
+    is_first: bool,
 }
 
 struct PeerStream {
@@ -169,17 +194,21 @@ struct PeerStream {
     link: Link,
     is_connected: Arc<AtomicBool>,
     has_logged_failure: bool,
+    has_received_frame: bool,
 }
 
 impl Stream for PeerStream {
-    type Item = (ReplicaId, Bytes);
+    type Item = PeerFrame;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let peer = self.replica;
         while let Some(event) = ready!(self.link.poll_next_unpin(context)) {
             let is_connected = matches!(event, LinkEvent::Connected);
             match event {
-                LinkEvent::Frame(frame) => return Poll::Ready(Some((peer, frame))),
+                LinkEvent::Frame(bytes) => {
+                    let is_first = !std::mem::replace(&mut self.has_received_frame, true);
+                    return Poll::Ready(Some(PeerFrame { sender: peer, bytes, is_first }));
+                }
                 LinkEvent::Connected => tracing::info!(%peer, "peer is connected"),
                 LinkEvent::Disconnected(_) if self.has_logged_failure => {}
                 LinkEvent::Disconnected(error) => {
@@ -188,6 +217,7 @@ impl Stream for PeerStream {
             }
             self.is_connected.store(is_connected, Ordering::Relaxed);
             self.has_logged_failure = !is_connected;
+            self.has_received_frame = false;
         }
         Poll::Ready(None)
     }

@@ -63,6 +63,12 @@ pub enum Input {
         sender: ReplicaId,
         message: PeerMessage,
     },
+    /// Later messages of `peer` may be from a new connection.
+    PeerConnected {
+        peer: ReplicaId,
+        /// Random, and new even if the process's memory was restored from a snapshot.
+        nonce_seed: u128,
+    },
     /// The driver dropped a message before it reached the state machine.
     PeerError {
         sender: ReplicaId,

@@ -192,6 +192,9 @@ impl TrackingHalf {
                 events.0.into_iter().for_each(|event| self.handle_ordering_event(event))
             }
             Input::Peer { sender, message } => self.handle_peer_message(sender, message),
+            Input::PeerConnected { peer, nonce_seed } => {
+                self.recovery.record_connection(context, peer, nonce_seed)
+            }
             Input::PeerError { sender, error } => outbox.reject_input(sender, error),
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
@@ -289,7 +292,7 @@ impl TrackingHalf {
                     // Its persist jobs have skipped the object.
                     self.replicator
                         .invalidate_bucket(self.context.state.placement.get_bucket(object));
-                    self.recovery.restart_recovery(&self.context);
+                    self.recovery.restart_recovery();
                 }
                 Event::LossCertified(key) => {
                     self.loss_detector.search_version(&self.context, self.tracker.get_log(), key);

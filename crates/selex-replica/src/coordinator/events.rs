@@ -10,10 +10,7 @@ use selex_protocol::coordinator::{
     BlockVerdict, DecodedBlock, Input, InvalidRequest, OrderingEvents, OrderingInput,
     TrackingEvents, UnverifiedRequest,
 };
-use selex_types::{
-    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, Timestamp, WorkerEvent, WorkerId,
-    WorkerInfo,
-};
+use selex_types::{Block, Digest, Query, RequestId, Timestamp, WorkerEvent, WorkerId, WorkerInfo};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -46,9 +43,9 @@ pub(super) enum AgreementEvent {
 pub(super) type CheckedBlock = (BlockVerdict, super::verifier::SignatureChecker);
 
 pub(super) struct PeerEvent {
-    pub sender: ReplicaId,
-    pub message: PeerMessage,
-    pub _permit: OwnedSemaphorePermit,
+    pub input: Input,
+    /// That of a message's bytes.
+    pub _permit: Option<OwnedSemaphorePermit>,
 }
 
 pub(super) enum ClientEvent {

@@ -156,8 +156,8 @@ impl TrackingDriver {
         let mut events = Vec::new();
         let _ = self.inbox.peers.poll_recv_many(context, &mut events, max_count);
         let event_count = events.len();
-        for PeerEvent { sender, message, .. } in events {
-            self.handle_input(Input::Peer { sender, message });
+        for PeerEvent { input, .. } in events {
+            self.handle_input(input);
         }
         event_count
     }

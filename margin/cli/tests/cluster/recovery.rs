@@ -1,12 +1,13 @@
 //! Replicas that fail under load, and return.
 
 use std::io::Read;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use selex_config::ProcessId;
 use selex_replica::{Faults, ProcessSelection, set_faults};
 use selex_types::{ReplicaId, ReplicaSet, WorkerId};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::deposits::Deposits;
 use crate::common::{ChildGuard, PROGRAM, Workspace, wait_until};
@@ -43,6 +44,10 @@ fn get_stable_height(status: &Value, replica: usize) -> u64 {
     status["replicas"][replica]["status"]["stable_height"].as_u64().unwrap()
 }
 
+fn copy_data(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+}
+
 /// Restarts `selection`, which is part of replica 0, on an old copy of its data. As soon as status
 /// shows all replicas as healthy, it wipes each other replica in turn.
 fn roll_back_and_wipe_when_healthy(workspace: &Workspace, selection: impl ProcessSelection) {
@@ -51,10 +56,7 @@ fn roll_back_and_wipe_when_healthy(workspace: &Workspace, selection: impl Proces
     let data_directory = cluster.list_data_directories(selection).unwrap().remove(0);
     let copy_directory = workspace.get_path("copy");
     cluster.pause(selection).unwrap();
-    let mut copy_command = Command::new("cp");
-    assert!(
-        copy_command.arg("-a").args([&data_directory, &copy_directory]).status().unwrap().success()
-    );
+    copy_data(&data_directory, &copy_directory);
     cluster.resume(selection).unwrap();
     let deposits = Deposits::start(workspace);
     deposits.wait_for_progress();
@@ -94,6 +96,52 @@ fn replica_on_an_old_disk_is_healthy_only_once_another_may_be_wiped() {
 fn worker_on_an_old_disk_is_healthy_only_once_another_replica_may_be_wiped() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
     roll_back_and_wipe_when_healthy(&workspace, ProcessId::worker(ReplicaId(0), WorkerId(1)));
+}
+
+/// The paused process is the snapshot of replica 3, and a second process does what the rollback undoes.
+/// Replica 3 dials all its peers, so that process does not need the configured ports.
+#[test]
+fn replica_that_is_rolled_back_with_its_memory_is_healthy_only_once_another_may_be_wiped() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let (wiped, rolled_back) = (ReplicaId(0), ReplicaId(3));
+    copy_data(&workspace.get_path("cluster/replica-3/data"), &workspace.get_path("copy"));
+    let mut cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    cluster.pause(rolled_back).unwrap();
+    let membership = workspace.get_directory().load_cluster().unwrap().membership;
+    let (_, port) = membership.members[3].peer_address.rsplit_once(':').unwrap();
+    let second_process = workspace.start_process(&format!(
+        "replica --replica 3 --data-directory copy --peer-listen-address 127.0.0.2:{port} \
+         --client-listen-address 127.0.0.3:{port} --fetch-listen-address 127.0.0.4:{port} \
+         --metrics-listen-address 127.0.0.5:{port}"
+    ));
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    let sequence = workspace.get_status()["applied_sequence"].as_u64();
+    workspace.wait_for_status("a checkpoint of the deposits", |status| {
+        status["stable_sequence"].as_u64() >= sequence
+    });
+
+    let claimed_height = get_stable_height(&workspace.get_status(), 1);
+    drop(second_process);
+    workspace.wait_for_status("the end of the second process", |status| {
+        (0..3).all(|peer| status["replicas"][peer]["status"]["suspected"] == json!([3]))
+    });
+    cluster.resume(rolled_back).unwrap();
+    workspace.wait_for_status("the health of replica 3", |status| {
+        let report = &status["replicas"][3];
+        let (is_healthy, recovery) = (report["state"] == "healthy", &report["status"]["recovery"]);
+        assert!(
+            !is_healthy || recovery["start_height"].as_u64() > Some(claimed_height),
+            "replica 3 may have lost claims up to height {claimed_height}: {recovery}"
+        );
+        is_healthy
+    });
+    cluster.wipe(wiped).unwrap();
+    cluster.restart(wiped).unwrap();
+    workspace.wait_until_healthy();
+    deposits.finish();
+    cluster.check_processes().unwrap();
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Observes the other components, to tell whether requests are being served. It decides nothing.
 
+mod continuity;
 mod recovery;
 mod traffic;
 

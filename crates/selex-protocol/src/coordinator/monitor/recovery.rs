@@ -4,7 +4,7 @@
 //! sends a new nonce in its heartbeats until it applies a final block that has it, and every proposer
 //! includes the nonces that it has received. Faulty peers can delay that block, but cannot predate it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
@@ -12,6 +12,7 @@ use selex_types::{
     find_unrecovered_replicas,
 };
 
+use super::continuity::ContinuityMonitor;
 use crate::coordinator::Context;
 
 /// A block with a payload is proposed at once, so this bounds the block rate that nonces can cause.
@@ -35,6 +36,10 @@ struct PeerStart {
 pub(crate) struct RecoveryMonitor {
     start: Start,
     start_count: u64,
+    nonce_seed: u128,
+    /// This process's latest nonces, newest first.
+    own_nonces: VecDeque<StartNonce>,
+    continuity: ContinuityMonitor,
     /// The peers whose last heartbeat had a nonce.
     peer_starts: BTreeMap<ReplicaId, PeerStart>,
     next_proposal_at: LocalTime,
@@ -42,9 +47,14 @@ pub(crate) struct RecoveryMonitor {
 
 impl RecoveryMonitor {
     pub fn new(context: &Context) -> Self {
+        let nonce_seed = context.config.nonce_seed;
+        let nonce = create_nonce(nonce_seed, 0);
         Self {
-            start: Start::Unordered(create_nonce(context, 0)),
+            start: Start::Unordered(nonce),
             start_count: 0,
+            nonce_seed,
+            own_nonces: [nonce].into(),
+            continuity: ContinuityMonitor::default(),
             peer_starts: BTreeMap::new(),
             // The first proposal then has the nonces of all replicas that started together.
             next_proposal_at: context.now + PROPOSAL_INTERVAL,
@@ -52,9 +62,28 @@ impl RecoveryMonitor {
     }
 
     /// Records that a disk may no longer have what this replica has claimed so far.
-    pub fn restart_recovery(&mut self, context: &Context) {
+    pub fn restart_recovery(&mut self) {
         self.start_count += 1;
-        self.start = Start::Unordered(create_nonce(context, self.start_count));
+        let nonce = create_nonce(self.nonce_seed, self.start_count);
+        self.start = Start::Unordered(nonce);
+        self.own_nonces.push_front(nonce);
+        self.own_nonces.truncate(MAX_RECOGNIZED_NONCE_COUNT);
+    }
+
+    /// Later nonces derive from `nonce_seed`, since a process that was rolled back would repeat its own.
+    pub fn record_connection(&mut self, context: &Context, peer: ReplicaId, nonce_seed: u128) {
+        self.nonce_seed = nonce_seed;
+        if self.continuity.record_connection(context.quorums, peer, context.now) {
+            self.restart_recovery();
+        }
+    }
+
+    pub fn record_echo(&mut self, context: &Context, peer: ReplicaId, heartbeat: &Heartbeat) {
+        let echoed_at = LocalTime(heartbeat.echo_us);
+        // A later time is that of another process.
+        if echoed_at <= context.now {
+            self.continuity.record_echo(context.quorums, peer, echoed_at);
+        }
     }
 
     /// Returns this replica's nonce, unless an applied block has had it.
@@ -104,9 +133,8 @@ impl RecoveryMonitor {
     }
 
     /// Returns whether `nonces` has one of this process, even if a worker's change has replaced it.
-    pub fn has_own_nonce(&self, context: &Context, nonces: &[StartNonce]) -> bool {
-        let mut counts = (0..=self.start_count).rev().take(MAX_RECOGNIZED_NONCE_COUNT);
-        !nonces.is_empty() && counts.any(|count| nonces.contains(&create_nonce(context, count)))
+    pub fn has_own_nonce(&self, nonces: &[StartNonce]) -> bool {
+        nonces.iter().any(|nonce| self.own_nonces.contains(nonce))
     }
 
     pub fn get_start_height(&self) -> Option<Height> {
@@ -117,8 +145,8 @@ impl RecoveryMonitor {
     }
 }
 
-fn create_nonce(context: &Context, start_count: u64) -> StartNonce {
-    StartNonce(Digest::of_value("start nonce", &(context.config.nonce_seed, start_count)))
+fn create_nonce(nonce_seed: u128, start_count: u64) -> StartNonce {
+    StartNonce(Digest::of_value("start nonce", &(nonce_seed, start_count)))
 }
 
 /// Returns the replicas that have not recovered, by this replica's `own_status` and the heartbeats.
@@ -134,6 +162,8 @@ pub(crate) fn list_unrecovered_replicas(
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::coordinator::testing::create_context;
 
@@ -144,9 +174,77 @@ mod tests {
         let earlier_nonces = Vec::from_iter(monitor.get_unordered_nonce());
         monitor.record_block(Height(5), &earlier_nonces);
         assert_eq!(monitor.get_start_height(), Some(Height(5)));
-        monitor.restart_recovery(&context);
+        monitor.restart_recovery();
         monitor.record_block(Height(6), &earlier_nonces);
         assert_eq!(monitor.get_start_height(), None);
+    }
+
+    /// Replica 0 of ten, whose nonce is ordered after its connections have opened.
+    struct ConnectedReplica {
+        context: Context,
+        monitor: RecoveryMonitor,
+    }
+
+    impl ConnectedReplica {
+        fn new() -> Self {
+            let context = create_context(1);
+            let mut replica = Self { monitor: RecoveryMonitor::new(&context), context };
+            (1..10).for_each(|peer| replica.connect_peer(peer, 1));
+            replica.receive_echoes(1..10);
+            let nonce = replica.monitor.get_unordered_nonce();
+            replica.monitor.record_block(Height(1), nonce.as_slice());
+            replica
+        }
+
+        fn connect_peer(&mut self, peer: u8, nonce_seed: u128) {
+            self.monitor.record_connection(&self.context, ReplicaId(peer), nonce_seed);
+        }
+
+        fn receive_echoes(&mut self, peers: Range<u8>) {
+            self.context.now = self.context.now + PROPOSAL_INTERVAL;
+            self.receive_echoes_of(self.context.now, peers);
+        }
+
+        fn receive_echoes_of(&mut self, sent_at: LocalTime, peers: Range<u8>) {
+            let heartbeat = Heartbeat { echo_us: sent_at.0, ..Heartbeat::default() };
+            for peer in peers {
+                self.monitor.record_echo(&self.context, ReplicaId(peer), &heartbeat);
+            }
+        }
+    }
+
+    #[test]
+    fn new_connections_restart_the_recovery_despite_buffered_and_false_echoes() {
+        let mut replica = ConnectedReplica::new();
+        let snapshot_at = replica.context.now;
+        for peer in 4..8 {
+            replica.connect_peer(peer, 2);
+            // Replicas 1 to 3 were paused too, so their connections have survived the rollback.
+            replica.receive_echoes(1..peer + 1);
+            replica.receive_echoes_of(snapshot_at, peer + 1..10);
+            replica.receive_echoes_of(LocalTime(u64::MAX), peer + 1..10);
+        }
+        assert_eq!(replica.monitor.get_start_height(), None);
+    }
+
+    #[test]
+    fn each_rollback_to_one_snapshot_has_a_new_nonce() {
+        let [first, second] = [2, 3].map(|nonce_seed| {
+            let mut replica = ConnectedReplica::new();
+            (1..5).for_each(|peer| replica.connect_peer(peer, nonce_seed));
+            replica.monitor.get_unordered_nonce().unwrap()
+        });
+        assert_ne!(first, second);
+    }
+
+    #[test]
+    fn new_connections_of_f_peers_at_a_time_restart_no_recovery() {
+        let mut replica = ConnectedReplica::new();
+        for peers in [1..4, 4..7, 7..10, 1..4] {
+            peers.cycle().take(30).for_each(|peer| replica.connect_peer(peer, 2));
+            replica.receive_echoes(1..10);
+        }
+        assert_eq!(replica.monitor.get_start_height(), Some(Height(1)));
     }
 
     #[test]

@@ -91,9 +91,7 @@ impl TrackingHalf {
             self.route_events();
         }
         self.recovery.record_block(block.position.height, &block.start_nonces);
-        if !self.tracker.is_start_ordered()
-            && self.recovery.has_own_nonce(&self.context, &block.start_nonces)
-        {
+        if !self.tracker.is_start_ordered() && self.recovery.has_own_nonce(&block.start_nonces) {
             self.tracker.record_ordered_start();
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();

@@ -10,7 +10,7 @@ impl TrackingHalf {
             ScrubEvent::LogDamaged => {
                 self.outbox.counters.damaged_file_count += 1;
                 // The recovery ends with a stable checkpoint that covers the lost blocks.
-                self.recovery.restart_recovery(&self.context);
+                self.recovery.restart_recovery();
             }
             ScrubEvent::HistoryDamaged(entry) => {
                 self.history.remove_damaged_entry(&mut self.outbox, entry)

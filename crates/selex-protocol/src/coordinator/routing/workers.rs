@@ -128,7 +128,7 @@ impl TrackingHalf {
                 tracker.list_blocked_requests(context, outbox, object);
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));
-                self.recovery.restart_recovery(context);
+                self.recovery.restart_recovery();
             }
             WorkerEvent::WrongBytes(peer) => {
                 outbox.reject_input(peer, PeerError::WrongBytes);
@@ -153,7 +153,7 @@ impl TrackingHalf {
             }
         }
         let context = &mut self.context;
-        self.recovery.restart_recovery(context);
+        self.recovery.restart_recovery();
         context.peers.set_workers(context.config.replica, context.workers.list_infos());
         self.announcer.announce_workers(context, &mut self.outbox);
     }

@@ -2,7 +2,7 @@
 
 use selex_faults::Faults;
 use selex_sim::{Operation, create_profile};
-use selex_types::{AdminCommand, Failure, Refusal, RequestResult, SecretKey, Sequence};
+use selex_types::{AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence};
 
 use crate::*;
 
@@ -73,6 +73,23 @@ fn lying_replica_is_replaced_under_load() {
     assert_eq!(cluster.sum_statuses(|status| status.epoch), 4);
     cluster.crash_replica(ReplicaId(0), DataLoss::Wipe);
     assert!(measure_max_latency(&mut cluster, SECOND) < SECOND);
+}
+
+#[test]
+fn proof_against_a_replaced_key_does_not_keep_its_successor_demoted() {
+    let mut cluster = start_cluster(1);
+    let (observer, replaced) = (ReplicaId(0), ReplicaId(2));
+    cluster.add_behavior(replaced, Faults { wrong_result: true, ..Faults::default() });
+    cluster.run_workload(5 * SECOND, 20);
+    assert_eq!(cluster.get_status(observer).demoted, [(replaced, FaultKind::WrongOutcome)]);
+    cluster.replace_replica(replaced);
+    while cluster.get_status(observer).epoch == 0 {
+        cluster.run_workload(SECOND / 10, 100);
+    }
+    cluster.finish_replacement();
+    cluster.run_workload(5 * SECOND, 20);
+    let status = cluster.get_status(observer);
+    assert_eq!(status.demoted, [], "{:?}", status.progress.demotion_events);
 }
 
 #[test]

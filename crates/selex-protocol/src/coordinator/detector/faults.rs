@@ -15,6 +15,8 @@ const REFILL_PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct FaultRecord {
     proof: Option<(FaultKind, LocalTime)>,
+    /// The slot's new member has not been ready yet, so any evidence may concern the replaced key.
+    is_member_new: bool,
     /// When the peer last said that it was ready.
     last_ready_at: LocalTime,
     missed_vote_count: u32,
@@ -28,11 +30,17 @@ impl FaultRecord {
     }
 
     pub fn record_ready(&mut self, now: LocalTime) {
-        self.last_ready_at = now;
+        (self.last_ready_at, self.is_member_new) = (now, false);
+    }
+
+    pub fn record_replacement(&mut self) {
+        (self.proof, self.is_member_new) = (None, true);
     }
 
     pub fn record_proof(&mut self, kind: FaultKind, now: LocalTime) {
-        self.proof = Some((kind, now));
+        if !self.is_member_new {
+            self.proof = Some((kind, now));
+        }
     }
 
     pub fn record_checkpoint_vote(&mut self, is_complete: bool) {
@@ -72,6 +80,7 @@ impl FaultRecord {
     /// refilling has no capacity for it (journal/scaling.md).
     pub fn has_recovered(&self, tuning: &Tuning, now: LocalTime) -> bool {
         self.get_silence(now) < tuning.suspicion_silence
+            && !self.is_member_new
             && self.missed_vote_count == 0
             && !self.is_refilling(now)
     }

@@ -60,6 +60,18 @@ impl FailureDetector {
     /// Keeps a report whose signature is verified, for a proposal.
     pub fn pool_report(&mut self, outbox: &mut Outbox, report: Signed<Report>) {
         self.reports.insert((report.body.reporter, report.body.subject), report);
+        self.publish_reports(outbox);
+    }
+
+    /// Discards the evidence against the replaced key of `peer`, and the reports by and about it.
+    pub fn remove_peer(&mut self, outbox: &mut Outbox, peer: ReplicaId) {
+        self.faults[peer.index()].record_replacement();
+        self.lateness[peer.index()] = Default::default();
+        self.reports.retain(|&(reporter, subject), _| reporter != peer && subject != peer);
+        self.publish_reports(outbox);
+    }
+
+    fn publish_reports(&self, outbox: &mut Outbox) {
         outbox.send_to_ordering(TrackingEvent::Reports(self.reports.values().cloned().collect()));
     }
 }

@@ -157,6 +157,7 @@ impl TrackingHalf {
                 self.context.peers.remove_peer(peer);
                 self.tracker.remove_peer(peer);
                 self.checkpointer.remove_voter(peer);
+                self.detector.remove_peer(&mut self.outbox, peer);
             }
         }
         let config = &mut self.context.config;

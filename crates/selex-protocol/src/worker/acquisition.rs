@@ -9,18 +9,22 @@
 //! A request without a base asks for a *copy*, which has all pages. On a slow link, an object can be
 //! written faster than it is copied. So a copy is verified also after its acquisition has ended, and
 //! can be the base of a later version.
+//!
+//! While a source may be sending a copy, it gets a *marker* instead of a request for another copy of
+//! that object. A marker asks for a version that does not exist, so its response is small, and follows
+//! the copy unless that was lost. Only then is the request sent, usually with the copy as its base.
+//! Timeouts treat both as one request, so a faulty source gains no time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
     Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectId,
-    ObjectVersion, Sequence, WorkerAddress, WorkerEvent, update_average,
+    ObjectVersion, ReplicaId, Sequence, WorkerAddress, WorkerEvent, WorkerId, update_average,
 };
 
 use super::sources::Sources;
 use super::{Context, LoadId, LoadPurpose, Peer};
-use crate::HashMap;
 
 /// A version is reported as unavailable after fetching for this long, even within the first round.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -33,6 +37,8 @@ const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration:
 const MIN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
 pub(super) const RETAINED_REQUEST_COUNT: usize = 16_384;
 const INITIAL_MEAN_BYTES: usize = 256 << 10;
+/// The source loads the object to look for it, so a marker does not overtake a copy on a slow disk.
+pub(super) const MARKER_VERSION: Sequence = Sequence(u64::MAX);
 
 pub enum Progress {
     Verified {
@@ -101,6 +107,10 @@ impl Acquisition {
         self.round_backoff == ROUND_BACKOFF
     }
 
+    fn get_request_kind(&self) -> RequestKind {
+        if self.base.is_some() { RequestKind::Delta } else { RequestKind::Copy(self.digest) }
+    }
+
     /// The only way in which bytes from disk or from a peer become an acquisition's result.
     fn verify_object(&self, key: ObjectVersion, object: Object) -> Result<Progress, Object> {
         if object.digest() != self.digest {
@@ -116,8 +126,17 @@ impl Acquisition {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestKind {
+    Delta,
+    /// With the expected digest.
+    Copy(Digest),
+    Marker,
+}
+
 struct SentRequest {
     key: ObjectVersion,
+    kind: RequestKind,
     source: WorkerAddress,
     sent_at: LocalTime,
     is_repair: bool,
@@ -125,13 +144,14 @@ struct SentRequest {
 
 pub struct ObjectFetcher {
     sources: Sources,
-    acquisitions: HashMap<ObjectVersion, Acquisition>,
+    acquisitions: BTreeMap<ObjectVersion, Acquisition>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     /// Unanswered requests by identifier, and so by age. They outlive their acquisitions, because
     /// late responses are what raises the timeout.
     requests: BTreeMap<u64, SentRequest>,
-    /// The expected digest for each of `requests` that asks for a copy.
-    copy_digests: BTreeMap<(ObjectId, u64), Digest>,
+    /// The latest of `requests` for a copy of each object from each source, until that source answers
+    /// it or a later request for the object.
+    pending_copies: BTreeMap<(ObjectId, WorkerAddress), u64>,
     next_fetch_id: u64,
     mean_bytes: usize,
     progress: VecDeque<Progress>,
@@ -141,10 +161,10 @@ impl ObjectFetcher {
     pub fn new(own_address: WorkerAddress) -> Self {
         Self {
             sources: Sources::new(own_address),
-            acquisitions: HashMap::default(),
+            acquisitions: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             requests: BTreeMap::new(),
-            copy_digests: BTreeMap::new(),
+            pending_copies: BTreeMap::new(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
             progress: VecDeque::new(),
@@ -238,8 +258,9 @@ impl ObjectFetcher {
         key: ObjectVersion,
         acquisition: &mut Acquisition,
     ) {
-        for (&(_, fetch_id), _) in self.copy_digests.range((key.object, 0)..=(key.object, u64::MAX))
-        {
+        let first_source = WorkerAddress { replica: ReplicaId(0), worker: WorkerId(0) };
+        let copies = self.pending_copies.range((key.object, first_source)..);
+        for (_, &fetch_id) in copies.take_while(|((object, _), _)| *object == key.object) {
             let SentRequest { key: copied_key, source, .. } = self.requests[&fetch_id];
             // The oldest version's acquisition repeats a lost request on behalf of the later ones.
             let is_awaited = copied_key < key
@@ -313,34 +334,38 @@ impl ObjectFetcher {
         if self.requests.get(&fetch_id).is_none_or(|request| request.source != source) {
             return;
         }
-        let SentRequest { key, sent_at, is_repair, .. } =
-            self.requests.remove(&fetch_id).expect("the request was just found");
-        let copy_digest = self.copy_digests.remove(&(key.object, fetch_id));
+        let SentRequest { key, kind, sent_at, is_repair, .. } = self.remove_request(fetch_id);
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
+        if kind == RequestKind::Marker {
+            return self.send_deferred_request(context, key, source, fetch_id);
+        }
         if delta.is_some() {
             self.sources.get_ranking(is_repair).record_response(source, latency);
         }
         let Some(mut acquisition) = self.take_acquisition(key) else {
-            if let Some((digest, delta)) = copy_digest.zip(delta)
+            if let (RequestKind::Copy(digest), Some(delta)) = (kind, delta)
                 && let Ok(object) = Object::default().apply_delta(delta)
                 && object.digest() == digest
             {
                 context.outbox.counters.fetch_count += 1;
                 context.outbox.counters.fetched_bytes += object.len() as u64;
-                self.progress.push_back(Progress::Copied(key, object));
+                self.share_copy(key, object);
             }
             return;
         };
-        if let Some(delta) = delta.filter(|_| fetch_id >= acquisition.first_fetch_id) {
+        let is_applicable =
+            fetch_id >= acquisition.first_fetch_id || kind == RequestKind::Copy(acquisition.digest);
+        if let Some(delta) = delta.filter(|_| is_applicable) {
             let byte_count: usize = delta.pages.iter().flatten().map(|page| page.len()).sum();
             acquisition.byte_count += byte_count;
             let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
             if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
                 context.outbox.counters.fetch_count += 1;
                 context.outbox.counters.fetched_bytes += byte_count as u64;
-                if let (Some(_), Progress::Verified { object, .. }) = (copy_digest, &verified) {
-                    self.progress.push_back(Progress::Copied(key, object.clone()));
+                if let (RequestKind::Copy(_), Progress::Verified { object, .. }) = (kind, &verified)
+                {
+                    self.share_copy(key, object.clone());
                 }
                 return self.finish_acquisition(verified);
             }
@@ -349,10 +374,56 @@ impl ObjectFetcher {
             self.sources.get_ranking(is_repair).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
+        self.insert_acquisition(key, acquisition);
+        self.handle_miss(context, key, fetch_id);
+    }
+
+    fn handle_miss(&mut self, context: &mut Context, key: ObjectVersion, fetch_id: u64) {
+        let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if matches!(acquisition.stage, Stage::Asking { fetch_id: id, .. } if id == fetch_id) {
             self.request_from_next_source(context, key, &mut acquisition);
         }
         self.insert_acquisition(key, acquisition);
+    }
+
+    fn remove_request(&mut self, fetch_id: u64) -> SentRequest {
+        let request = self.requests.remove(&fetch_id).expect("the request is unanswered");
+        let copy = (request.key.object, request.source);
+        if self.pending_copies.get(&copy).is_some_and(|&copy_id| copy_id <= fetch_id) {
+            self.pending_copies.remove(&copy);
+        }
+        request
+    }
+
+    /// Sends the request that the marker `marker_id` has deferred, unless a later round has repeated it.
+    fn send_deferred_request(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        source: WorkerAddress,
+        marker_id: u64,
+    ) {
+        let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        if acquisition.fetch_ids.get(&source) == Some(&marker_id) {
+            let kind = acquisition.get_request_kind();
+            let deferred_id = self.send_request(context, key, &mut acquisition, source, kind);
+            if let Stage::Asking { fetch_id, .. } = &mut acquisition.stage
+                && *fetch_id == marker_id
+            {
+                *fetch_id = deferred_id;
+            }
+        }
+        self.insert_acquisition(key, acquisition);
+    }
+
+    /// Makes a verified copy the base of each acquisition of its object that has none.
+    fn share_copy(&mut self, key: ObjectVersion, object: Object) {
+        let [first, last] =
+            [Sequence(0), MARKER_VERSION].map(|version| ObjectVersion { version, ..key });
+        for (_, acquisition) in self.acquisitions.range_mut(first..=last) {
+            acquisition.base.get_or_insert_with(|| object.clone());
+        }
+        self.progress.push_back(Progress::Copied(key, object));
     }
 
     /// Treats the requests to `source` as misses.
@@ -361,7 +432,8 @@ impl ObjectFetcher {
         let fetch_ids: Vec<u64> = requests.map(|(&fetch_id, _)| fetch_id).collect();
         for fetch_id in fetch_ids {
             self.sources.get_ranking(false).record_failure(source, context.now);
-            self.handle_response(context, source, fetch_id, None);
+            let key = self.remove_request(fetch_id).key;
+            self.handle_miss(context, key, fetch_id);
         }
         self.sources.clear_progress(source);
     }
@@ -369,11 +441,10 @@ impl ObjectFetcher {
     pub fn handle_timeouts(&mut self, context: &mut Context) {
         let now = context.now;
         while self.requests.len() > RETAINED_REQUEST_COUNT
-            && let Some(oldest) = self.requests.first_entry()
-            && oldest.get().sent_at + MIN_REQUEST_RETENTION <= now
+            && let Some((&fetch_id, oldest)) = self.requests.first_key_value()
+            && oldest.sent_at + MIN_REQUEST_RETENTION <= now
         {
-            let (fetch_id, request) = oldest.remove_entry();
-            self.copy_digests.remove(&(request.key.object, fetch_id));
+            self.remove_request(fetch_id);
         }
         while let Some(&(_, key)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)
         {
@@ -443,7 +514,7 @@ impl ObjectFetcher {
         let mut deadline = now + self.get_timeout(acquisition);
         let Acquisition { producers, asked, .. } = &*acquisition;
         if let Some(source) = self.sources.find_source(now, key, producers, asked) {
-            let fetch_id = self.send_request(context, key, acquisition, source);
+            let fetch_id = self.send_request_or_marker(context, key, acquisition, source);
             acquisition.stage = Stage::Asking { fetch_id, source, expires_at: deadline };
             // These sources are probably down, so their long timeouts run concurrently.
             if self.sources.is_avoided(source) {
@@ -461,12 +532,28 @@ impl ObjectFetcher {
                 }
             } else {
                 for source in remaining {
-                    self.send_request(context, key, acquisition, source);
+                    self.send_request_or_marker(context, key, acquisition, source);
                 }
             }
             acquisition.stage = Stage::Broadcasting;
         }
         acquisition.stage_deadline = Some(deadline);
+    }
+
+    fn send_request_or_marker(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+        source: WorkerAddress,
+    ) -> u64 {
+        acquisition.asked.push(source);
+        let is_copy_pending = self.pending_copies.contains_key(&(key.object, source));
+        let kind = match acquisition.get_request_kind() {
+            RequestKind::Copy(_) if is_copy_pending => RequestKind::Marker,
+            kind => kind,
+        };
+        self.send_request(context, key, acquisition, source, kind)
     }
 
     fn send_request(
@@ -475,15 +562,17 @@ impl ObjectFetcher {
         key: ObjectVersion,
         acquisition: &mut Acquisition,
         source: WorkerAddress,
+        kind: RequestKind,
     ) -> u64 {
         let fetch_id = self.allocate_fetch_id(context.now);
-        acquisition.asked.push(source);
         acquisition.fetch_ids.insert(source, fetch_id);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
-        self.requests.insert(fetch_id, SentRequest { key, source, sent_at, is_repair });
-        if acquisition.base.is_none() {
-            self.copy_digests.insert((key.object, fetch_id), acquisition.digest);
+        self.requests.insert(fetch_id, SentRequest { key, kind, source, sent_at, is_repair });
+        if let RequestKind::Copy(_) = kind {
+            self.pending_copies.insert((key.object, source), fetch_id);
         }
+        let version = if kind == RequestKind::Marker { MARKER_VERSION } else { key.version };
+        let key = ObjectVersion { version, ..key };
         let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
         context.outbox.send(Peer::Worker(source), FetchMessage::Request { fetch_id, key, base });
         fetch_id

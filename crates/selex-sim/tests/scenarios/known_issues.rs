@@ -149,3 +149,22 @@ fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() 
         assert!(gap < 5 * SECOND, "no result for {gap:?} with seed {seed}");
     }
 }
+
+/// See journal/window-1-throttled-long-links.md.
+#[test]
+#[should_panic(expected = "calls failed after the rise")]
+fn calls_succeed_in_the_first_10_s_after_the_link_delay_rises_to_600_ms() {
+    let mut cluster = crate::long_links::start_loaded_cluster(1, MILLISECOND);
+    cluster.set_one_way_delay(600 * MILLISECOND);
+    let failure_count = count_errors(send_calls(&mut cluster, 4000, SECOND / 400, 10 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of 4000 calls failed after the rise");
+}
+
+/// See journal/window-1-throttled-long-links.md.
+#[test]
+#[should_panic(expected = "calls failed with a constant delay")]
+fn load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links() {
+    let mut cluster = crate::long_links::start_loaded_cluster(1, 600 * MILLISECOND);
+    let failure_count = count_errors(send_calls(&mut cluster, 8000, SECOND / 400, 10 * SECOND).0);
+    assert!(failure_count == 0, "{failure_count} of 8000 calls failed with a constant delay");
+}

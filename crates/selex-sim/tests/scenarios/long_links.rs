@@ -16,7 +16,7 @@ fn run_load(cluster: &mut Cluster, second_count: u32) {
     start_calls(cluster, call_count, SECOND / CALLS_PER_SECOND, CALL_TIMEOUT);
 }
 
-fn start_loaded_cluster(seed: u64, one_way_delay: Duration) -> Cluster {
+pub(crate) fn start_loaded_cluster(seed: u64, one_way_delay: Duration) -> Cluster {
     let hardware = Hardware { one_way_delay, ..Hardware::UNLIMITED };
     let agreement = AgreementKind::Simplex;
     let mut cluster = Cluster::start(Options {

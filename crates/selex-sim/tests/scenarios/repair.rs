@@ -317,9 +317,7 @@ fn refill_finishes_on_a_limited_link_under_write_load() {
     refill_under_write_load(100, 200_000);
 }
 
-/// Known issue K27: the requests from before the first responses fill the link for minutes.
 #[test]
-#[should_panic(expected = "has incomplete buckets after 240 s")]
 fn refill_finishes_under_write_load_if_one_object_takes_seconds() {
     refill_under_write_load(12, 1_200_000);
 }

@@ -73,6 +73,12 @@ struct SentRequest {
     base: Vec<Digest>,
 }
 
+impl SentRequest {
+    fn is_marker(&self) -> bool {
+        self.key.version == acquisition::MARKER_VERSION
+    }
+}
+
 /// The worker of replica 0, with one thread and a disk that answers at once.
 struct Harness {
     worker: Worker,
@@ -248,8 +254,9 @@ impl Harness {
         self.requests.pop_front().unwrap()
     }
 
-    /// Responds with the object of `value`, or with a miss.
+    /// Responds with the object of `value`, or with a miss. A marker always gets a miss.
     fn respond(&mut self, request: &SentRequest, value: Option<u8>) {
+        let value = value.filter(|_| !request.is_marker());
         let delta = value.map(|value| create_object(value).compute_delta(&request.base));
         let message = FetchMessage::Response { fetch_id: request.fetch_id, delta };
         self.handle_inputs(vec![Input::Message { sender: Peer::Worker(request.source), message }]);

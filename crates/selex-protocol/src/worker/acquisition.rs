@@ -7,35 +7,34 @@
 //! skips the sources that are still sending responses to earlier requests.
 //!
 //! A request without a base asks for a *copy*, which has all pages. On a slow link, an object can be
-//! written faster than it is copied. So a copy is verified also after its acquisition has ended, and
-//! can be the base of a later version.
+//! written faster than a copy or a large delta arrives. So those are verified also after their
+//! acquisition has ended, and can be the base of a later version.
 //!
-//! While a source may be sending a copy, it gets a *marker* instead of a request for another copy of
-//! that object. A marker asks for a version that does not exist, so its response is small, and follows
-//! the copy unless that was lost. Only then is the request sent, usually with the copy as its base.
-//! Timeouts treat both as one request, so a faulty source gains no time.
+//! While a source may be sending one, it gets a *marker* instead of another request for that object.
+//! A marker asks for a version that does not exist, so its response is small, and follows the earlier
+//! one unless that was lost. Only then is the request sent, usually with a new base. Timeouts treat
+//! both as one request, so a faulty source gains no time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
     Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectId,
-    ObjectVersion, ReplicaId, Sequence, WorkerAddress, WorkerEvent, WorkerId, update_average,
+    ObjectVersion, Sequence, WorkerAddress, WorkerEvent, update_average,
 };
 
+use super::sent_requests::{RequestKind, SentRequest, SentRequests};
 use super::sources::Sources;
 use super::{Context, LoadId, LoadPurpose, Peer};
+use crate::HashMap;
 
 /// A version is reported as unavailable after fetching for this long, even within the first round.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Each timeout doubles the next, up to this, so that a large object is not sent by every source.
 const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(400);
 const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-/// An unanswered request is removed only when it is this old and there are more than
-/// [`RETAINED_REQUEST_COUNT`]. Age alone does not suffice: on a congested link every response is
-/// late, and a repeated request adds to the queue.
-const MIN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
-pub(super) const RETAINED_REQUEST_COUNT: usize = 16_384;
+/// A smaller delta that arrives after its acquisition has ended is not worth a load of its base.
+const MIN_LATE_DELTA_PAGE_COUNT: usize = 4;
 const INITIAL_MEAN_BYTES: usize = 256 << 10;
 /// The source loads the object to look for it, so a marker does not overtake a copy on a slow disk.
 pub(super) const MARKER_VERSION: Sequence = Sequence(u64::MAX);
@@ -50,8 +49,8 @@ pub enum Progress {
         is_fetched: bool,
         is_repair: bool,
     },
-    /// A verified copy has arrived. [`Progress::Verified`] follows if its acquisition was running.
-    Copied(ObjectVersion, Object),
+    /// A copy or a large delta has been verified. [`Progress::Verified`] follows if its acquisition was running.
+    NewBase(ObjectVersion, Object),
     Unavailable(ObjectVersion),
     /// The backoff has ended. Call [`ObjectFetcher::retry_acquisition`] or [`ObjectFetcher::cancel_acquisition`].
     RetryDue(ObjectVersion),
@@ -76,9 +75,9 @@ struct Acquisition {
     digest: Digest,
     producers: Vec<WorkerAddress>,
     is_repair: bool,
-    /// Untrusted. Once set it never changes, so that every response applies to it.
+    /// Untrusted.
     base: Option<Object>,
-    /// Lower identifiers belong to an earlier acquisition of the version, with another base.
+    /// Requests with lower identifiers may have had another base, so their mismatches prove nothing.
     first_fetch_id: u64,
     stage: Stage,
     stage_deadline: Option<LocalTime>,
@@ -108,7 +107,10 @@ impl Acquisition {
     }
 
     fn get_request_kind(&self) -> RequestKind {
-        if self.base.is_some() { RequestKind::Delta } else { RequestKind::Copy(self.digest) }
+        match self.base {
+            Some(_) => RequestKind::Delta(self.digest),
+            None => RequestKind::Copy(self.digest),
+        }
     }
 
     /// The only way in which bytes from disk or from a peer become an acquisition's result.
@@ -126,32 +128,13 @@ impl Acquisition {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RequestKind {
-    Delta,
-    /// With the expected digest.
-    Copy(Digest),
-    Marker,
-}
-
-struct SentRequest {
-    key: ObjectVersion,
-    kind: RequestKind,
-    source: WorkerAddress,
-    sent_at: LocalTime,
-    is_repair: bool,
-}
-
 pub struct ObjectFetcher {
     sources: Sources,
     acquisitions: BTreeMap<ObjectVersion, Acquisition>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
-    /// Unanswered requests by identifier, and so by age. They outlive their acquisitions, because
-    /// late responses are what raises the timeout.
-    requests: BTreeMap<u64, SentRequest>,
-    /// The latest of `requests` for a copy of each object from each source, until that source answers
-    /// it or a later request for the object.
-    pending_copies: BTreeMap<(ObjectId, WorkerAddress), u64>,
+    requests: SentRequests,
+    /// Large deltas without an acquisition, with their expected digests, by the load of their base.
+    late_deltas: HashMap<LoadId, (Digest, ObjectDelta)>,
     next_fetch_id: u64,
     mean_bytes: usize,
     progress: VecDeque<Progress>,
@@ -163,8 +146,8 @@ impl ObjectFetcher {
             sources: Sources::new(own_address),
             acquisitions: BTreeMap::new(),
             deadlines: BTreeSet::new(),
-            requests: BTreeMap::new(),
-            pending_copies: BTreeMap::new(),
+            requests: SentRequests::default(),
+            late_deltas: HashMap::default(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
             progress: VecDeque::new(),
@@ -258,10 +241,8 @@ impl ObjectFetcher {
         key: ObjectVersion,
         acquisition: &mut Acquisition,
     ) {
-        let first_source = WorkerAddress { replica: ReplicaId(0), worker: WorkerId(0) };
-        let copies = self.pending_copies.range((key.object, first_source)..);
-        for (_, &fetch_id) in copies.take_while(|((object, _), _)| *object == key.object) {
-            let SentRequest { key: copied_key, source, .. } = self.requests[&fetch_id];
+        for (fetch_id, request) in self.requests.iter_in_transit(key.object) {
+            let SentRequest { key: copied_key, source, .. } = *request;
             // The oldest version's acquisition repeats a lost request on behalf of the later ones.
             let is_awaited = copied_key < key
                 && (self.acquisitions.get(&copied_key))
@@ -298,6 +279,9 @@ impl ObjectFetcher {
         key: ObjectVersion,
         found: Option<(Sequence, Object)>,
     ) {
+        if let (Some((digest, delta)), Some((_, base))) = (self.late_deltas.remove(&id), &found) {
+            self.apply_late_delta(context, key, digest, base, delta);
+        }
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if let Some((version, object)) = found {
             acquisition.byte_count += object.len();
@@ -331,51 +315,83 @@ impl ObjectFetcher {
         fetch_id: u64,
         delta: Option<ObjectDelta>,
     ) {
-        if self.requests.get(&fetch_id).is_none_or(|request| request.source != source) {
+        if self.requests.get(fetch_id).is_none_or(|request| request.source != source) {
             return;
         }
-        let SentRequest { key, kind, sent_at, is_repair, .. } = self.remove_request(fetch_id);
+        let SentRequest { key, kind, sent_at, is_repair, .. } = self.requests.remove(fetch_id);
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
         if kind == RequestKind::Marker {
-            return self.send_deferred_request(context, key, source, fetch_id);
+            return self.send_deferred_request(context, key, source, Some(fetch_id));
         }
-        if delta.is_some() {
-            self.sources.get_ranking(is_repair).record_response(source, latency);
-        }
+        let Some(delta) = delta else {
+            self.send_deferred_request(context, key, source, None);
+            return self.handle_miss(context, key, fetch_id);
+        };
+        self.sources.get_ranking(is_repair).record_response(source, latency);
+        let is_new_base = matches!(kind, RequestKind::Copy(_))
+            || delta.pages.iter().flatten().count() >= MIN_LATE_DELTA_PAGE_COUNT;
         let Some(mut acquisition) = self.take_acquisition(key) else {
-            if let (RequestKind::Copy(digest), Some(delta)) = (kind, delta)
-                && let Ok(object) = Object::default().apply_delta(delta)
-                && object.digest() == digest
-            {
-                context.outbox.counters.fetch_count += 1;
-                context.outbox.counters.fetched_bytes += object.len() as u64;
-                self.share_copy(key, object);
+            if is_new_base {
+                self.handle_late_delta(context, key, kind, delta);
             }
             return;
         };
-        let is_applicable =
-            fetch_id >= acquisition.first_fetch_id || kind == RequestKind::Copy(acquisition.digest);
-        if let Some(delta) = delta.filter(|_| is_applicable) {
-            let byte_count: usize = delta.pages.iter().flatten().map(|page| page.len()).sum();
-            acquisition.byte_count += byte_count;
-            let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
-            if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
-                context.outbox.counters.fetch_count += 1;
-                context.outbox.counters.fetched_bytes += byte_count as u64;
-                if let (RequestKind::Copy(_), Progress::Verified { object, .. }) = (kind, &verified)
-                {
-                    self.share_copy(key, object.clone());
-                }
-                return self.finish_acquisition(verified);
+        let byte_count = count_delta_bytes(&delta);
+        acquisition.byte_count += byte_count;
+        let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
+        if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
+            context.outbox.counters.fetch_count += 1;
+            context.outbox.counters.fetched_bytes += byte_count as u64;
+            if is_new_base && let Progress::Verified { object, .. } = &verified {
+                self.share_base(key, object.clone());
             }
-            // The client did not cause these bytes.
-            acquisition.byte_count -= byte_count;
+            return self.finish_acquisition(verified);
+        }
+        // The client did not cause these bytes.
+        acquisition.byte_count -= byte_count;
+        if fetch_id >= acquisition.first_fetch_id || kind == RequestKind::Copy(acquisition.digest) {
             self.sources.get_ranking(is_repair).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
         self.insert_acquisition(key, acquisition);
         self.handle_miss(context, key, fetch_id);
+    }
+
+    /// Finds the base of a response whose acquisition has ended.
+    fn handle_late_delta(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        kind: RequestKind,
+        delta: ObjectDelta,
+    ) {
+        let (RequestKind::Copy(digest) | RequestKind::Delta(digest)) = kind else { return };
+        let base = context.memory.find_base(key).map(|(_, base)| base.clone());
+        if base.is_some() || kind == RequestKind::Copy(digest) {
+            self.apply_late_delta(context, key, digest, &base.unwrap_or_default(), delta);
+        } else {
+            let id = context.outbox.start_load(key, LoadPurpose::Repair);
+            self.late_deltas.insert(id, (digest, delta));
+        }
+    }
+
+    fn apply_late_delta(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        digest: Digest,
+        base: &Object,
+        delta: ObjectDelta,
+    ) {
+        let byte_count = count_delta_bytes(&delta);
+        if let Some(object) =
+            base.apply_delta(delta).ok().filter(|object| object.digest() == digest)
+        {
+            context.outbox.counters.fetch_count += 1;
+            context.outbox.counters.fetched_bytes += byte_count as u64;
+            self.share_base(key, object);
+        }
     }
 
     fn handle_miss(&mut self, context: &mut Context, key: ObjectVersion, fetch_id: u64) {
@@ -386,29 +402,24 @@ impl ObjectFetcher {
         self.insert_acquisition(key, acquisition);
     }
 
-    fn remove_request(&mut self, fetch_id: u64) -> SentRequest {
-        let request = self.requests.remove(&fetch_id).expect("the request is unanswered");
-        let copy = (request.key.object, request.source);
-        if self.pending_copies.get(&copy).is_some_and(|&copy_id| copy_id <= fetch_id) {
-            self.pending_copies.remove(&copy);
-        }
-        request
-    }
-
-    /// Sends the request that the marker `marker_id` has deferred, unless a later round has repeated it.
+    /// Sends the request that a marker has deferred, if that is `answered_marker_id`, or if `source`
+    /// has nothing left to send for the object.
     fn send_deferred_request(
         &mut self,
         context: &mut Context,
         key: ObjectVersion,
         source: WorkerAddress,
-        marker_id: u64,
+        answered_marker_id: Option<u64>,
     ) {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
-        if acquisition.fetch_ids.get(&source) == Some(&marker_id) {
+        if let Some(&latest_id) = acquisition.fetch_ids.get(&source)
+            && (answered_marker_id == Some(latest_id)
+                || self.requests.is_obsolete_marker(latest_id))
+        {
             let kind = acquisition.get_request_kind();
             let deferred_id = self.send_request(context, key, &mut acquisition, source, kind);
             if let Stage::Asking { fetch_id, .. } = &mut acquisition.stage
-                && *fetch_id == marker_id
+                && *fetch_id == latest_id
             {
                 *fetch_id = deferred_id;
             }
@@ -416,23 +427,32 @@ impl ObjectFetcher {
         self.insert_acquisition(key, acquisition);
     }
 
-    /// Makes a verified copy the base of each acquisition of its object that has none.
-    fn share_copy(&mut self, key: ObjectVersion, object: Object) {
+    /// Makes a verified version the base of each acquisition of its object.
+    fn share_base(&mut self, key: ObjectVersion, object: Object) {
         let [first, last] =
             [Sequence(0), MARKER_VERSION].map(|version| ObjectVersion { version, ..key });
         for (_, acquisition) in self.acquisitions.range_mut(first..=last) {
-            acquisition.base.get_or_insert_with(|| object.clone());
+            acquisition.base = Some(object.clone());
+            acquisition.first_fetch_id = self.next_fetch_id;
         }
-        self.progress.push_back(Progress::Copied(key, object));
+        self.progress.push_back(Progress::NewBase(key, object));
+    }
+
+    /// Takes over a request for a patch that has timed out, so that its response still counts.
+    pub fn adopt_request(&mut self, fetch_id: u64, request: SentRequest) {
+        self.requests.insert(fetch_id, request);
+    }
+
+    /// Returns whether a source may be sending a large response for `object`.
+    pub fn has_overdue_request(&self, object: ObjectId, now: LocalTime) -> bool {
+        self.requests.iter_in_transit(object).any(|(_, request)| request.is_overdue(now))
     }
 
     /// Treats the requests to `source` as misses.
     pub fn handle_unreachable(&mut self, context: &mut Context, source: WorkerAddress) {
-        let requests = self.requests.iter().filter(|(_, request)| request.source == source);
-        let fetch_ids: Vec<u64> = requests.map(|(&fetch_id, _)| fetch_id).collect();
-        for fetch_id in fetch_ids {
+        for fetch_id in self.requests.list_fetch_ids(source) {
             self.sources.get_ranking(false).record_failure(source, context.now);
-            let key = self.remove_request(fetch_id).key;
+            let key = self.requests.remove(fetch_id).key;
             self.handle_miss(context, key, fetch_id);
         }
         self.sources.clear_progress(source);
@@ -440,12 +460,7 @@ impl ObjectFetcher {
 
     pub fn handle_timeouts(&mut self, context: &mut Context) {
         let now = context.now;
-        while self.requests.len() > RETAINED_REQUEST_COUNT
-            && let Some((&fetch_id, oldest)) = self.requests.first_key_value()
-            && oldest.sent_at + MIN_REQUEST_RETENTION <= now
-        {
-            self.remove_request(fetch_id);
-        }
+        self.requests.remove_expired(now);
         while let Some(&(_, key)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)
         {
             let mut acquisition =
@@ -548,11 +563,14 @@ impl ObjectFetcher {
         source: WorkerAddress,
     ) -> u64 {
         acquisition.asked.push(source);
-        let is_copy_pending = self.pending_copies.contains_key(&(key.object, source));
-        let kind = match acquisition.get_request_kind() {
-            RequestKind::Copy(_) if is_copy_pending => RequestKind::Marker,
-            kind => kind,
-        };
+        let is_repeat = (acquisition.fetch_ids.get(&source))
+            .is_some_and(|&fetch_id| self.requests.get(fetch_id).is_some());
+        let is_busy =
+            self.requests.find_oldest_in_transit(key.object, source).is_some_and(|oldest| {
+                acquisition.base.is_none() || oldest.key == key || oldest.is_overdue(context.now)
+            });
+        let kind =
+            if is_repeat || is_busy { RequestKind::Marker } else { acquisition.get_request_kind() };
         self.send_request(context, key, acquisition, source, kind)
     }
 
@@ -567,10 +585,9 @@ impl ObjectFetcher {
         let fetch_id = self.allocate_fetch_id(context.now);
         acquisition.fetch_ids.insert(source, fetch_id);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
-        self.requests.insert(fetch_id, SentRequest { key, kind, source, sent_at, is_repair });
-        if let RequestKind::Copy(_) = kind {
-            self.pending_copies.insert((key.object, source), fetch_id);
-        }
+        let expires_at = sent_at + self.get_timeout(acquisition);
+        self.requests
+            .insert(fetch_id, SentRequest { key, kind, source, sent_at, expires_at, is_repair });
         let version = if kind == RequestKind::Marker { MARKER_VERSION } else { key.version };
         let key = ObjectVersion { version, ..key };
         let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
@@ -615,4 +632,8 @@ fn start_load(context: &mut Context, key: ObjectVersion, acquisition: &mut Acqui
         _ => LoadPurpose::Foreground,
     };
     acquisition.stage = Stage::Loading(context.outbox.start_load(key, purpose));
+}
+
+fn count_delta_bytes(delta: &ObjectDelta) -> usize {
+    delta.pages.iter().flatten().map(|page| page.len()).sum()
 }

@@ -10,6 +10,7 @@
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
+//! | `sent_requests` | the unanswered requests of `acquisition` |
 //! | `sources` | which worker to ask next, and how long to wait for it |
 //!
 //! Bytes reach a task or the disk only from an own execution or through `acquisition` or `patching`.
@@ -23,6 +24,7 @@ mod patching;
 mod persistence;
 mod result_batch;
 mod scheduler;
+mod sent_requests;
 mod serving;
 mod sources;
 mod speculation;
@@ -310,7 +312,9 @@ impl Worker {
                         self.context.memory.insert_cached(key, object);
                     }
                 }
-                Progress::Copied(key, object) => self.persister.store_base(key, object),
+                Progress::NewBase(key, object) => {
+                    self.persister.store_base(&mut self.context, key, object)
+                }
                 Progress::Unavailable(key) if self.is_needed(key) => {
                     self.context.outbox.report_event(WorkerEvent::Unavailable(key));
                 }

@@ -11,6 +11,7 @@ use selex_types::{
 };
 
 use super::acquisition::ObjectFetcher;
+use super::sent_requests::{RequestKind, SentRequest};
 use super::{Context, Peer};
 
 struct PatchRequest {
@@ -90,15 +91,20 @@ impl PatchFetcher {
         self.requests.values().next().map(|oldest| oldest.deadline)
     }
 
-    /// Removes a request whose timeout has passed, and returns its version.
+    /// Removes a request whose timeout has passed, and returns it with its identifier.
     pub fn pop_expired(
         &mut self,
         now: LocalTime,
         fetcher: &mut ObjectFetcher,
-    ) -> Option<ObjectVersion> {
-        let request =
-            self.requests.first_entry().filter(|oldest| oldest.get().deadline <= now)?.remove();
-        fetcher.sources_mut().get_ranking(true).record_failure(request.source, now);
-        Some(request.entry.key())
+    ) -> Option<(u64, SentRequest)> {
+        let oldest = self.requests.first_entry().filter(|oldest| oldest.get().deadline <= now)?;
+        let (fetch_id, PatchRequest { entry, source, sent_at, deadline, .. }) =
+            oldest.remove_entry();
+        fetcher.sources_mut().get_ranking(true).record_failure(source, now);
+        let (key, kind) = (entry.key(), RequestKind::Delta(entry.digest));
+        Some((
+            fetch_id,
+            SentRequest { key, kind, source, sent_at, expires_at: deadline, is_repair: true },
+        ))
     }
 }

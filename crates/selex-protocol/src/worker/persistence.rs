@@ -283,10 +283,14 @@ impl Persister {
         }
     }
 
-    /// Writes a copy that was superseded in transit, so that later versions need only changed pages.
-    pub fn store_base(&mut self, key: ObjectVersion, object: Object) {
+    /// Writes a version that was superseded in transit, so that later ones need only changed pages.
+    pub fn store_base(&mut self, context: &mut Context, key: ObjectVersion, object: Object) {
         let priority = PersistPriority::Maintainer;
         if self.superseded.is_usable_base(key) && self.can_write(priority) {
+            // An acquisition prefers a base in memory, however old it is.
+            if context.memory.find_base(key).is_some() {
+                context.memory.insert_cached(key, object.clone());
+            }
             // A damaged stored version may be why the request had no base.
             let write = VersionWrite { key, object, verifies_stored_pages: true };
             self.store.write_version(write, priority);
@@ -429,8 +433,9 @@ impl Persister {
 
     pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         self.mean_bytes = fetcher.get_mean_bytes().max(MIN_ENTRY_BYTES);
-        while let Some(key) = self.patch_fetcher.pop_expired(context.now, fetcher) {
-            self.handle_patch(key, None);
+        while let Some((fetch_id, request)) = self.patch_fetcher.pop_expired(context.now, fetcher) {
+            self.handle_patch(request.key, None);
+            fetcher.adopt_request(fetch_id, request);
         }
         self.submit_patches(context);
         for priority in PersistPriority::ALL {
@@ -488,7 +493,10 @@ impl Persister {
     ) {
         let (key, priority) = (entry.row.key(), entry.priority);
         // A base in memory needs no load either, and an acquisition keeps it current.
-        let base = entry.patch_base.take().filter(|_| context.memory.find_base(key).is_none());
+        let base = entry.patch_base.take().filter(|_| {
+            context.memory.find_base(key).is_none()
+                && !fetcher.has_overdue_request(key.object, context.now)
+        });
         let request_patch = |base| {
             self.patch_fetcher.request_patch(context, fetcher, entry.row, &entry.producers, base)
         };

@@ -288,11 +288,13 @@ fn repair_finishes_on_a_link_on_which_every_fetch_times_out() {
     });
 }
 
-/// Wipes a replica on a link of 400 KB/s, under 20 writes per second. A whole copy of each written
+/// Restarts a replica on a link of 400 KB/s, under 20 writes per second. A whole copy of each written
 /// version would exceed that rate several times, but one of each object takes under a minute.
-fn refill_under_write_load(object_count: u64, mean_object_bytes: usize) {
+/// Unless its disk is wiped, the objects grow to `object_bytes` while it is down.
+fn refill_under_write_load(object_count: u64, object_bytes: usize, data_loss: DataLoss) {
+    let is_wiped = matches!(data_loss, DataLoss::Wipe);
     let mut cluster = Cluster::start(Options {
-        mean_object_bytes: Some(mean_object_bytes),
+        mean_object_bytes: Some(if is_wiped { object_bytes } else { 1000 }),
         object_count,
         max_standby_count: 0,
         ..Options::new(1)
@@ -300,8 +302,17 @@ fn refill_under_write_load(object_count: u64, mean_object_bytes: usize) {
     let replica = ReplicaId(0);
     cluster.wait_for_checkpoint();
     cluster.set_link_speed(replica, 400_000);
-    restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+    cluster.crash_replica(replica, data_loss);
     let mut objects = (0..object_count).cycle().map(ObjectId);
+    if !is_wiped {
+        // The replica is too far behind to execute these writes.
+        for object in objects.by_ref().take(1400) {
+            let resize_to = Some(object_bytes as u32);
+            cluster.submit_operation(CLIENT, Operation { resize_to, ..Operation::write(object) });
+            cluster.run_for(SECOND / 40);
+        }
+    }
+    cluster.resume_replica(replica);
     let is_refilled = (1..=240).any(|second| {
         for object in objects.by_ref().take(20) {
             cluster.submit_operation(CLIENT, Operation::write(object));
@@ -314,10 +325,16 @@ fn refill_under_write_load(object_count: u64, mean_object_bytes: usize) {
 
 #[test]
 fn refill_finishes_on_a_limited_link_under_write_load() {
-    refill_under_write_load(100, 200_000);
+    refill_under_write_load(100, 200_000, DataLoss::Wipe);
 }
 
 #[test]
 fn refill_finishes_under_write_load_if_one_object_takes_seconds() {
-    refill_under_write_load(12, 1_200_000);
+    refill_under_write_load(12, 1_200_000, DataLoss::Wipe);
+}
+
+#[test]
+fn refill_of_an_outdated_disk_finishes_under_write_load() {
+    refill_under_write_load(100, 200_000, DataLoss::None);
+    refill_under_write_load(12, 1_200_000, DataLoss::None);
 }

@@ -50,6 +50,11 @@ pub(super) struct Demand {
 }
 
 impl Demand {
+    /// Returns the cluster's time for a normal request that waits for no hot object, and else zero.
+    pub fn get_normal_time_ns(self) -> u64 {
+        if self.class == Class::Normal && self.hot_object.is_none() { self.time_ns } else { 0 }
+    }
+
     fn get_flow_index(self) -> usize {
         self.hot_object.is_some().into()
     }
@@ -112,11 +117,6 @@ pub(super) struct FairQueue {
 impl FairQueue {
     pub fn prefetch_flows(&self, client: ClientId) {
         self.flows.get(&(client, Class::Normal)).inspect(|&flows| prefetch(flows));
-    }
-
-    /// Returns the cluster's time for the normal requests that wait for no hot object.
-    pub fn get_normal_time_ns(&self) -> u64 {
-        self.classes[Class::Normal as usize].usages[0].time_ns
     }
 
     /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of

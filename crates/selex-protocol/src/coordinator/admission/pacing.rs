@@ -64,9 +64,9 @@ impl Admission {
         // On slow logs or links, blocks become final in bursts, and a period must span several.
         let excess_delay = compute_excess_delay(context);
         let length = PACING_PERIOD + excess_delay;
-        // A stall says nothing about the capacity.
+        // A stall says nothing about the capacity, nor do requests that arrived too late for a block.
         let is_stalled = context.now > self.pacing.last_ordered_at + length;
-        let pooled_ns = if is_stalled { 0 } else { self.pool.queue.get_normal_time_ns() };
+        let pooled_ns = if is_stalled { 0 } else { self.pool.get_timely_normal_time_ns() };
         period.min_pooled_ns = period.min_pooled_ns.min(pooled_ns);
         let elapsed = context.now.duration_since(period.start);
         if elapsed < length {

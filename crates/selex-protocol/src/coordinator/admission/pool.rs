@@ -96,6 +96,7 @@ pub(super) struct Pool {
     unranked_bits: Vec<u64>,
     unranked_count: usize,
     timely_count: usize,
+    timely_normal_time_ns: u64,
     lanes: Lanes,
     timers: Timers,
     /// The cost of each object's pooled writes by backlogged clients.
@@ -113,6 +114,11 @@ impl Pool {
     /// a final block proves their expiry.
     pub fn get_timely_count(&self) -> usize {
         self.timely_count
+    }
+
+    /// Returns the sum of [`Demand::get_normal_time_ns`] over the requests that arrived in time.
+    pub fn get_timely_normal_time_ns(&self) -> u64 {
+        self.timely_normal_time_ns
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
@@ -251,7 +257,10 @@ impl Pool {
         self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
         self.timers.remove(pooled.timer, index as usize);
-        self.timely_count -= usize::from(pooled.is_timely);
+        if pooled.is_timely {
+            self.timely_count -= 1;
+            self.timely_normal_time_ns -= pooled.demand.get_normal_time_ns();
+        }
         self.queue.remove_request(pooled.demand, pooled.tag);
         for object in
             pooled.request.plan.iter_writes().filter(|_| pooled.demand.is_client_backlogged)
@@ -296,6 +305,7 @@ impl Pool {
         if !pooled.is_timely && time <= pooled.request.get_deadline() {
             pooled.is_timely = true;
             self.timely_count += 1;
+            self.timely_normal_time_ns += pooled.demand.get_normal_time_ns();
         }
         self.schedule_urgency(index, time);
     }

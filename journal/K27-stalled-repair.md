@@ -35,7 +35,7 @@ The simulated times are from before the limit of 60 s was added.
 **Rejected.** Misses as latency samples would lower the timeout sooner, but they are small, so every source would send a large object. Ending a round when all but
 the demoted replicas have missed would flood a slow replica that has the only copy.
 
-**What remains.** Until its first response, a new worker cannot tell a slow link from a partition, and repeats its requests. Those responses cause most of the simulated
+**What remained**, until the [markers](#objects-that-take-seconds). Until its first response, a new worker cannot tell a slow link from a partition, and repeats its requests. Those responses cause most of the simulated
 times above. A longer backoff would shorten them, and delay each recovery from a partition.
 
 **Cost.** Up to 16,384 records per worker while a peer is silent. A request that is lost on an open link directly after a slow response is repeated up to 60 s later, unless
@@ -44,3 +44,35 @@ its source answers a later one. A faulty source can keep an entry in the window 
 **Tests.** `repair_finishes_after_a_congested_link_while_replicas_are_stopped` runs both seeds, and `repair_finishes_on_a_link_on_which_every_fetch_times_out` shows
 the livelock. The worker's tests do not depend on a seed: `response_counts_after_minutes_in_a_queue`, `avoided_sources_share_one_long_timeout`,
 `source_that_timed_out_precedes_avoided_ones`, `running_acquisition_follows_a_decreasing_timeout` and `queued_requests_are_neither_repeated_nor_postponed`. Each fails without the fix.
+
+## Objects that take seconds
+
+**Symptom.** With 12 objects of 1.2 MB, 400 KB/s and 20 writes/s, a wiped replica [often did not finish](progress-2-refill-under-load.md). Looking for more of the kind showed that an outdated disk
+did not finish either if most pages had changed, even with objects of 200 KB.
+
+**Cause.** Each round, and each version that a task needed, asked every source for another copy. A delta from an old base is as large, and was discarded if it came after its version was superseded or its patch had timed out.
+
+**Fix.**
+
+1. A source gets a *marker* instead of a request if it has not answered one for that version, or one for that object that is overdue, or any for that object while the worker has no base. A marker asks for a version that does not exist.
+   Its miss follows the earlier response unless that was lost, and releases the request. So no timeout has to tell a slow link from a partition. No message or timeout changes.
+2. A delta of four pages or more is verified also after its acquisition has ended, and so is a patch that timed out. Like a copy, it becomes the base of the object's running acquisitions. If superseded, it is stored, and replaces an older cached version.
+
+| Simulated refill at 20 writes/s, in seconds for each seed | Before | Markers only for copies | Both parts |
+|---|---|---|---|
+| Wiped, 12 objects of 1.2 MB, 400 KB/s | 593, and twice unfinished after 600 | 33, 29, 32 | 29, 26 |
+| The same at 100 KB/s | three times unfinished | 528, 381, 526 | not run |
+| Wiped, 60 objects of 1.2 MB, 400 KB/s | three times unfinished | 173, 186, 218 | not run |
+| Wiped, 100 objects of 200 KB, 400 KB/s | 105, 103, 93 | 64, 60, 60 | 59 |
+| Outdated, 12 objects of 1.2 MB, 400 KB/s | not run | unfinished after 300 | 160, 150 |
+| Outdated, 100 objects of 200 KB, 400 KB/s | not run | unfinished after 300 | 150 |
+
+On real processes, the first case was unfinished after 261 s and 104 MB before. With markers only for copies it took 68 and 76 s, and 96 to 124 s with restarts or a pause of sources, or resets of connections.
+With both parts it took 90 s and 30 MB, 136 s with restarts, and 165 s with a lying source (one run each). The outdated disk was shown only in the simulator: after real trades and transfers, the replica had under 2 MB to fetch.
+
+**Cost.** A deferred request takes one more round trip. A marker makes its source load the object, and a late delta can make the worker load its base. A mismatch is not reported if the base has changed since the request.
+
+**What remains.** Each source can still send one copy. Asking only one source was rejected, because a faulty one could then delay tasks and checkpoints.
+
+**Tests.** `refill_finishes_under_write_load_if_one_object_takes_seconds` was the expected failure, and `refill_of_an_outdated_disk_finishes_under_write_load` is new. The worker's
+`each_source_is_asked_for_one_copy_until_it_responds` and the three tests after it cover markers, lost requests and a faulty source. All fail without the fix, except that for a lost request, which guards against a new stall.

@@ -27,6 +27,7 @@ On real processes with 0.8 s of delay on all links, the first eight calls of a g
 
 **Open.** A call that starts together with the gateway takes up to 16.9 s, before and after. The handshake and the first report precede its signature, and the link's measurement overlaps its first attempts.
 `call_of_a_connecting_client_on_slow_links_meets_the_default_timeout` is the expected failure. It models the handshake as two round trips, and passes without one.
+Two attempts left it failing: counting the first report's wait as one sample of the round trip, and as the whole estimate. The second would also let a single pause raise the estimate.
 
 ## The outage during those first calls
 

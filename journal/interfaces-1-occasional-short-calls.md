@@ -25,5 +25,12 @@ A first version took every new link for distant until its second report, and los
 
 **Cost.** A client that is distant, or whose reports are delayed by load, asks for the time up to once a second.
 
-**Open.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports. Ten a second for every idle client were not tried: they would add load when reports are already late.
+**Open.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports.
 `first_call_with_a_timeout_of_50_ms_succeeds` is the expected failure for that, and `first_short_call_of_an_idle_client_succeeds` for a link that has become distant since the last report.
+
+Two attempts each passed the first of these tests, and not the second. Neither was kept:
+
+| Attempt | Objection |
+|---|---|
+| Refresh every 12.5 round trips down to 100 ms | Once load delays reports by 10 ms, every idle client asks each replica eight times a second |
+| Sign at once with old reports, less their possible slew | The slew of a report that is 5 s old is 100 ms. That leaves no lifetime for a short call on a fast link, which succeeds now |

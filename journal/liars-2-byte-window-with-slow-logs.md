@@ -102,6 +102,8 @@ So results pause for five or six writes, and never stop. Up to 800 ms the median
 - `every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms` remains an expected failure.
 - `backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded` is one again. Twelve seeds accept every call, with gaps of 5.1 to 8.1 s.
 - With writes of 1.6 s, only about 50 requests per second are ordered. The cause of that is not fully known.
+  Two [attempts](ordering-7-slow-log.md#working-replicas-counted-as-faulty) helped, but had other costs. Of 8,000 calls at 100 per second from when the logs became slow, 1,513 missed a timeout of 80 s.
+  With spaced blocks 23 did, and with a view timeout that adapts at once 657 (one seed).
 - `results_continue_while_logs_are_slow_and_links_are_overloaded` remains one too. Requests are ordered throughout, but a result needs over 3 s, and a pool serves its oldest calls first.
   Those are near their timeout of 5 s, so about 6,000 calls in a row can fail. Admission estimates the wait from the executors' speed, and misses that the links are the bottleneck.
 

@@ -85,5 +85,12 @@ four replicas, none of 420 states each was catching up, repairing or demoted. A 
 delay to that of a slow correct one, as it could by withholding its votes.
 
 **Still open.** Blocks come in bursts four or five writes apart. With writes of 1.5 s, that exceeds the [5 s](delays-1-serving-during-a-hang.md) after which any cluster reports an outage:
-in 11 of 105 polls on real processes, and 12 before. Some calls then take over their default timeout, up to 15 s in the simulator. A longer limit would bring back delays-1, and shorter gaps were not tried.
+in 11 of 105 polls on real processes, and 12 before. Some calls then take over their default timeout, up to 15 s in the simulator. A longer limit would bring back delays-1.
 `blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms` is an expected failure.
+
+**Further attempts**, in the simulator with writes of 1.5 s. Neither was kept:
+
+| Attempt | Result |
+|---|---|
+| Blocks are a sixth of the ordering delay apart, if that is over 1 s | That test still fails. So do both tests that calls are accepted directly after slow log writes, by 9 to 10 s |
+| The view timeout follows a single slow round of votes, without a limit | When the logs [first become slow](drain-1-lost-objects-after-a-longer-round-trip.md#a-log-that-becomes-slow), results stop for 7.6 and 10.5 s instead of 20 s (two seeds). But `most_calls_meet_a_timeout_of_5_s_while_every_log_write_takes_400_ms` fails, and one outage would raise the timeout to six times its length, and with it a faulty leader's term and the lateness of [K12](K12-backdated-block.md) |

@@ -24,11 +24,10 @@ Other sources are still asked. Making the entry wait for the older fetch as a wh
 On real processes, the tester's case took 52 and 54 s and about 65 MB, or 63 s with restarts of its sources. With the three parts disabled, it was unfinished after 118 s and 146 MB. With 400 portfolios of 40 KB, 40 deposits/s and
 400 KB/s, it took 92 s, where the tester's run was unfinished after 239 s.
 
-**What remains.** Several sources can each send a copy, so a refill transfers about three to five times its share. The inputs of tasks do not wait for other versions. With 12 objects of 1.2 MB at
-400 KB/s, the simulated replica requested about 490 copies in its first 20 s, most of them for tasks. One of three seeds finished within 600 s. The README lists this under K27.
+**What remained.** Several sources can each send a copy, so a refill transfers about three to five times its share. The inputs of tasks do not wait for other versions. With 12 objects of 1.2 MB at
+400 KB/s, the simulated replica requested about 490 copies in its first 20 s, most of them for tasks. One of three seeds finished within 600 s. [K27](K27-stalled-repair.md#objects-that-take-seconds) has the fix.
 
 **Cost.** A digest for each unanswered request for a copy, and writes of superseded versions, which a later prune deletes. A skipped source is asked in a later round, up to a timeout and a backoff later.
 
 **Tests.** `refill_finishes_on_a_limited_link_under_write_load`, `superseded_copy_is_stored_unless_it_is_wrong_or_released` and
 `unanswered_request_for_a_copy_delays_only_requests_to_its_source` show the fix. `lost_request_for_an_unavailable_copy_does_not_block_a_later_version` guards against a stall that part 3 could add.
-`refill_finishes_under_write_load_if_one_object_takes_seconds` is `should_panic`, and shows what remains.

@@ -32,3 +32,26 @@ The last one passed the tester's script on real processes. But after the rise of
 the base round trip has followed it. Round trips alone did not tell the two apart; a limit that applies only while measured log writes are slow was not tried.
 
 **Lead.** After a rise from 1 to 600 ms, over half of the calls of the next minute failed, with that attempt and on the code before 0e3ffc4b (one run each). [drain-1](drain-1-lost-objects-after-a-longer-round-trip.md) has the cause, the fix and what remains.
+
+## Late attempts looked like saturation
+
+**Found by** `long_links_do_not_shrink_the_admission_window`, when a change to fetches altered its schedule. Three of nine seeds failed, with and without that change's markers.
+
+**Cause.** With 700 ms of delay, a client's first attempts arrive after their deadlines, and stay pooled until a block proves their expiry. Admission took them for a backlog, cut its estimate of the
+cluster's speed to 1/16, and refused calls as overloaded at 5% of its capacity. A first guess, that fetches shrank the window, was wrong: more slack for them changed no run.
+
+**Fix.** Only requests of which an attempt arrived in time count toward saturation. All nine seeds pass, and the median call takes 7.9 to 9.0 s instead of 8.0 to 11.9 s. This was shown only in the simulator.
+
+## What remains
+
+`calls_succeed_in_the_first_10_s_after_the_link_delay_rises_to_600_ms` and `load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links` are expected failures. Before the fix above, these attempts
+did not help. Each number is one seed's failed calls, of 12,000.
+
+| Attempt | Delay after the rise | Unchanged | With it |
+|---|---|---|---|
+| The view timeout follows a single slow round of votes | 600 ms | 1,286; 2,892 | 2,503; 2,031 |
+| Blocks are a sixth of the ordering delay apart | 600 ms | 1,286; 2,892 | 1,627; 2,916 |
+| Late round trips become the base whatever their jitter | 300 to 900 ms | 183; 982 | 904; 1,245 |
+
+**A lead that was noise.** In a new client's first 10 s, 0ffeb62c had failed more calls than 68e4ea16 in 7 of 8 pairs. In 15 concurrent pairs per delay on real processes, with 597 calls per run and a timeout of 5 s,
+68e4ea16 failed 94 calls at 200 ms and 1,081 at 300 ms. e3a4af30 failed 46 and 1,138, and was worse in 11 pairs and better in 16. Single runs range from 0 to 276.

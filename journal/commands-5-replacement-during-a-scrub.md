@@ -11,3 +11,5 @@
 **Cost.** A successful `scrub --replica` takes up to 5 s longer while another replica is silent.
 
 **Test.** `scrub_fails_if_a_verified_replica_is_replaced_before_its_end`.
+
+That test then failed once on a busy machine: the blocked command had lost its connections, and took no answer for an unchanged membership. It now needs f + 1 confirmations, and the test always outlasts the connections.

@@ -37,7 +37,9 @@ pub struct Arguments {
 pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (client, timeout) = (administrator.create_client()?, administrator.get_timeout());
-        let membership = fetch_membership(&client).await;
+        // It makes the client adopt the current members.
+        client.get_cluster_status(QUERY_TIMEOUT).await;
+        let membership = client.watch_membership().borrow().clone();
         let quorums = membership.quorums();
         let all = quorums.all();
         if let Some(index) = indexes.iter().find(|&&index| usize::from(index) >= all.len()) {
@@ -66,7 +68,7 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
             "{failed_count} of {} replicas are not verified",
             replicas.len()
         );
-        let latest = fetch_membership(&client).await;
+        let latest = confirm_membership(&client, timeout).await?;
         let is_replaced =
             |&replica: &ReplicaId| latest.get_member(replica) != membership.get_member(replica);
         let replaced: ReplicaSet = replicas.iter().filter(is_replaced).collect();
@@ -78,10 +80,21 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
     })
 }
 
-async fn fetch_membership(client: &Client) -> Membership {
-    // It makes the client adopt the current members.
-    client.get_cluster_status(QUERY_TIMEOUT).await;
-    client.watch_membership().borrow().clone()
+/// Returns the client's membership once f + 1 replicas have confirmed that it is current.
+async fn confirm_membership(client: &Client, timeout: Duration) -> anyhow::Result<Membership> {
+    let started_at = Instant::now();
+    loop {
+        let confirmed_epoch = client.get_cluster_status(QUERY_TIMEOUT).await.epoch;
+        let membership = client.watch_membership().borrow().clone();
+        if confirmed_epoch == Some(membership.epoch) {
+            return Ok(membership);
+        }
+        ensure!(
+            started_at.elapsed() < timeout,
+            "too few replicas confirmed the current members within --timeout; see `selex status`"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Passes each replica's result to `handle_result` as it arrives. Faulty replicas can report progress

@@ -96,6 +96,8 @@ fn scrub_fails_if_a_verified_replica_is_replaced_before_its_end() {
     });
     workspace.wait_until_healthy();
     workspace.run_command("replace --replica 1 --output new --force");
+    // The replicas close the blocked command's connections after 3 s without a heartbeat.
+    std::thread::sleep(std::time::Duration::from_secs(5));
     std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
     assert_eq!(scrub.0.wait().unwrap().code(), Some(1));
 }

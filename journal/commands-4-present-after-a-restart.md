@@ -6,9 +6,7 @@
 
 **Cause.** The present is the median of 2f + 1 replicas' certified sequence numbers, and a restarted replica reported that of its stored checkpoint.
 
-**Fix.** A replica responds with `NotReady` until its certified checkpoint covers every request from before its start nonce. Readiness alone is too weak, since it precedes that checkpoint.
-
-**Cost.** While checkpoints are stopped across a restart of over f replicas, a new feed times out. A feed with a position is unaffected.
+**Fix.** A replica responds with `NotReady` until its start nonce is ordered, and then reports at least the last request before that nonce. The first fix waited for a checkpoint, which caused [resumption-1](resumption-1-late-present-of-a-feed.md).
 
 **Not changed.** A liar, together with a replica that lags without a restart, can still make a feed start early. Its changes are true, and none is omitted.
 

@@ -136,16 +136,36 @@ fn restarted_replica_reports_no_outdated_position_as_the_present() {
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.run_for(5000 * MILLISECOND);
     cluster.resume_replica(ReplicaId(0));
-    let (key, mut position) = (create_client_key(CLIENT).public_key(), None);
-    for _ in 0..5000 {
-        let query =
-            Query::Changes { client: CLIENT, after: Sequence(u64::MAX), is_cluster_known: true };
-        if let QueryResponse::Changes(batch) = cluster.query_replica(ReplicaId(0), Some(key), query)
-        {
-            position = Some(batch.through);
-            break;
-        }
-        cluster.run_for(MILLISECOND);
+    assert_eq!(wait_for_present(&mut cluster), Some(Sequence(2)));
+}
+
+/// A feed that waited for its position would omit the changes of the calls that are accepted meanwhile.
+#[test]
+fn restarted_replica_reports_the_present_as_soon_as_it_is_ready() {
+    let mut cluster = start_cluster(1);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cut_power(&mut cluster);
+    while !cluster.get_status(ReplicaId(0)).is_ready {
+        cluster.run_for(MILLISECOND / 10);
     }
-    assert_eq!(position, Some(Sequence(2)));
+    assert_eq!(cluster.get_status(ReplicaId(0)).stable_sequence, Sequence(0));
+    assert_eq!(query_present(&mut cluster), Some(Sequence(1)));
+}
+
+fn query_present(cluster: &mut Cluster) -> Option<Sequence> {
+    let key = create_client_key(CLIENT).public_key();
+    let query =
+        Query::Changes { client: CLIENT, after: Sequence(u64::MAX), is_cluster_known: true };
+    match cluster.query_replica(ReplicaId(0), Some(key), query) {
+        QueryResponse::Changes(batch) => Some(batch.through),
+        _ => None,
+    }
+}
+
+fn wait_for_present(cluster: &mut Cluster) -> Option<Sequence> {
+    (0..5000).find_map(|_| {
+        let position = query_present(cluster);
+        cluster.run_for(MILLISECOND);
+        position
+    })
 }

@@ -80,8 +80,8 @@ impl History {
         Some(QueryResponse::HistoryCheckpoint(latest.cloned()))
     }
 
-    pub fn get_certified_sequence(&self) -> Sequence {
-        self.certified.as_ref().map_or(Sequence(0), |header| header.sequence())
+    pub fn set_start_sequence(&mut self, sequence: Sequence) {
+        self.start_sequence = sequence;
     }
 
     /// Answers an authenticated client's query for its changes, now or after a read.
@@ -96,7 +96,11 @@ impl History {
         let first = Sequence(query.after.0.saturating_add(1));
         match &self.certified {
             Some(header) if self.find_next_available(first) == first => {
-                self.feed.handle_query(outbox, &self.index, (query, header.sequence()), now);
+                let last = match query.is_for_present() {
+                    true => header.sequence().max(self.start_sequence),
+                    false => header.sequence(),
+                };
+                self.feed.handle_query(outbox, &self.index, (query, last), now);
             }
             _ => query.send_refusal(outbox, QueryResponse::ChangesDiscarded),
         }

@@ -35,10 +35,9 @@ impl TrackingHalf {
                     self.outbox.respond_to_query(requester, response);
                 }
             }
-            // A checkpoint that lacks requests from before the start can have any age.
+            // Its state can have any age. A longer wait would omit the calls that it serves meanwhile.
             OrderingEvent::ChangeQuery(query)
-                if query.is_for_present()
-                    && !tracker.is_start_covered(self.history.get_certified_sequence()) =>
+                if query.is_for_present() && !tracker.is_start_ordered() =>
             {
                 outbox.respond_to_query(query.requester, QueryResponse::NotReady)
             }
@@ -92,7 +91,7 @@ impl TrackingHalf {
         }
         self.recovery.record_block(block.position.height, &block.start_nonces);
         if !self.tracker.is_start_ordered() && self.recovery.has_own_nonce(&block.start_nonces) {
-            self.tracker.record_ordered_start();
+            self.history.set_start_sequence(self.tracker.record_ordered_start());
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);

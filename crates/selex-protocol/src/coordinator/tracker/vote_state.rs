@@ -159,20 +159,17 @@ impl RequestTracker {
     }
 
     /// Records that the next request to be stored was ordered after this process started.
-    pub fn record_ordered_start(&mut self) {
+    /// Returns the request before it.
+    pub fn record_ordered_start(&mut self) -> Sequence {
         let state = &mut self.vote_state;
         let first_new = *state.first_new_sequence.get_or_insert(self.log.get_next_sequence());
         state.first_unanswered.get_or_insert(first_new);
+        Sequence(first_new.0 - 1)
     }
 
     /// Returns whether this process has applied every block that was final before its start.
     pub fn is_start_ordered(&self) -> bool {
         self.vote_state.first_new_sequence.is_some()
-    }
-
-    /// Returns whether no request after `sequence` was ordered before this process's start.
-    pub fn is_start_covered(&self, sequence: Sequence) -> bool {
-        self.vote_state.first_new_sequence.is_some_and(|first_new| sequence.next() >= first_new)
     }
 
     /// Returns the deferred events, which must be handled again.

@@ -9,6 +9,7 @@ what a virtual machine's snapshot with memory does. Status showed it as healthy.
 
 **Fix.** Such a process cannot continue a connection that was used after the snapshot. A replica now begins a recovery once f + 1 peers have connections that f + 1 older ones have not outlasted, by the echoes
 of its heartbeats (`monitor/continuity.rs`). Each connection brings a seed from the operating system, so that the nonce differs from those of the undone period. No message changed.
+[resumption-2](resumption-2-rollback-with-few-connections.md) covers fewer connections.
 
 | Other option | Why not |
 |---|---|

@@ -6,13 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{LocalTime, Quorums, ReplicaId};
+use selex_types::{LocalTime, ReplicaId};
+
+use crate::coordinator::Context;
 
 struct Connection {
     /// When it opened, until older connections have outlasted that time or a recovery has started.
     unconfirmed_since: Option<LocalTime>,
     /// When the last heartbeat that the peer has echoed on this connection was sent.
     echoed_at: LocalTime,
+    /// When that echo arrived, or else when the connection opened.
+    received_at: LocalTime,
 }
 
 #[derive(Default)]
@@ -22,31 +26,41 @@ pub(super) struct ContinuityMonitor {
 }
 
 impl ContinuityMonitor {
-    /// Returns whether f + 1 connections may now be from after a rollback. With fewer, status does not
-    /// show the replica as healthy. The caller restarts the recovery, which covers those connections.
-    pub fn record_connection(&mut self, quorums: Quorums, peer: ReplicaId, now: LocalTime) -> bool {
-        let connection = Connection { unconfirmed_since: Some(now), echoed_at: LocalTime(0) };
+    pub fn record_connection(&mut self, peer: ReplicaId, now: LocalTime) {
+        let connection =
+            Connection { unconfirmed_since: Some(now), echoed_at: LocalTime(0), received_at: now };
         self.connections.insert(peer, connection);
-        let connections = self.connections.values();
-        let unconfirmed_count = connections.filter(|it| it.unconfirmed_since.is_some()).count();
-        if unconfirmed_count < quorums.weak() {
+    }
+
+    /// Records that `peer` has received this process's heartbeat of `echoed_at`.
+    pub fn record_echo(&mut self, context: &Context, peer: ReplicaId, echoed_at: LocalTime) {
+        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        (connection.echoed_at, connection.received_at) = (echoed_at, context.now);
+        let mut echo_times: Vec<_> = self.iter_confirmed().map(|it| it.echoed_at).collect();
+        echo_times.sort_unstable();
+        let continuous_until = echo_times.into_iter().nth_back(context.quorums.max_faults());
+        for connection in self.connections.values_mut() {
+            connection.unconfirmed_since.take_if(|opened_at| Some(*opened_at) < continuous_until);
+        }
+    }
+
+    /// Returns whether f + 1 connections may be from after a rollback, or too few older ones are left to
+    /// confirm one. The caller then restarts the recovery, which covers all present connections.
+    pub fn detect_rollback(&mut self, context: &Context) -> bool {
+        let is_live = |connection: &&Connection| {
+            context.now < connection.received_at + context.config.tuning.suspicion_silence
+        };
+        let live_count = self.iter_confirmed().filter(is_live).count();
+        let unconfirmed_count = self.connections.len() - self.iter_confirmed().count();
+        let quorum = context.quorums.weak();
+        if unconfirmed_count == 0 || (unconfirmed_count < quorum && live_count >= quorum) {
             return false;
         }
         self.connections.values_mut().for_each(|connection| connection.unconfirmed_since = None);
         true
     }
 
-    /// Records that `peer` has received this process's heartbeat of `echoed_at`.
-    pub fn record_echo(&mut self, quorums: Quorums, peer: ReplicaId, echoed_at: LocalTime) {
-        self.connections.entry(peer).and_modify(|connection| connection.echoed_at = echoed_at);
-        let confirmed = self.connections.values().filter(|it| it.unconfirmed_since.is_none());
-        let mut echo_times: Vec<_> = confirmed.map(|connection| connection.echoed_at).collect();
-        echo_times.sort_unstable();
-        let Some(continuous_until) = echo_times.into_iter().nth_back(quorums.max_faults()) else {
-            return;
-        };
-        for connection in self.connections.values_mut() {
-            connection.unconfirmed_since.take_if(|opened_at| *opened_at < continuous_until);
-        }
+    fn iter_confirmed(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.values().filter(|connection| connection.unconfirmed_since.is_none())
     }
 }

@@ -73,7 +73,12 @@ impl RecoveryMonitor {
     /// Later nonces derive from `nonce_seed`, since a process that was rolled back would repeat its own.
     pub fn record_connection(&mut self, context: &Context, peer: ReplicaId, nonce_seed: u128) {
         self.nonce_seed = nonce_seed;
-        if self.continuity.record_connection(context.quorums, peer, context.now) {
+        self.continuity.record_connection(peer, context.now);
+        self.check_continuity(context);
+    }
+
+    fn check_continuity(&mut self, context: &Context) {
+        if self.continuity.detect_rollback(context) {
             self.restart_recovery();
         }
     }
@@ -82,8 +87,9 @@ impl RecoveryMonitor {
         let echoed_at = LocalTime(heartbeat.echo_us);
         // A later time is that of another process.
         if echoed_at <= context.now {
-            self.continuity.record_echo(context.quorums, peer, echoed_at);
+            self.continuity.record_echo(context, peer, echoed_at);
         }
+        self.check_continuity(context);
     }
 
     /// Returns this replica's nonce, unless an applied block has had it.
@@ -224,6 +230,15 @@ mod tests {
             replica.receive_echoes_of(snapshot_at, peer + 1..10);
             replica.receive_echoes_of(LocalTime(u64::MAX), peer + 1..10);
         }
+        assert_eq!(replica.monitor.get_start_height(), None);
+    }
+
+    #[test]
+    fn one_new_connection_restarts_the_recovery_once_the_older_ones_are_silent() {
+        let mut replica = ConnectedReplica::new();
+        replica.connect_peer(1, 2);
+        replica.context.now = replica.context.now + replica.context.config.tuning.suspicion_silence;
+        replica.receive_echoes(1..5);
         assert_eq!(replica.monitor.get_start_height(), None);
     }
 

@@ -1,7 +1,9 @@
 //! A small service whose replies and writes depend on everything that an execution can see.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_service::{Context, ObjectView, Service};
+use selex_service::{Context, ObjectView, RetentionTable, Service};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{
     Access, AccessMode, Caller, Digest, ObjectId, Plan, Revision, Task, decode, encode,
@@ -68,6 +70,15 @@ pub(crate) fn get_cpu_us(task: &Task) -> u32 {
     operation.cost_us + operation.undeclared_cost_us
 }
 
+/// Inserts a longest value under `key`, with the path that the plan names for `table`.
+fn insert_entry(context: &Context, table: &mut ObjectView, key: Digest) -> Result<(), String> {
+    let mut key = Digest::of_value("selex simulation entry", &(key, table.id()));
+    key.0[8..11].copy_from_slice(&table.id().0.to_be_bytes()[5..]);
+    let (value, retention) = ([1; RetentionTable::MAX_VALUE_BYTES], Duration::from_hours(1));
+    RetentionTable::insert_value(table, key, &value, context.running_time, retention)
+        .map_err(|_| format!("table {} is full", table.id()))
+}
+
 pub(crate) struct DigestService;
 
 impl Service for DigestService {
@@ -109,7 +120,9 @@ impl Service for DigestService {
         let visible = (context.sequence, context.time, context.caller, payload, inputs);
         let digest = Digest::of_value("selex simulation", &visible).0;
         for (object, access) in objects.iter_mut().zip(&operation.accesses) {
-            if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
+            if access.is_write() && access.object.is_table_node() {
+                insert_entry(context, object, Digest(digest))?;
+            } else if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
                 let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
                 object.resize(byte_count.max(digest.len()));
                 let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));

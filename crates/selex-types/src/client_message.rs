@@ -99,7 +99,7 @@ pub enum Refusal {
     /// The client has used up its share of the records that no archiver has fetched.
     ArchiverBehind,
     /// Like `Overloaded`, but the limit does not concern the client's other requests: the request
-    /// names a hot object, or the service forbids it.
+    /// names a hot object or a table without space, or the service forbids it.
     Throttled,
 }
 

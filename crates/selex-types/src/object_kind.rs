@@ -176,6 +176,11 @@ impl ObjectId {
         self.is_table_node() && self.get_root_node().0 & NODE_INDEX_MASK == KEY_INDEX_ROOT
     }
 
+    /// Returns whether the object is a node of a [`Self::table`].
+    pub const fn is_object_table_node(self) -> bool {
+        self.is_table_node() && !self.is_key_index_node()
+    }
+
     /// Returns the size from which this table node is full, so that new entries go to its children.
     pub const fn get_full_node_bytes(self) -> usize {
         if self.is_key_index_node() { KEY_INDEX_NODE_BYTES } else { TABLE_NODE_BYTES }

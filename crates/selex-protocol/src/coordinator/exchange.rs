@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use selex_types::{
-    AbortVote, ClientId, ClientTable, ControlState, Digest, Height, PeerMessage, Position,
-    PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot, StageHistograms,
-    StartNonce,
+    AbortVote, ClientId, ClientTable, ControlState, Digest, Height, ObjectId, PeerMessage,
+    Position, PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot,
+    StageHistograms, StartNonce,
 };
 
 use super::admission::PendingCall;
@@ -113,8 +113,18 @@ pub(crate) struct Progress {
     pub height: Height,
     /// Requests that no longer count as unfinished work. One may be repeated.
     pub finished: Vec<Sequence>,
+    /// The full nodes of objects' tables that those requests have changed.
+    pub full_node_sizes: Vec<NodeSize>,
     pub execution_costs: Vec<ExecutionCost>,
     pub load_corrections_us: Vec<i32>,
+}
+
+/// The certified size of a table node after request `sequence`, rounded down to its size class.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NodeSize {
+    pub node: ObjectId,
+    pub sequence: Sequence,
+    pub byte_count: usize,
 }
 
 /// What this replica's execution of a request cost, beside its charge.

@@ -32,6 +32,7 @@ mod slow_ordering;
 mod slow_replicas;
 mod stalls;
 mod standbys;
+mod table_space;
 mod workers;
 
 use std::time::Duration;

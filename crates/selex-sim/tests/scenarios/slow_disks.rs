@@ -28,7 +28,7 @@ fn create_sized_options(disk: DiskSpeed) -> Options {
     }
 }
 
-fn set_disk_speeds(cluster: &mut Cluster, replicas: ReplicaSet, speed: DiskSpeed) {
+pub(crate) fn set_disk_speeds(cluster: &mut Cluster, replicas: ReplicaSet, speed: DiskSpeed) {
     for replica in replicas.iter() {
         for worker in cluster.get_workers(replica) {
             cluster.set_disk_speed(replica, worker, speed);

@@ -227,7 +227,8 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
     );
 }
 
-/// Shows journal/quota-2-source-fills-a-shared-table.md.
+/// Shows the open part of journal/quota-2-source-fills-a-shared-table.md. Like a faulty leader, the
+/// fixture orders requests without admission.
 #[test]
 #[should_panic(expected = "portfolio 3 has no space")]
 fn trade_source_cannot_fail_another_firms_trade_while_tables_cannot_grow() {

@@ -12,11 +12,13 @@ use selex_types::{ClientId, Digest, ObjectId, Plan, Sequence, prefetch};
 
 use super::PlannedRequest;
 use super::chains::{Chains, Link, get_chain_object};
+use super::table_space::TableSpace;
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::{HashMap, RandomHashMap};
 
 #[derive(Default)]
 pub(super) struct Backlog {
+    pub tables: TableSpace,
     /// The requests of the unapplied blocks, in order.
     proposed: VecDeque<Item>,
     /// How often each digest is among them, by a keyed hash, which keeps the table in the CPU cache.
@@ -104,6 +106,7 @@ impl Backlog {
         for object in request.plan.iter_writes().filter(|_| !is_normal) {
             *self.low_write_counts.entry(get_chain_object(object)).or_default() += 1;
         }
+        self.tables.add_writes(&request.plan);
         let digest_hash = self.hash_digest(request.digest);
         *self.proposed_counts.entry(digest_hash).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
@@ -169,6 +172,7 @@ impl Backlog {
         let covered: Vec<_> =
             self.ordered.keys().copied().filter(|&sequence| sequence <= last).collect();
         self.finish_requests(&covered);
+        self.tables.discard_sizes_through(last);
     }
 
     fn subtract_item(&mut self, item: Item) {
@@ -179,6 +183,7 @@ impl Backlog {
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);
         if let Some(link) = link {
             self.chains.finish_write(&request.plan, link);
+            self.tables.remove_writes(&request.plan);
             for object in request.plan.iter_writes().filter(|_| !is_normal) {
                 subtract_from_entry(&mut self.low_write_counts, get_chain_object(object), 1);
             }

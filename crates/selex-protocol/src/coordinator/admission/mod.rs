@@ -5,7 +5,7 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
-//! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `pacing` |
+//! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
 mod backlog;
@@ -22,6 +22,7 @@ mod proposing;
 mod recent_reads;
 mod requests;
 mod shedding;
+mod table_space;
 mod timers;
 mod verification;
 mod voting;
@@ -155,6 +156,7 @@ impl Admission {
 
     pub fn record_progress(&mut self, context: &Context, progress: &Progress) {
         self.backlog.finish_requests(&progress.finished);
+        progress.full_node_sizes.iter().for_each(|&size| self.backlog.tables.record_size(size));
         for &ExecutionCost { client, declared_us, measured_us } in &progress.execution_costs {
             self.costs.record_execution(client, declared_us, measured_us, context.now);
         }

@@ -77,7 +77,8 @@ enum State {
 
 /// A proposer's decision on one pooled request.
 pub(super) enum Visit {
-    /// It is in an unapplied block or has expired. It is not visited again until it is restored.
+    /// It is in an unapplied block, has expired or needs a checkpoint. It is not visited again until
+    /// it is restored.
     Withdraw,
     /// It waits for this object, and its client's other requests pass it.
     WaitFor(ObjectId),

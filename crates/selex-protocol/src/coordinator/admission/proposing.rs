@@ -156,7 +156,11 @@ impl Admission {
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
-            if backlog.is_proposed(request.digest) || request.get_deadline() < block_time {
+            // A wait for a checkpoint would block the request's lane. Its next attempt restores it.
+            if backlog.is_proposed(request.digest)
+                || request.get_deadline() < block_time
+                || backlog.tables.needs_checkpoint(context, &request.plan)
+            {
                 return Visit::Withdraw;
             }
             let is_overdue = pooled.is_urgent()
@@ -186,6 +190,11 @@ impl Admission {
             let may_join_full_chain = demand.class == Class::Low
                 && is_overdue
                 && !backlog.has_low_priority_write(&request.plan);
+            if let Some(table) =
+                backlog.tables.find_blocking_table(context, &request.plan, may_join_full_chain)
+            {
+                return Visit::WaitFor(table);
+            }
             let chain_limit_us = match demand.class {
                 Class::Normal
                     if is_heavy && backlog.get_normal_time_ns() >= heavy_limit.time_ns =>

@@ -91,6 +91,9 @@ impl Admission {
         if is_over_history_share(context, record, request) {
             return Some(Refusal::ArchiverBehind);
         }
+        if self.backlog.tables.needs_checkpoint(context, &request.plan) {
+            return Some(Refusal::Throttled);
+        }
         let demand = self.compute_demand(context, record, request);
         let remaining = request
             .get_deadline()

@@ -52,13 +52,23 @@ impl ReplicatedState {
         let accesses = requests.iter().flat_map(|request| &request.plan.accesses);
         let mut nodes: Vec<_> = (accesses.map(|access| access.object))
             .filter(|object| object.is_deepest_node())
-            .filter_map(|table| find_last_node(table, |node| self.contains_object(node)))
-            .filter(|&node| get_byte_count(&self.base, node) >= node.get_full_node_bytes())
-            .filter(|&node| common_checkpoint.is_some_and(|common| is_nearly_full(common, node)))
+            .filter_map(|table| self.find_last_node(table))
+            .filter(|&node| self.may_declare_full(node, common_checkpoint))
             .collect();
         nodes.sort_unstable();
         nodes.dedup();
         nodes
+    }
+
+    /// Returns the last node that exists on the path to `table`.
+    pub fn find_last_node(&self, table: ObjectId) -> Option<ObjectId> {
+        find_last_node(table, |node| self.contains_object(node))
+    }
+
+    /// Returns whether [`Self::list_full_nodes`] lists `node` for a request whose path ends there.
+    pub fn may_declare_full(&self, node: ObjectId, common_checkpoint: Option<&Snapshot>) -> bool {
+        get_byte_count(&self.base, node) >= node.get_full_node_bytes()
+            && common_checkpoint.is_some_and(|common| is_nearly_full(common, node))
     }
 
     /// Returns whether a correct proposer, whose stable checkpoint may be newer, can find `node` full.

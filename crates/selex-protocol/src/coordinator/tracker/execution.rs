@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::admission::PlannedRequest;
-use crate::coordinator::exchange::ExecutionCost;
+use crate::coordinator::exchange::{ExecutionCost, NodeSize};
 use crate::coordinator::{Context, Outbox};
 
 impl StoredRequest {
@@ -22,7 +22,17 @@ impl StoredRequest {
         let is_full = context.config.parameters.execution == ExecutionMode::Full;
         if self.tally.is_certified() && !(is_full && self.is_running()) {
             outbox.progress.finished.push(self.sequence);
+            outbox.progress.full_node_sizes.extend(self.iter_full_node_sizes());
         }
+    }
+
+    fn iter_full_node_sizes(&self) -> impl Iterator<Item = NodeSize> {
+        let outcome = self.tally.get_trusted().expect("a certified outcome is trusted");
+        outcome.iter_sizes(&self.request.plan).filter_map(|(node, size_class)| {
+            let byte_count = size_class.get_byte_count() as usize;
+            (node.is_object_table_node() && byte_count >= node.get_full_node_bytes())
+                .then_some(NodeSize { node, sequence: self.sequence, byte_count })
+        })
     }
 }
 

@@ -50,6 +50,11 @@ pub enum CertifiedResult {
 }
 
 impl LossEvidence {
+    /// Returns whether a search of the voter has found no copy of the input that it names.
+    pub fn is_loss_known(self) -> bool {
+        !matches!(self, Self::Answered | Self::Suspended)
+    }
+
     /// Returns whether the voter promises to count no receipt while its vote is valid.
     pub fn needs_promise(self) -> bool {
         !matches!(self, Self::Unexecuted | Self::Answered | Self::Suspended)

@@ -7,6 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AbortEvidence, CertifiedResult, Failure, LossEvidence, ObjectId, Outcome};
 
+/// The input that a block's votes name for [`Failure::ObjectLost`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum VotedInput {
+    /// A correct voter has lost it. The failure names it even if a copy has returned.
+    Confirmed(ObjectId),
+    /// The failure names it only if the worker has all inputs.
+    Fallback(ObjectId),
+}
+
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TaskMode {
@@ -19,9 +28,11 @@ pub enum TaskMode {
     Retry,
     /// Produce this outcome without a call of the service.
     Fail(Box<Failure>),
-    /// Like `Fail` with [`Failure::ObjectLost`], although up to f replicas may have had a result. It
+    /// Like `Fail` with [`Failure::ObjectLost`].
+    FailForLoss(VotedInput),
+    /// Like `FailForLoss`, although up to f replicas may have had a result. It
     /// gives [`Failure::OutcomeLost`] instead if every object of the service that it writes is lost.
-    FailOrLose(ObjectId),
+    FailOrLose(VotedInput),
     /// Like `Fail` with [`Failure::ObjectLost`]. These inputs, at least one, count as lost even if the
     /// worker has a copy, so that the outcome does not depend on where copies have returned.
     FailWithout(Box<[ObjectId]>),
@@ -149,6 +160,7 @@ impl AttemptHistory {
             TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
             TaskMode::Fail(_)
+            | TaskMode::FailForLoss(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)
@@ -166,6 +178,7 @@ impl AttemptHistory {
             TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
             TaskMode::Fail(_)
+            | TaskMode::FailForLoss(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)

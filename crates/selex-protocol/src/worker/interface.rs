@@ -7,7 +7,7 @@ use selex_service::{
 use selex_types::{
     BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry,
     ObjectId, ObjectPatch, ObjectVersion, Outcome, Revision, Sequence, SizeClass, SizeClasses,
-    Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
+    Task, TaskMode, VotedInput, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 use crate::outcome_checksum::compute_checksum;
@@ -194,21 +194,24 @@ impl Execution {
         let failure = match &self.task.mode {
             TaskMode::Fail(failure) => match **failure {
                 Failure::OutcomeLost => return self.lose_outputs(service, &context),
-                // Replicas learn of losses in different orders, but each knows them all by now.
-                Failure::ObjectLost(_) if !self.lost_inputs.is_empty() => {
-                    find_loss_failure(&context, lost_objects)
-                }
                 // A lost table may have the key's first outcome, which an abort must not contradict.
                 Failure::Aborted if self.may_lack_key(service, &context) => {
                     find_loss_failure(&context, lost_objects)
                 }
                 _ => Some(Failure::clone(failure)),
             },
-            &TaskMode::FailOrLose(object) => {
-                find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
-            }
-            TaskMode::FailWithout(_) => {
-                Some(find_loss_failure(&context, lost_objects).expect("the mode names an input"))
+            // Copies can return, so the inputs that the block names precede `lost_objects`.
+            TaskMode::FailForLoss(input) | TaskMode::FailOrLose(input) => match *input {
+                VotedInput::Confirmed(object) => {
+                    find_loss_failure(&context, std::iter::once(object).chain(lost_objects))
+                }
+                VotedInput::Fallback(object) => {
+                    find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
+                }
+            },
+            TaskMode::FailWithout(omitted) => {
+                let objects = omitted.iter().copied().chain(lost_objects);
+                Some(find_loss_failure(&context, objects).expect("the mode names an input"))
             }
             &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)

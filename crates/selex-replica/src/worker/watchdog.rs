@@ -52,6 +52,7 @@ impl ExecutionGuard {
     pub fn run_task<T>(&self, task: &Task, attempt: Attempt, run: impl FnOnce() -> T) -> T {
         let is_first = match task.mode {
             TaskMode::Fail(_)
+            | TaskMode::FailForLoss(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::FailWithout(_)
             | TaskMode::Recover(_)

@@ -408,11 +408,12 @@ impl Oracle {
             let stated_failure =
                 stated_failure.filter(|&failure| is_uncertain || *failure != Failure::OutcomeLost);
             let stated_digests = record.and_then(|record| record.write_digests.as_deref());
+            let inputs = Vec::from_iter(task.plan.accesses.iter().map(|access| access.object));
             let outcome = self.model.execute_task(
                 task,
                 stated_failure,
                 stated_digests.unwrap_or_default(),
-                &self.returns.get_returned_objects(self.modeled_sequence),
+                &self.returns.get_rejection(self.modeled_sequence, &inputs),
             );
             self.record_outcome(self.modeled_sequence, &outcome);
         }

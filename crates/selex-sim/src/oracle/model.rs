@@ -11,6 +11,7 @@ use selex_types::{
     Task, TaskInput,
 };
 
+use super::returns::OrderedRejection;
 use crate::service::DigestService;
 
 pub(crate) struct Model {
@@ -41,13 +42,12 @@ impl Model {
     /// Executes the next task on the latest versions, which must be the ones that it names.
     /// `stated_failure` tells whether the replicas gave an outcome without a call of the service.
     /// `stated_digests` tell whether they recovered it without a lost key index.
-    /// A rejection need not name one of `returned_objects`.
     pub fn execute_task(
         &mut self,
         task: &Task,
         stated_failure: Option<&Failure>,
         stated_digests: &[Digest],
-        returned_objects: &BTreeSet<ObjectId>,
+        rejection: &OrderedRejection,
     ) -> Outcome {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
@@ -90,9 +90,11 @@ impl Model {
         }
         let objects = plan.accesses.iter().map(|access| access.object);
         let lost = objects.filter(|object| self.lost_objects.contains(object));
-        let loss_failure = find_loss_failure(&context, lost.clone());
-        let remaining_failure =
-            find_loss_failure(&context, lost.filter(|object| !returned_objects.contains(object)));
+        let named = rejection.named_objects.iter().copied();
+        let named = named.filter(|object| self.lost_objects.contains(object));
+        let loss_failure = find_loss_failure(&context, named.clone().chain(lost.clone()));
+        let remaining = lost.filter(|object| !rejection.returned_objects.contains(object));
+        let remaining_failure = find_loss_failure(&context, named.chain(remaining));
         let may_lack_input = loss_failure.is_some()
             || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
         let imposed_failure = stated_failure.filter(|&failure| match failure {

@@ -1,19 +1,61 @@
-//! Which lost objects had returned, by the final blocks, when a block rejected a request.
+//! Which lost objects a rejection names, according to the final blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
-    AbortVote, NoResultCause, ObjectId, ObjectStatement, OrderedLosses, Position, Quorums,
-    ReplicaSet, Sequence,
+    AbortVote, LossEvidence, NoResultCause, ObjectId, ObjectStatement, OrderedLosses, Position,
+    Quorums, ReplicaId, ReplicaSet, Sequence,
 };
+
+/// What the block that has rejected a request determines about its failure.
+#[derive(Default)]
+pub(crate) struct OrderedRejection {
+    /// The failure prefers these inputs to other lost ones.
+    pub named_objects: Vec<ObjectId>,
+    /// The failure need not name one of these.
+    pub returned_objects: BTreeSet<ObjectId>,
+}
+
+/// One block's statements about a request, and the fields of [`OrderedReturns`] after that block.
+struct BlockVotes {
+    statements: Vec<(ReplicaId, ObjectId, LossEvidence)>,
+    losses: OrderedLosses,
+    returned_objects: BTreeSet<ObjectId>,
+    quorums: Quorums,
+}
+
+impl BlockVotes {
+    fn find_rejection(&self, sequence: Sequence, inputs: &[ObjectId]) -> Option<OrderedRejection> {
+        let count_voters = |is_selected: &dyn Fn(ObjectId, LossEvidence) -> bool| {
+            let selected = (self.statements.iter()).filter(|(_, object, evidence)| {
+                inputs.contains(object) && is_selected(*object, *evidence)
+            });
+            ReplicaSet::from_iter(selected.map(|statement| statement.0)).len()
+        };
+        let mut named_objects = inputs.to_vec();
+        named_objects.retain(|&object| self.losses.suspends_request(object, sequence));
+        let has_quorum = if named_objects.is_empty() {
+            let confirmed = inputs.iter().filter(|&&input| {
+                count_voters(&|object, evidence| object == input && evidence.is_loss_known())
+                    >= self.quorums.weak()
+            });
+            named_objects.extend(confirmed.min_by_key(|&&input| (!input.is_key_table(), input)));
+            count_voters(&|_, evidence| evidence != LossEvidence::Suspended)
+                == self.quorums.all().len()
+        } else {
+            count_voters(&|_, _| true) >= self.quorums.weak()
+        };
+        let returned_objects = self.returned_objects.clone();
+        has_quorum.then_some(OrderedRejection { named_objects, returned_objects })
+    }
+}
 
 #[derive(Default)]
 pub(super) struct OrderedReturns {
     losses: OrderedLosses,
     /// The objects whose listings a block has removed since their last loss.
     returned_objects: BTreeSet<ObjectId>,
-    /// `returned_objects` at the first block with a quorum for each request's lost input.
-    by_request: BTreeMap<Sequence, BTreeSet<ObjectId>>,
+    by_request: BTreeMap<Sequence, Vec<BlockVotes>>,
 }
 
 impl OrderedReturns {
@@ -30,25 +72,24 @@ impl OrderedReturns {
                 ObjectStatement::Returned(object, _) => self.returned_objects.insert(object),
             };
         }
-        let mut tallies = BTreeMap::<Sequence, (ReplicaSet, bool)>::new();
+        let mut statements = BTreeMap::<Sequence, Vec<_>>::new();
         for vote in votes {
             for &(sequence, cause) in &vote.statements {
-                let NoResultCause::InputLost(object, _) = cause else { continue };
-                let (voters, is_suspended) = tallies.entry(sequence).or_default();
-                voters.insert(vote.voter);
-                *is_suspended |= self.losses.suspends_request(object, sequence);
+                let NoResultCause::InputLost(object, evidence) = cause else { continue };
+                statements.entry(sequence).or_default().push((vote.voter, object, evidence));
             }
         }
-        for (sequence, (voters, is_suspended)) in tallies {
-            if voters == quorums.all() || (is_suspended && voters.len() >= quorums.weak()) {
-                self.by_request.entry(sequence).or_insert_with(|| self.returned_objects.clone());
-            }
+        for (sequence, statements) in statements {
+            let (losses, returned_objects) = (self.losses.clone(), self.returned_objects.clone());
+            let block = BlockVotes { statements, losses, returned_objects, quorums };
+            self.by_request.entry(sequence).or_default().push(block);
         }
     }
 
-    /// Returns the lost objects that the rejection of the request `sequence` need not name.
-    pub fn get_returned_objects(&self, sequence: Sequence) -> BTreeSet<ObjectId> {
-        self.by_request.get(&sequence).cloned().unwrap_or_default()
+    /// Evaluates the first block with a quorum for the request `sequence`, which has `inputs`.
+    pub fn get_rejection(&self, sequence: Sequence, inputs: &[ObjectId]) -> OrderedRejection {
+        let mut blocks = self.by_request.get(&sequence).into_iter().flatten();
+        blocks.find_map(|block| block.find_rejection(sequence, inputs)).unwrap_or_default()
     }
 }
 
@@ -62,12 +103,14 @@ mod tests {
     fn only_a_rejection_after_the_ordered_return_may_omit_the_object() {
         let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
         let cause = NoResultCause::InputLost(object, LossEvidence::Suspended);
+        // Statements with `Suspended` do not count after the return.
+        let unanswered = NoResultCause::InputLost(object, LossEvidence::Unanswered);
         let mut returns = OrderedReturns::default();
         for (height, sequence, object_statements, statements) in [
             (1, 0, vec![ObjectStatement::Lost(object)], vec![]),
             (2, 2, vec![], vec![(Sequence(1), cause)]),
             (3, 2, vec![ObjectStatement::Returned(object, Height(1))], vec![]),
-            (4, 2, vec![], vec![(Sequence(1), cause), (Sequence(2), cause)]),
+            (4, 2, vec![], vec![(Sequence(1), unanswered), (Sequence(2), unanswered)]),
         ] {
             let votes = Vec::from_iter(quorums.all().iter().map(|voter| AbortVote {
                 object_statements: object_statements.clone(),
@@ -78,7 +121,7 @@ mod tests {
                 Position { height, sequence, block_digest: Digest::ZERO, time: Timestamp(0) };
             returns.apply_votes(quorums, position, &votes);
         }
-        assert_eq!(returns.get_returned_objects(Sequence(1)), BTreeSet::new());
-        assert_eq!(returns.get_returned_objects(Sequence(2)), [object].into());
+        assert_eq!(returns.get_rejection(Sequence(1), &[object]).returned_objects, BTreeSet::new());
+        assert_eq!(returns.get_rejection(Sequence(2), &[object]).returned_objects, [object].into());
     }
 }

@@ -75,15 +75,9 @@ fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
 
 /// See journal/returns-3-rejection-names-another-object.md.
 #[test]
-#[should_panic(expected = "Err(ObjectLost(ObjectId(7))) and Err(ObjectLost(ObjectId(8)))")]
-fn rejection_from_before_a_listing_names_the_same_object_after_its_return() {
-    let (mut cluster, lost) = (start_cluster_after_checkpoint(10_000), [OBJECT, ObjectId(8)]);
-    cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
-    lost.into_iter().for_each(|object| cluster.lose_object(object));
-    cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, lost)).unwrap_err();
-    cluster.get_replicas().iter().for_each(|replica| cluster.restore_object(replica, OBJECT));
-    cut_power(&mut cluster);
-    cluster.wait_for_checkpoint();
+#[should_panic(expected = "))) and Err(ObjectLost(ObjectId(7)))")]
+fn rejection_of_a_suspended_request_names_an_unlisted_key_table_after_its_return() {
+    crate::object_votes::restore_key_table_after_rejection(true);
 }
 
 /// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.

@@ -6,6 +6,7 @@ use selex_sim::{Ending, Operation};
 use selex_types::ObjectStatement::{Lost, Returned};
 use selex_types::{AccessMode, BlockPayload, Failure, LossEvidence, ObjectStatement, PeerMessage};
 
+use crate::aborts::start_cluster_after_checkpoint;
 use crate::lost_outcomes::{OTHER_OBJECT, assert_only_lost, replace_evidence};
 use crate::*;
 
@@ -227,4 +228,70 @@ fn request_waits_for_the_only_replica_that_has_an_accepted_write() {
     assert_eq!(cluster.get_submission(request).get_latency(), None);
     restart_replicas(&mut cluster, stopped, DataLoss::None);
     assert!(cluster.wait_for_answer(request).get_result().is_ok());
+}
+
+fn back_up_and_lose_objects(cluster: &mut Cluster, objects: &[ObjectId]) {
+    cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
+    objects.iter().for_each(|&object| cluster.lose_object(object));
+}
+
+/// The oracle compares the outcomes of the requests that no checkpoint has covered yet.
+fn execute_again_after_return(cluster: &mut Cluster, object: ObjectId) {
+    let stable_sequence = cluster.get_stable_snapshot().position().sequence;
+    assert!(stable_sequence < cluster.get_status(ReplicaId(0)).applied_sequence);
+    cluster.get_replicas().iter().for_each(|replica| cluster.restore_object(replica, object));
+    cut_power(cluster);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn rejection_from_before_a_listing_names_the_same_object_after_its_return() {
+    let lost = [OBJECT, OTHER_OBJECT];
+    for mode in [AccessMode::Read, AccessMode::Write] {
+        for returned in lost {
+            let mut cluster = start_cluster_after_checkpoint(10_000);
+            back_up_and_lose_objects(&mut cluster, &lost);
+            cluster.call_operation(CLIENT, Operation::new(mode, lost)).unwrap_err();
+            execute_again_after_return(&mut cluster, returned);
+        }
+    }
+}
+
+#[test]
+fn rejection_of_a_suspended_request_names_the_same_object_after_an_unlisted_one_returns() {
+    let (mut cluster, lost) = (start_cluster_after_checkpoint(10_000), [OBJECT, OTHER_OBJECT]);
+    back_up_and_lose_objects(&mut cluster, &[OTHER_OBJECT]);
+    cluster.call_operation(CLIENT, Operation::read(OTHER_OBJECT)).unwrap_err();
+    cluster.run_for(SECOND);
+    cluster.lose_object(OBJECT);
+    let result = cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, lost));
+    execute_again_after_return(&mut cluster, OBJECT);
+    assert_eq!(result, Err(Failure::ObjectLost(OTHER_OBJECT)));
+}
+
+/// Loses [`OBJECT`] and its key table, rejects a keyed write, and restores the table.
+pub fn restore_key_table_after_rejection(is_object_listed: bool) {
+    let mut cluster = start_cluster_after_checkpoint(10_000);
+    cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "first");
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    // The restart empties the caches, and the saved checkpoint prevents a rebuild from the log.
+    cluster.run_for(SECOND);
+    cut_power(&mut cluster);
+    cluster.wait_for_checkpoint();
+    let table = ObjectId::table(OBJECT, selex_types::Digest::ZERO).get_root_node();
+    back_up_and_lose_objects(&mut cluster, &[OBJECT]);
+    if is_object_listed {
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        cluster.run_for(SECOND);
+    }
+    cluster.lose_object(table);
+    let request = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "second");
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::ObjectLost(table)));
+    execute_again_after_return(&mut cluster, table);
+}
+
+#[test]
+fn rejection_from_before_a_listing_names_the_key_table_after_its_return() {
+    restore_key_table_after_rejection(false);
 }

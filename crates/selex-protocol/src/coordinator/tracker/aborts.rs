@@ -279,6 +279,7 @@ impl RequestTracker {
                 context.quorums,
                 &Vec::from_iter(losses),
                 stored.is_suspended(context),
+                stored.request.request.body.get_revision(),
             )?;
             Some((sequence, Decision::Loss(decision)))
         };

@@ -16,7 +16,8 @@ use selex_types::LossEvidence::{
 };
 use selex_types::{
     AbortVote, CertifiedResult, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Outcome,
-    Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, TaskMode, Timestamp,
+    Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Revision, Sequence, TaskMode,
+    Timestamp, VotedInput,
 };
 
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
@@ -28,9 +29,9 @@ use crate::coordinator::{Action, Context, Outbox};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LossDecision {
     /// No replica had a result.
-    Reject(ObjectId),
+    Reject(VotedInput),
     /// Only these replicas, which are at most f, may have had one.
-    RejectOrLose(ObjectId, ReplicaSet),
+    RejectOrLose(VotedInput, ReplicaSet),
     Lose,
     /// A correct replica had certified this result, and lacks only the key index.
     Recover(CertifiedResult),
@@ -42,19 +43,23 @@ impl LossDecision {
         quorums: Quorums,
         statements: &[(ReplicaId, ObjectId, LossEvidence)],
         is_suspended: bool,
+        revision: Revision,
     ) -> Option<Self> {
         let find_voters = |selected: &[LossEvidence]| -> ReplicaSet {
             let matching = statements.iter().filter(|statement| selected.contains(&statement.2));
             matching.map(|statement| statement.0).collect()
         };
-        // A worker names the lost inputs itself, so this one matters only if they have all returned.
-        let &(_, object, _) = statements.first()?;
+        // Before this revision, each worker named the first input that it lacked.
+        let input = match find_confirmed_input(quorums, statements) {
+            Some(object) if revision >= Revision::R3 => VotedInput::Confirmed(object),
+            _ => VotedInput::Fallback(statements.first()?.1),
+        };
         let valid = statements.iter().filter(|statement| is_suspended || statement.2 != Suspended);
         let voters = ReplicaSet::from_iter(valid.map(|statement| statement.0));
         // The order shows that no correct replica has executed a suspended request.
         let rejecters = if is_suspended { voters } else { find_voters(&[Unexecuted]) };
         if rejecters.len() >= quorums.weak() {
-            return Some(Self::Reject(object));
+            return Some(Self::Reject(input));
         }
         // With f + 1 results, their receipts certify the request.
         if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
@@ -77,15 +82,15 @@ impl LossDecision {
             return Some(Self::Lose);
         }
         Some(match uncertain.is_empty() {
-            true => Self::Reject(object),
-            false => Self::RejectOrLose(object, uncertain),
+            true => Self::Reject(input),
+            false => Self::RejectOrLose(input, uncertain),
         })
     }
 
     pub fn get_task_mode(self) -> TaskMode {
         match self {
-            Self::Reject(object) => TaskMode::Fail(Box::new(Failure::ObjectLost(object))),
-            Self::RejectOrLose(object, _) => TaskMode::FailOrLose(object),
+            Self::Reject(input) => TaskMode::FailForLoss(input),
+            Self::RejectOrLose(input, _) => TaskMode::FailOrLose(input),
             Self::Lose => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
             Self::Recover(result) => TaskMode::Recover(result),
         }
@@ -109,6 +114,21 @@ impl LossDecision {
             (_, ReceiptContent::Abbreviated(_)) => true,
         }
     }
+}
+
+/// Returns an input that f + 1 voters state to be lost, preferably a key table.
+fn find_confirmed_input(
+    quorums: Quorums,
+    statements: &[(ReplicaId, ObjectId, LossEvidence)],
+) -> Option<ObjectId> {
+    let mut voters = BTreeMap::<_, ReplicaSet>::new();
+    for &(voter, object, evidence) in statements {
+        if evidence.is_loss_known() {
+            voters.entry(object).or_default().insert(voter);
+        }
+    }
+    voters.retain(|_, voters| voters.len() >= quorums.weak());
+    voters.into_keys().min_by_key(|object| !object.is_key_table())
 }
 
 #[derive(Default)]
@@ -203,7 +223,7 @@ impl RequestTracker {
         let create_statement = |(sequence, statements): (Sequence, Vec<_>)| {
             let stored =
                 self.log.get(sequence).filter(|stored| stored.tally.get_trusted().is_some())?;
-            let is_waiting = |&(_, cause): &_| matches!(cause, NoResultCause::InputLost(_, evidence) if ![Answered, Suspended].contains(&evidence));
+            let is_waiting = |&(_, cause): &_| matches!(cause, NoResultCause::InputLost(_, evidence) if evidence.is_loss_known());
             let voters: ReplicaSet =
                 statements.into_iter().filter(is_waiting).map(|(voter, _)| voter).collect();
             let object = stored.iter_inputs().next()?.object;
@@ -306,14 +326,31 @@ fn discard_outcome(outbox: &mut Outbox, sequence: Sequence) {
 mod tests {
     use super::*;
 
+    #[test]
+    fn input_is_confirmed_by_f_plus_1_distinct_voters_from_revision_3() {
+        use VotedInput::{Confirmed, Fallback};
+        for (objects, revision, expected) in [
+            ([1, 1, 2, 3, 3], Revision::R3, Confirmed(ObjectId(3))),
+            ([1, 1, 2, 3, 4], Revision::R3, Fallback(ObjectId(1))),
+            ([1, 1, 2, 3, 3], Revision::R2, Fallback(ObjectId(1))),
+        ] {
+            let pairs = [0, 0, 1, 2, 3].map(ReplicaId).into_iter().zip(objects.map(ObjectId));
+            let statements =
+                Vec::from_iter(pairs.map(|(voter, id)| (voter, id, LossEvidence::Unanswered)));
+            let quorums = Quorums { replica_count: 4 };
+            let decision = LossDecision::from_statements(quorums, &statements, false, revision);
+            assert_eq!(decision, Some(LossDecision::Reject(expected)));
+        }
+    }
+
     /// A faulty leader could otherwise delay them, and lose the request's intact objects.
     #[test]
     fn votes_on_a_suspended_request_do_not_count_after_the_removal_of_its_listing() {
         let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
         let voters = quorums.all().iter().zip([ReceiptSeen, Suspended, Suspended, Suspended]);
         let statements = Vec::from_iter(voters.map(|(voter, evidence)| (voter, object, evidence)));
-        let decision = LossDecision::from_statements(quorums, &statements, true);
-        assert_eq!(decision, Some(LossDecision::Reject(object)));
-        assert_eq!(LossDecision::from_statements(quorums, &statements, false), None);
+        let decision = LossDecision::from_statements(quorums, &statements, true, Revision::R3);
+        assert_eq!(decision, Some(LossDecision::Reject(VotedInput::Fallback(object))));
+        assert_eq!(LossDecision::from_statements(quorums, &statements, false, Revision::R3), None);
     }
 }

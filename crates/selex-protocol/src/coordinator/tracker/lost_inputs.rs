@@ -102,9 +102,13 @@ impl RequestTracker {
             if stored.tally.get_trusted().is_some() || stored.execution != Execution::NotStarted {
                 continue;
             }
+            // The failure names a lost key table before any other input.
+            let lost_table =
+                stored.iter_inputs().find(|&key| key.object.is_key_table() && lost.contains(key));
+            let voted_object = lost_table.map_or(input.object, |key| key.object);
             // A chain of such writes would otherwise need one block for each.
             if input.precedes_request {
-                statements.insert(sequence, (input.object, LossEvidence::Unanswered));
+                statements.insert(sequence, (voted_object, LossEvidence::Unanswered));
             }
             if !self.log.are_inputs_certified(stored) {
                 continue;
@@ -116,7 +120,7 @@ impl RequestTracker {
                     && !matches!(evidence, LossEvidence::Certified(_))
                     && !stored.tally.get_senders().is_empty();
                 let evidence = if has_receipt { LossEvidence::ReceiptSeen } else { evidence };
-                statements.insert(sequence, (input.object, evidence));
+                statements.insert(sequence, (voted_object, evidence));
             }
             if evidence.is_none_or(|evidence| evidence == LossEvidence::Unanswered)
                 && stored.request.plan.iter_writes().any(|object| object == input.object)

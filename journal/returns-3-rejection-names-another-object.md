@@ -25,7 +25,7 @@ The task modes of wire 5 change, and no stored format does.
 The oracle derives the expected name from the final blocks, and still requires that the object was lost. Like the replicas, it now ignores `Suspended` votes after a return, so its unit test uses `Unanswered` there.
 
 The random scenario gave two names in 11 of the seeds 0 to 699 before the fix, and in none of 0 to 1999 with it. In seed 1771, requests get no answer for 30 s while one replica is down.
-That is the same without the fix, and was not traced. On real processes, a keyed transfer between two lost portfolios kept its name after a kill and the source's return, in three runs each with and without the fix.
+That is the same without the fix, and was not traced. The bug did not reproduce on real processes: a keyed transfer between two lost portfolios kept its name after a kill and the return of one, in five runs each with and without the fix.
 
 **Open.** The name still depends on the workers in two cases:
 

@@ -70,15 +70,9 @@ pub fn escape_invisible_characters(text: String) -> String {
     escaped
 }
 
-/// Matches control characters, and Unicode's bidirectional, zero-width, separator and tag characters.
+/// Line breaks and tabs are the output's own layout.
 fn is_invisible(character: char) -> bool {
-    match character {
-        '\n' | '\t' => false,
-        '\u{ad}' | '\u{61c}' | '\u{180e}' | '\u{feff}' => true,
-        '\u{200b}'..='\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{206f}' => true,
-        '\u{fff9}'..='\u{fffb}' | '\u{e0000}'..='\u{e007f}' => true,
-        _ => character.is_control(),
-    }
+    selex_types::is_invisible_character(character) && !matches!(character, '\n' | '\t')
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::path::Path;
 
-use common::{Book, format_scenarios, import_directory, import_files};
+use common::{Book, format_scenarios, import_directory, import_export, import_files};
 use selex_margin::{ROLE_FIRM, ROLE_REDUCE_ONLY};
 use selex_types::{ClientId, SecretKey};
 
@@ -259,4 +259,33 @@ fn firms_are_imported_by_name_and_public_key() {
     let result =
         import_files(&[("portfolios.csv", b"portfolio,owner,collateral\n7,2,0\n9,100,0\n")]);
     assert_errors(result, &["owner is \"2\"; the clearing house's clients"]);
+}
+
+#[test]
+fn only_an_export_may_have_a_name_with_an_invisible_end() {
+    let scenarios = format_scenarios(&[("0", "16%"), ("NAME", "5%")]);
+    let grouped_scenarios =
+        format!("note,offset_group,{}", format_scenarios(&[("a,NAME,0", "5%")]));
+    for (file_name, template) in [
+        (
+            "prices.csv",
+            "instrument,price,risk_class,multiplier\n1,250,0,1\n0,100,0,1\nNAME,5,0,1\n",
+        ),
+        ("portfolios.csv", "portfolio,owner,collateral\n9,100,0\n7,100,5\nNAME,100,1\n"),
+        ("portfolios.csv", "portfolio,owner,collateral\n9,X1,0\n7,NAME,5\n"),
+        ("clients.csv", "name,client\nX1,100\nNAME,4711\n"),
+        ("positions.csv", "portfolio,instrument,quantity,trade_id\n7,1,5,X1\n7,1,5,NAME\n"),
+        ("scenarios.csv", &scenarios),
+        ("scenarios.csv", &grouped_scenarios),
+    ] {
+        for (name, expected) in
+            [("\u{feff}X1", "starts with U+FEFF"), ("X1\u{a0}", "ends with U+00A0")]
+        {
+            let text = template.replace("NAME", name);
+            let prices: &[u8] = b"instrument,price,risk_class\n1,250,0\n0,100,0\n";
+            let files = [("prices.csv", prices), (file_name, text.as_bytes())];
+            import_export(1, "", &files).unwrap();
+            assert_errors(import_files(&files), &[expected]);
+        }
+    }
 }

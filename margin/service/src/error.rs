@@ -41,6 +41,13 @@ pub enum MarginError {
          or digit, and have no control character or final space"
     )]
     InvalidName(String),
+    #[error(
+        "{parameter} {position} with U+{code_point:04X}, which is a space or invisible; remove that \
+         character"
+    )]
+    InvisibleNameEnd { parameter: &'static str, position: &'static str, code_point: u32 },
+    #[error("{parameter} starts with U+{code_point:04X}; a name must start with a letter or digit")]
+    InvalidNameStart { parameter: &'static str, code_point: u32 },
     #[error("{parameter} has {byte_count} bytes; the limit is {max_bytes}")]
     NameTooLong { parameter: &'static str, byte_count: usize, max_bytes: usize },
     #[error("currency {0:?} is not a code of three capital letters, such as USD")]

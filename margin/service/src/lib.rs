@@ -18,6 +18,7 @@ mod legacy;
 pub mod limits;
 mod market;
 mod name;
+mod new_name;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod operation;
@@ -46,6 +47,7 @@ pub use market::{
     Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, Settlement, check_instrument_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
+pub use new_name::check_visible_ends;
 pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};

@@ -73,7 +73,8 @@ impl Service for MarginService {
     }
 
     fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {
-        self.authorize_creation(caller, payload, Revision::CURRENT)
+        let result = decode_authorized(caller, payload, Revision::CURRENT);
+        result.map(|_| ()).map_err(|error| error.to_string())
     }
 
     fn authorize_creation(
@@ -82,7 +83,14 @@ impl Service for MarginService {
         payload: &[u8],
         revision: Revision,
     ) -> Result<(), String> {
-        decode_authorized(caller, payload, revision).map(|_| ()).map_err(|error| error.to_string())
+        let result =
+            decode_authorized(caller, payload, revision).and_then(|operation| match operation {
+                Operation::OpenPortfolio { portfolio, .. } => {
+                    portfolio.check_creation("portfolio", revision)
+                }
+                _ => Ok(()),
+            });
+        result.map_err(|error| error.to_string())
     }
 
     fn is_access_denial(&self, caller: Caller, error: &str) -> bool {

@@ -147,6 +147,7 @@ impl Registry {
         if let Some(index) = self.indexes_by_name.get(name) {
             return index.or_else(|| cell.reject("several clients have this name"));
         }
+        cell.check_client_name(name)?;
         if self.has_file {
             return cell.reject_with("it has no row in ", CLIENTS.file_name);
         }
@@ -215,6 +216,7 @@ fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> 
     let is_revoked = is_revoked.parse_flag();
     let public_key = key.parse_optional(parse_public_key);
     let (text, id) = (&*name.parse_text()?, id?);
+    name.check_client_name(text)?;
     if id.is_none() || text.len() > MAX_TEXT_BYTES {
         check_new_name(name, text)?;
     }

@@ -6,7 +6,8 @@ use std::cell::RefCell;
 use std::fmt::Display;
 
 use csv::ByteRecord;
-use selex_margin::{Decimal, MarginError, Name};
+use selex_margin::{Decimal, MarginError, Name, check_visible_ends};
+use selex_types::Revision;
 
 use super::header::Field;
 use super::number::{
@@ -252,6 +253,15 @@ impl<'a> Cell<'a> {
         Some(unescape_text(text))
     }
 
+    /// Checks the cell's `text` as the name of a client.
+    pub fn check_client_name(self, text: &str) -> Option<()> {
+        if self.row.is_export {
+            Some(())
+        } else {
+            self.check_result(check_visible_ends("it", text))
+        }
+    }
+
     /// Undoes a spreadsheet's formatting of a name that is a number, such as `9,001` or `9001.0`.
     #[inline]
     pub fn parse_name(self) -> Option<Name> {
@@ -269,7 +279,11 @@ impl<'a> Cell<'a> {
                 return integer.map(Name::Number).or_else(|| self.reject(cause));
             }
         }
-        self.check_result(text.parse())
+        let name: Name = self.check_result(text.parse())?;
+        if !self.row.is_export {
+            self.check_result(name.check_creation("it", Revision::CURRENT))?;
+        }
+        Some(name)
     }
 }
 

@@ -69,7 +69,8 @@ pub(super) fn execute_operation(
             let compares_floor = is_strict && price_floor.is_some();
             let price_floor = price_floor.unwrap_or(defaults.price_floor);
             let instrument = Instrument { multiplier: *multiplier, price_floor, ..defaults };
-            let status = list_instrument(object, &instrument, compares_floor, max_bytes)?;
+            let status =
+                list_instrument(object, &instrument, compares_floor, max_bytes, context.revision)?;
             Ok(ReplyBody::ListInstrument { status })
         }
         Operation::SetPriceFloor { instrument, price_floor } => {
@@ -225,6 +226,7 @@ fn list_instrument(
     instrument: &Instrument,
     compares_floor: bool,
     max_bytes: usize,
+    revision: Revision,
 ) -> Result<Status, MarginError> {
     let market = MarketView::from_view(object)?;
     if let Ok(index) = market.find_instrument(&instrument.name) {
@@ -236,6 +238,7 @@ fn list_instrument(
                 || listed.price_floor.normalize() == instrument.price_floor.normalize());
         return Ok(if is_same { Status::Unchanged } else { Status::Conflict });
     }
+    instrument.name.check_creation("instrument", revision)?;
     change_sections(object, max_bytes, |sections| sections.add_instrument(instrument))?;
     Ok(Status::Applied)
 }

@@ -130,6 +130,7 @@ impl Execution<'_> {
             if !objects[0].is_empty() {
                 return Err(MarginError::PortfolioExists(portfolio.clone()));
             }
+            portfolio.check_creation("portfolio", self.revision)?;
             let owner = owner.as_ref().map_or(Ok(self.caller.client), convert_owner)?;
             objects[0]
                 .append(&Summary::new(portfolio.clone(), owner, Funds::default(), 0).encode());

@@ -144,6 +144,7 @@ impl Execution<'_> {
                 margin: self.format_margin(&previous),
             });
         }
+        order_id.check_creation("order_id", self.revision)?;
         let is_reduce_only = is_reduce_only(self.caller);
         let may_raise_requirement = is_reduce_only
             && self.revision >= Revision::R3

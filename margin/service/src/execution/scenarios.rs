@@ -40,6 +40,22 @@ fn count_scenarios(class: &RiskClass) -> usize {
     class.shocks.iter().rposition(|&shock| shock != 0).map_or(0, |index| index + 1)
 }
 
+fn check_new_names(
+    classes: &[RiskClass],
+    class: &RiskClass,
+    revision: Revision,
+) -> Result<(), MarginError> {
+    if classes.iter().all(|existing| existing.name != class.name) {
+        class.name.check_creation("risk_class", revision)?;
+    }
+    if let Some(offset_group) = &class.offset_group
+        && classes.iter().all(|existing| existing.offset_group != class.offset_group)
+    {
+        offset_group.check_creation("offset_group", revision)?;
+    }
+    Ok(())
+}
+
 /// A book of release 0.1 has all classes, named by their indexes. A new class replaces the last of
 /// those that has no instrument and, from revision 3 on, no scenarios.
 pub(super) fn set_risk_class(
@@ -48,6 +64,7 @@ pub(super) fn set_risk_class(
     revision: Revision,
 ) -> Result<(), MarginError> {
     let classes = &mut sections.risk_classes;
+    check_new_names(classes, &class, revision)?;
     if let Some(existing) = classes.iter_mut().find(|existing| existing.name == class.name) {
         *existing = class;
     } else if classes.len() < RISK_CLASS_COUNT {

@@ -145,6 +145,7 @@ impl Execution<'_> {
                 margin: self.compute_current_margin(account)?,
             });
         }
+        trade_id.check_creation("trade_id", self.revision)?;
         let Decision { status, mut balance, margin } =
             self.decide_order(account, order, order_id)?;
         if status == Status::Applied {
@@ -180,6 +181,7 @@ impl Execution<'_> {
                 seller_margin: self.compute_current_margin(seller)?,
             });
         }
+        trade_id.check_creation("trade_id", self.revision)?;
         let sides = [(buyer, order, order_ids[0]), (seller, order.reverse(), order_ids[1])];
         let (status, [buyer_margin, seller_margin]) =
             self.book_both_sides(sides, Some(trade_id))?;

@@ -169,3 +169,12 @@ fn notations_have_each_count_of_decimals_and_one_meaning() {
     let expected = canonicalize_payload(&payload);
     assert!(notations.iter().all(|notation| canonicalize_payload(notation) == expected));
 }
+
+#[test]
+fn keyed_repeat_may_have_a_name_that_only_a_released_revision_creates() {
+    let operation = Operation::OpenPortfolio { portfolio: parse("\u{feff}P"), owner: None };
+    for revision in [Revision::R1, Revision::R2] {
+        let (reply, result) = repeat_operation(revision, operation.clone(), operation.clone());
+        assert_eq!(result, Err(Failure::Repeated { sequence: Sequence(1), reply }));
+    }
+}

@@ -13,6 +13,7 @@ mod margins;
 mod market;
 mod migration;
 mod model;
+mod names;
 mod omissions;
 mod release_1;
 mod release_2;

@@ -129,6 +129,10 @@ impl Oracle {
         self.returns.record_lost_object(object);
     }
 
+    pub fn record_restored_object(&mut self, object: ObjectId) {
+        self.returns.record_restored_object(object);
+    }
+
     pub fn record_timeout(&mut self, sequence: Sequence) {
         self.model.timed_out_requests.insert(sequence);
     }

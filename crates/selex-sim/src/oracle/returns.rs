@@ -53,14 +53,21 @@ impl BlockVotes {
 #[derive(Default)]
 pub(super) struct OrderedReturns {
     losses: OrderedLosses,
-    /// The objects whose listings a block has removed since their last loss.
+    /// The objects of which a test has put a copy back since their last loss.
+    restored_objects: BTreeSet<ObjectId>,
+    /// Those of them whose listings a block has removed since then.
     returned_objects: BTreeSet<ObjectId>,
     by_request: BTreeMap<Sequence, Vec<BlockVotes>>,
 }
 
 impl OrderedReturns {
     pub fn record_lost_object(&mut self, object: ObjectId) {
+        self.restored_objects.remove(&object);
         self.returned_objects.remove(&object);
+    }
+
+    pub fn record_restored_object(&mut self, object: ObjectId) {
+        self.restored_objects.insert(object);
     }
 
     /// Applies the valid `votes` of the next block, which ends at `position`.
@@ -69,7 +76,9 @@ impl OrderedReturns {
             self.losses.apply_change(change, position.height, position.sequence);
             match change {
                 ObjectStatement::Lost(object) => self.returned_objects.remove(&object),
-                ObjectStatement::Returned(object, _) => self.returned_objects.insert(object),
+                ObjectStatement::Returned(object, _) => {
+                    self.restored_objects.contains(&object) && self.returned_objects.insert(object)
+                }
             };
         }
         let mut statements = BTreeMap::<Sequence, Vec<_>>::new();
@@ -99,13 +108,16 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn only_a_rejection_after_the_ordered_return_may_omit_the_object() {
-        let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
+    /// Rejects request 1 before the ordered return of `object`, and request 2 after it.
+    fn order_return(object: ObjectId, is_restored: bool) -> OrderedReturns {
+        let quorums = Quorums { replica_count: 4 };
         let cause = NoResultCause::InputLost(object, LossEvidence::Suspended);
         // Statements with `Suspended` do not count after the return.
         let unanswered = NoResultCause::InputLost(object, LossEvidence::Unanswered);
         let mut returns = OrderedReturns::default();
+        if is_restored {
+            returns.record_restored_object(object);
+        }
         for (height, sequence, object_statements, statements) in [
             (1, 0, vec![ObjectStatement::Lost(object)], vec![]),
             (2, 2, vec![], vec![(Sequence(1), cause)]),
@@ -121,6 +133,19 @@ mod tests {
                 Position { height, sequence, block_digest: Digest::ZERO, time: Timestamp(0) };
             returns.apply_votes(quorums, position, &votes);
         }
+        returns
+    }
+
+    #[test]
+    fn return_without_a_restored_copy_excuses_no_rejection() {
+        let rejection = order_return(ObjectId(1), false).get_rejection(Sequence(2), &[ObjectId(1)]);
+        assert_eq!(rejection.returned_objects, BTreeSet::new());
+    }
+
+    #[test]
+    fn only_a_rejection_after_the_ordered_return_may_omit_the_object() {
+        let object = ObjectId(1);
+        let returns = order_return(object, true);
         assert_eq!(returns.get_rejection(Sequence(1), &[object]).returned_objects, BTreeSet::new());
         assert_eq!(returns.get_rejection(Sequence(2), &[object]).returned_objects, [object].into());
     }

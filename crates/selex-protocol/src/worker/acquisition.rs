@@ -328,7 +328,7 @@ impl ObjectFetcher {
             self.send_deferred_request(context, key, source, None);
             return self.handle_miss(context, key, fetch_id);
         };
-        self.sources.get_ranking(is_repair).record_response(source, latency);
+        self.sources.record_response(source, is_repair, latency);
         let is_new_base = matches!(kind, RequestKind::Copy(_))
             || delta.pages.iter().flatten().count() >= MIN_LATE_DELTA_PAGE_COUNT;
         let Some(mut acquisition) = self.take_acquisition(key) else {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-/// A maintainer's acquisitions, and its unwritten bytes, always have this window.
+/// A maintainer's acquisitions, and its unwritten bytes, have this limit in place of a budget.
 pub const MAX_WINDOW_BYTES: usize = 32 << 20;
 
 pub struct Budget {

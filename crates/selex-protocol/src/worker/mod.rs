@@ -17,6 +17,7 @@
 
 mod acquisition;
 mod budget;
+mod fetch_window;
 mod interface;
 mod memory;
 mod outbox;

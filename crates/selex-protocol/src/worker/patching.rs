@@ -74,14 +74,14 @@ impl PatchFetcher {
         let PatchRequest { entry, base, source, sent_at, .. } =
             self.requests.remove(&fetch_id).expect("the request is pending");
         let Some(delta) = delta else { return (entry.key(), None) };
-        let ranking = fetcher.sources_mut().get_ranking(true);
+        let sources = fetcher.sources_mut();
         let patch = ObjectPatch::verify(&base, delta, entry.digest);
         if let Some(patch) = &patch {
-            ranking.record_response(source, context.now.duration_since(sent_at));
+            sources.record_response(source, true, context.now.duration_since(sent_at));
             context.outbox.counters.fetch_count += 1;
             context.outbox.counters.fetched_bytes += patch.count_changed_bytes() as u64;
         } else {
-            ranking.record_invalid_response(source, context.now);
+            sources.get_ranking(true).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
         (entry.key(), patch)

@@ -4,7 +4,8 @@
 //! a presence check. If it is missing, it is patched from an older version, or acquired and written.
 //! One sync completes all jobs whose entries are done.
 //!
-//! The maintainer's lane has a fixed window: it writes changed pages, in proportion to the requests.
+//! The maintainer's lane writes changed pages, in proportion to the requests, so its [`FetchWindow`]
+//! shrinks only on a saturated link.
 //! The others may copy whole objects. They share one budget for fetches and one for writes, in strict
 //! order of priority, and each but the standby's may always have a few entries in flight, so that it
 //! finishes at any speed.
@@ -20,6 +21,7 @@ use selex_types::{
 
 use super::acquisition::ObjectFetcher;
 use super::budget::{Budget, MAX_WINDOW_BYTES};
+use super::fetch_window::{FetchWindow, MAX_ACQUISITION_COUNT, MIN_ACQUISITION_COUNT};
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
 use super::superseded::{JobNumber, SupersededVersions};
@@ -27,9 +29,6 @@ use super::{Context, LoadId, LoadPurpose, Presence, StoreOperation, StoreResult,
 use crate::HashMap;
 
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
-/// The floor and the limit of each lane's concurrent acquisitions.
-const MIN_ACQUISITION_COUNT: usize = 2;
-const MAX_ACQUISITION_COUNT: usize = 512;
 /// A further search gets no answer until it is repeated.
 const MAX_SEARCH_LOAD_COUNT: usize = 256;
 /// How long background fetches may make a request's input wait.
@@ -104,6 +103,7 @@ pub struct Persister {
     /// Indexed by [`PersistPriority`].
     lanes: [Lane; PersistPriority::ALL.len()],
     acquiring: HashMap<ObjectVersion, Vec<Entry>>,
+    maintainer_window: FetchWindow,
     fetch_budget: Budget,
     /// The assumed size of a version that is being acquired.
     mean_bytes: usize,
@@ -126,6 +126,7 @@ impl Persister {
             next_job: JobNumber(0),
             lanes: Default::default(),
             acquiring: HashMap::default(),
+            maintainer_window: FetchWindow::default(),
             fetch_budget: Budget::new(TARGET_FETCH_DELAY),
             mean_bytes: MIN_ENTRY_BYTES,
             repair_bytes_per_second: repair_bytes_per_second.max(1),
@@ -185,7 +186,11 @@ impl Persister {
             return;
         }
         keys.iter().for_each(|&key| self.superseded.record_stable_version(key));
+        let version_count = self.acquiring.len();
         self.finish_superseded_acquisitions(context);
+        if self.acquiring.len() < version_count {
+            self.maintainer_window.record_superseded_acquisition(context.now);
+        }
     }
 
     pub fn prune_versions(&mut self, context: &mut Context, sequence: Sequence) {
@@ -433,6 +438,9 @@ impl Persister {
 
     pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         self.mean_bytes = fetcher.get_mean_bytes().max(MIN_ENTRY_BYTES);
+        let acquiring_count = self.lanes[PersistPriority::Maintainer as usize].acquiring_count;
+        let queueing_delay = fetcher.sources_mut().get_queueing_delay();
+        self.maintainer_window.update_limit(context.now, acquiring_count, queueing_delay);
         while let Some((fetch_id, request)) = self.patch_fetcher.pop_expired(context.now, fetcher) {
             self.handle_patch(request.key, None);
             fetcher.adopt_request(fetch_id, request);
@@ -552,7 +560,7 @@ impl Persister {
     fn can_fetch(&self, priority: PersistPriority) -> bool {
         let count = self.lanes[priority as usize].acquiring_count;
         let has_capacity = if priority == PersistPriority::Maintainer {
-            count * self.mean_bytes < MAX_WINDOW_BYTES
+            count * self.mean_bytes < MAX_WINDOW_BYTES && self.maintainer_window.has_capacity(count)
         } else {
             !self.is_preempted(priority)
                 && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())

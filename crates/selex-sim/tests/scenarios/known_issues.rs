@@ -11,6 +11,13 @@ use crate::slow_ordering::{
 use crate::stalls::expire_watchdogs;
 use crate::*;
 
+/// See journal/record6-1-changed-pages-saturate-a-refill.md.
+#[test]
+#[should_panic(expected = "has incomplete buckets after 150 s")]
+fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
+    crate::repair::refill_small_objects_under_write_load(200_000);
+}
+
 /// See journal/leads-5-new-request-after-start.md.
 #[test]
 #[should_panic(expected = "the intact object gives Err(ObjectLost")]

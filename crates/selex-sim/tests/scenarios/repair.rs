@@ -313,14 +313,24 @@ fn refill_under_write_load(object_count: u64, object_bytes: usize, data_loss: Da
         }
     }
     cluster.resume_replica(replica);
-    let is_refilled = (1..=240).any(|second| {
-        for object in objects.by_ref().take(20) {
+    write_until_refilled(&mut cluster, replica, objects, 20, 240);
+}
+
+fn write_until_refilled(
+    cluster: &mut Cluster,
+    replica: ReplicaId,
+    mut objects: impl Iterator<Item = ObjectId>,
+    writes_per_second: u32,
+    timeout_s: u32,
+) {
+    let is_refilled = (1..=timeout_s).any(|second| {
+        for object in objects.by_ref().take(writes_per_second as usize) {
             cluster.submit_operation(CLIENT, Operation::write(object));
-            cluster.run_for(SECOND / 20);
+            cluster.run_for(SECOND / writes_per_second);
         }
         second >= 10 && cluster.get_status(replica).incomplete_bucket_count == 0
     });
-    assert!(is_refilled, "replica {replica} has incomplete buckets after 240 s");
+    assert!(is_refilled, "replica {replica} has incomplete buckets after {timeout_s} s");
 }
 
 #[test]
@@ -337,4 +347,20 @@ fn refill_finishes_under_write_load_if_one_object_takes_seconds() {
 fn refill_of_an_outdated_disk_finishes_under_write_load() {
     refill_under_write_load(100, 200_000, DataLoss::None);
     refill_under_write_load(12, 1_200_000, DataLoss::None);
+}
+
+/// Wipes a replica under 90 writes of small objects per second, which favor 60 of the 200.
+pub fn refill_small_objects_under_write_load(bytes_per_second: u64) {
+    let options = Options { mean_object_bytes: Some(30_000), object_count: 200, ..Options::new(1) };
+    let (mut cluster, replica) = (Cluster::start(options), ReplicaId(0));
+    cluster.wait_for_checkpoint();
+    cluster.set_link_speed(replica, bytes_per_second);
+    restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+    let objects = (0..).flat_map(|index| [index % 200, index % 60]).map(ObjectId);
+    write_until_refilled(&mut cluster, replica, objects, 90, 150);
+}
+
+#[test]
+fn refill_finishes_if_changed_pages_nearly_fill_the_link() {
+    refill_small_objects_under_write_load(400_000);
 }

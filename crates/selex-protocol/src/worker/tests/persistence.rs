@@ -321,3 +321,30 @@ fn lost_request_for_an_unavailable_copy_does_not_block_a_later_version() {
     }
     assert_eq!(list_persisted_jobs(&harness), [1]);
 }
+
+#[test]
+fn queue_is_bounded_if_versions_change_faster_than_the_link_carries_them() {
+    let mut harness = Harness::new();
+    let list_keys = |version| {
+        Vec::from_iter((0..30).map(|index| create_key((version * 30 + index) % 120, version)))
+    };
+    for version in 1..=90 {
+        harness.send_command(create_job(version, PersistPriority::Maintainer, &list_keys(version)));
+        harness.stabilize(version, &list_keys(version));
+        // The link carries 20 of the 30 versions per second, and any number of markers.
+        for _ in 0..20 {
+            harness.advance_ms(50);
+            while let Some(request) = harness.requests.pop_front() {
+                harness.respond(&request, get_correct_value(&request));
+                if !request.is_marker() {
+                    break;
+                }
+            }
+        }
+        let queued_count = harness.requests.iter().filter(|request| !request.is_marker()).count();
+        assert!(
+            version < 60 || queued_count < 100,
+            "{queued_count} requests are queued after {version} s"
+        );
+    }
+}

@@ -1,0 +1,36 @@
+# record6-1: under keyed writes, changed pages saturated the link of a refill
+
+**Found by** a model tester of the record of requests, on real processes. The fixes of [K27](K27-stalled-repair.md#objects-that-take-seconds) did not end it.
+
+**Symptom.** With 100 portfolios of 50 KB and 37 keyed deposits/s, a wiped replica with a share of 3.8 MB behind 500 KB/s completed no bucket in 305 s.
+
+**Cause.** A congested replica is suspected and executes little, so it fetches every changed page. The maintainer's lane allowed 512 acquisitions, and a superseded one freed its slot while
+its request stayed queued. The link then carried obsolete versions, and repair's two fetches waited behind them.
+
+**Fix.** The lane has a `FetchWindow`. It halves every 1.5 s while the queueing delay exceeds 1.5 s and an acquisition was superseded in the last 10 s. Otherwise it grows by a quarter. An entry that waits for it is superseded without a request.
+
+- The delay is a median over the replicas, so on a fast link a slow or faulty minority cannot shrink the window. Three times the least round trip does not count.
+- Acquisitions are superseded only while checkpoints become stable without this worker. If they need it, the window grows again.
+- Inputs of tasks do not pass through the window. No timeout, choice of source or verification has changed.
+
+| Real processes, the tester's script, sampled every 8 s | Before | After |
+|---|---|---|
+| Keyed deposits, 500 KB/s | 31 of 31 buckets incomplete after 153 s and 121 s | 16 s, three times |
+| Trades, 500 KB/s | 56 s | 24 s, twice |
+| Keyed, 350 KB/s | not run | 57 s |
+| Keyed, 250 KB/s, with load for at most 60 s | 89 s | 57 s |
+| Keyed, 250 KB/s | not run | 1 to 29 buckets incomplete from 32 s to the end at 121 s |
+| Keyed, five times the state and the link, about 150 calls/s | not run | 24 s |
+| Both, 100 MB/s, about 140 calls/s | not run | 8 s |
+| Keyed, one replica stopped, all links at 500 KB/s | checkpoints 1 s old | the same |
+
+**Rejected.** A window that followed only the latency gave the same times (16 s keyed, 24 and 32 s with trades), but would stay at its floor on a link with a long round trip.
+
+**Cost.** After congestion, a full window needs about 3 s on a fast link to grow from 2 to 512. If checkpoints come to need the worker while the delay stays high, it needs up to 50 s.
+
+**What remains.** If changed pages alone fill the link, the queue is bounded, but buckets lag by more than one checkpoint and count as incomplete. Only executing would need fewer bytes, and a suspected replica gets few tasks.
+`store_base` still discards a late copy of a version that is not superseded. That costs one more fetch of the object, and was not needed for these results.
+
+**Tests.** `queue_is_bounded_if_versions_change_faster_than_the_link_carries_them` has 933 queued requests after 60 s without the fix, and at most 28 from then on with it. `refill_finishes_if_changed_pages_nearly_fill_the_link`
+takes 20 to 100 s for four seeds, none of which finishes in 150 s without the fix. `window_is_small_only_while_queued_acquisitions_are_superseded` and `neither_one_slow_replica_nor_a_long_round_trip_counts_as_a_queue` cover
+the conditions. `refill_finishes_if_pages_change_faster_than_the_link_carries_them` is the expected failure.

@@ -4,7 +4,8 @@
 
 **Symptom.** After 30 s of waiting, replica 4 still stores one superseded version. That costs disk space only.
 
-**Cause.** `store_base` wrote that version, and the seed passes without its writes. Why no prune deletes it is not diagnosed. `is_usable_base` does not check that the worker holds the bucket, and
-forgets releases once no job is open.
+**Cause.** `store_base` wrote a late response into a bucket that the worker had already released, so no later release deleted it. Seed 39006285 showed the same.
 
-**Open.** The seed shows it. It has no test, since any change of timing changes a seed's run.
+**Fix.** A base is stored only if its bucket has had a persist job since its last release. Remembering only the releases failed, since these versions were newer than their sequence numbers.
+
+**Test.** Both seeds failed without the fix, and pass with it. `base_is_usable_only_between_a_job_and_a_release_of_its_bucket` tests the rule alone.

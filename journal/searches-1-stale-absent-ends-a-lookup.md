@@ -1,9 +1,12 @@
 # searches-1: objects stay lost after intact stores are put back
 
-**Open.** Found by a model tester of the loss detector's searches. It needs more than f faults.
+Found by a model tester of the loss detector's searches. It needs more than f faults.
 
 **Symptom.** With separate workers, intact stores from before a failed write are put back right after the first rejection. Up to 26 of 40 objects keep failing with `ObjectLost` until a restart. No value was wrong.
 
 **Cause, by reading.** A peer's query starts a lookup with `accepts_older_version = false`. The stable checkpoint changes, and a new lookup starts with `true`. The first lookup's `WorkerEvent::Absent` names only the version, so it ends the second, and the object enters `ListedObjects::absent`.
 
-**Proposed fix.** `Absent` and `Present` repeat their `VersionSearch`, and the coordinator ignores an answer to a different search. There is no test yet.
+**Fix.** `Absent` repeats its `VersionSearch`, and the coordinator ignores an answer to a different search. That changes a worker's message in wire 5.
+`Present` still names only the version; one run with 600 damaged copies showed no false return.
+
+**Test.** `answer_to_an_earlier_search_does_not_end_one_that_accepts_older_versions` failed without the fix. The tester's script and its control pass.

@@ -323,7 +323,7 @@ pub enum WorkerEvent {
     /// The durations of the worker's steps since the previous such event.
     StepDurations(Box<crate::DurationHistogram>),
     /// The version of a [`WorkerCommand::FindVersion`] is neither in memory nor on disk.
-    Absent(ObjectVersion),
+    Absent(VersionSearch),
     /// The worker has a verified copy of it.
     Present(ObjectVersion),
     /// Every stored version has been verified in the last `duration_us`, after the request of this

@@ -38,11 +38,14 @@ const REPORT_TTL: Duration = Duration::from_secs(60);
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// The versions that one replica may search for at a time.
 const MAX_SEARCH_COUNT: usize = 256;
+/// How long after its first query a search cannot be evicted, plus two quorum delays.
+const EVICTION_DELAY: Duration = SEARCH_DELAY.saturating_mul(2);
 
 /// This replica's search for a version on all replicas.
 struct Search {
     entry: ObjectEntry,
     next_query_at: LocalTime,
+    first_query_at: Option<LocalTime>,
     query_backoff: Backoff,
     lacking: ReplicaSet,
     /// The last request that one of `lacking` had applied when it first answered.
@@ -56,6 +59,8 @@ struct Search {
 struct Lookup {
     /// The replicas that wait for an answer.
     requesters: ReplicaSet,
+    /// What the workers were last asked. An answer to an earlier search may omit older versions.
+    search: Option<VersionSearch>,
     /// The workers that have yet to answer that they lack the version.
     remaining_workers: BTreeSet<WorkerId>,
 }
@@ -277,6 +282,7 @@ impl LossDetector {
             let lookup = self.round.lookups.entry(key).or_default();
             // A worker that has the version stays in the lookup, so a repeated query starts again.
             if !lookup.requesters.insert(sender) || lookup.remaining_workers.is_empty() {
+                lookup.search = Some(search);
                 lookup.remaining_workers = context.workers.iter_ids().collect();
                 for &worker in &lookup.remaining_workers {
                     outbox.send_to_worker(worker, WorkerCommand::FindVersion(search));
@@ -317,10 +323,12 @@ impl LossDetector {
         }
     }
 
-    /// Handles a worker's answer that it lacks `key`.
-    pub fn handle_absent(&mut self, worker: WorkerId, key: ObjectVersion) {
+    /// Handles a worker's answer that `search` has found no copy.
+    pub fn handle_absent(&mut self, worker: WorkerId, search: VersionSearch) {
+        let key = search.entry.key();
         let Round { lookups, unsent_answers, .. } = &mut self.round;
         if let Some(lookup) = lookups.get_mut(&key)
+            && lookup.search == Some(search)
             && lookup.remaining_workers.remove(&worker)
             && lookup.remaining_workers.is_empty()
         {
@@ -441,6 +449,7 @@ impl LossDetector {
         for (&key, search) in &mut self.round.searches {
             if context.now >= search.next_query_at {
                 search.next_query_at = context.now + search.query_backoff.record_failure();
+                search.first_query_at.get_or_insert(context.now);
                 versions.push(key);
             }
         }
@@ -552,10 +561,11 @@ impl Round {
             if !queried.is_some_and(|keys| keys.contains(&key)) {
                 search.next_query_at = search.next_query_at.min(next_query_at);
             }
-        } else if self.searches.len() < MAX_SEARCH_COUNT {
+        } else if self.searches.len() < MAX_SEARCH_COUNT || self.evict_search(context) {
             let search = Search {
                 entry,
                 next_query_at,
+                first_query_at: None,
                 query_backoff: QUERY_BACKOFF,
                 lacking: ReplicaSet::EMPTY,
                 last_applied: Sequence(0),
@@ -564,6 +574,17 @@ impl Round {
             self.searches.insert(key, search);
         }
         self.searches.get_mut(&key)
+    }
+
+    /// Removes one search older than [`EVICTION_DELAY`], and returns whether there was one. A replica
+    /// with a copy does not answer, so a successful search without a listing never ends by itself.
+    fn evict_search(&mut self, context: &Context) -> bool {
+        let (now, delay) = (context.now, EVICTION_DELAY + 2 * context.quorum_delay);
+        let is_evictable = |_: &ObjectVersion, search: &mut Search| {
+            search.listing.is_none()
+                && search.first_query_at.is_some_and(|time| now >= time + delay)
+        };
+        self.searches.extract_if(.., is_evictable).next().is_some()
     }
 
     /// A replica that exceeds the limit on recent queries loses its earlier ones.
@@ -585,5 +606,35 @@ impl Round {
 
     fn count_requesters(&self, key: ObjectVersion) -> usize {
         self.queries.values().filter(|keys| keys.contains(&key)).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{SizeClass, Snapshot};
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn answer_to_an_earlier_search_does_not_end_one_that_accepts_older_versions() {
+        let (object, version, digest) = (ObjectId(1), Sequence(5), Digest::of_bytes(b"object"));
+        let entry = ObjectEntry { object, version, digest, size_class: SizeClass::UNKNOWN };
+        let (mut context, peer) = (create_context(1), ReplicaId(1));
+        let control = context.state.base.control().clone();
+        context.state.base = Snapshot::create_genesis(control, version, [], [entry]).into();
+        let log = RequestLog::new(version, context.quorums.replica_count);
+        let mut outbox = Outbox::new(context.get_peer_ids());
+        let mut detector = LossDetector::default();
+        let [earlier, later] = [[object].into(), BTreeSet::new()].map(|voted_inputs| {
+            detector.voted_inputs = Some(voted_inputs);
+            detector.handle_query(&context, &mut outbox, &log, peer, &[entry.key()]).unwrap();
+            detector.round.lookups[&entry.key()].search.unwrap()
+        });
+        assert!(!earlier.accepts_older_version && later.accepts_older_version);
+        detector.handle_absent(WorkerId(0), earlier);
+        assert!(detector.round.unsent_answers.is_empty());
+        detector.handle_absent(WorkerId(0), later);
+        assert_eq!(detector.round.unsent_answers[&peer], [entry.key()]);
     }
 }

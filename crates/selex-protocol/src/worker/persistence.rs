@@ -157,6 +157,7 @@ impl Persister {
         let PersistJob { id, priority, verifies_stored_pages, entries } = job;
         let job = self.next_job;
         self.next_job.0 += 1;
+        entries.iter().for_each(|(row, _)| self.superseded.record_job_entry(row.object));
         // The extra entry stands for this call, and completes a job that has no others.
         self.jobs.insert(job, Job { id, priority, remaining_entry_count: entries.len() + 1 });
         let lane = &mut self.lanes[priority as usize];
@@ -199,6 +200,7 @@ impl Persister {
 
     /// Has the effect of completing the earlier jobs first: they write nothing that is released.
     pub fn release_bucket(&mut self, context: &mut Context, bucket: BucketId, sequence: Sequence) {
+        self.superseded.remove_held_bucket(bucket);
         if !self.jobs.is_empty() {
             self.superseded.record_release(bucket, sequence, self.next_job);
             self.finish_superseded_acquisitions(context);
@@ -413,7 +415,7 @@ impl Persister {
                 return context.outbox.report_event(WorkerEvent::Present(key));
             }
             Presence::Outdated(base) if is_unchanged_since(base) => true,
-            _ => return context.outbox.report_event(WorkerEvent::Absent(key)),
+            _ => return context.outbox.report_event(WorkerEvent::Absent(search)),
         };
         if needs_load && self.search_loads.len() < MAX_SEARCH_LOAD_COUNT {
             let start_load = || (context.outbox.start_load(key, LoadPurpose::Repair), search);

@@ -204,6 +204,31 @@ fn store_from_before_a_failed_write_suffices_while_the_other_maintainers_are_dow
     }
 }
 
+#[test]
+fn more_copies_from_before_failed_writes_are_found_than_one_query_can_name() {
+    let mut cluster = Cluster::start(Options { object_count: 600, ..Options::new(1) });
+    let (replicas, objects) = (cluster.get_replicas(), (0..600).map(ObjectId));
+    cluster.wait_for_checkpoint();
+    replicas.iter().for_each(|replica| cluster.back_up(replica));
+    for object in objects.clone() {
+        let operation = Operation { ending: Ending::Error, ..Operation::write(object) };
+        cluster.submit_operation(CLIENT, operation);
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    cluster.run_for(SECOND);
+    for object in objects.clone() {
+        cluster.lose_object(object);
+        replicas.iter().for_each(|replica| cluster.restore_object(replica, object));
+    }
+    cut_power(&mut cluster);
+    let reads = objects.map(|object| cluster.submit_operation(CLIENT, Operation::read(object)));
+    for read in Vec::from_iter(reads) {
+        cluster.wait_for_answer(read).get_result().as_ref().unwrap();
+    }
+    cluster.wait_for_checkpoint();
+}
+
 /// The first rejection creates the object's key table, which stays empty.
 #[test]
 fn store_from_before_a_rejected_keyed_write_suffices_while_the_other_maintainer_is_down() {

@@ -115,7 +115,7 @@ impl TrackingHalf {
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }
-            WorkerEvent::Absent(key) => self.loss_detector.handle_absent(worker, key),
+            WorkerEvent::Absent(search) => self.loss_detector.handle_absent(worker, search),
             WorkerEvent::Present(key) => self.loss_detector.handle_present(key),
             WorkerEvent::Scrubbed { duration_us, request_number } => self.scrubs.record_pass(
                 context,

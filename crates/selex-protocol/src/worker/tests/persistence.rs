@@ -263,7 +263,7 @@ fn search_does_not_report_an_unreadable_version_as_absent() {
         })
     }));
     let absent_keys = harness.events.iter().filter_map(|event| match event {
-        WorkerEvent::Absent(key) => Some(*key),
+        WorkerEvent::Absent(search) => Some(search.entry.key()),
         _ => None,
     });
     assert_eq!(Vec::from_iter(absent_keys), [keys[1]]);

@@ -12,6 +12,11 @@ checked without a violation. Each cell lists the runs in order.
 | `trading_day`, 30 s, seed 9301, with 1/16 of the replies checked; b00ea3a7 | Network bytes per request | 9,115, 9,217, 9,445 | 9,711, 9,650, 9,873 |
 | | Disk bytes per request | 14,241, 14,542, 14,797 | 15,378, 15,391, 15,370 |
 | | Fetched bytes per request | 2,557, 2,351, 2,288 | 2,817, 2,757, 2,839 |
+| `trading_day`, 30 s, seed 9401, with 1/16 of the replies checked; 618bf4b4 | Network bytes per request | 9,317, 9,154, 9,371 | 9,734, 9,817, 9,759 |
+| | Disk bytes per request | 14,673, 14,476, 14,712 | 15,588, 15,604, 15,463 |
+| | Fetched bytes per request | 2,269, 2,336, 2,280 | 2,667, 2,652, 2,729 |
+| | p50 / p99 in ms | 31/56, 39/237, 28/51 | 48/312, 38/285, 64/294 |
+| `peak`, seed 9401, with 1/16 of the replies checked; 618bf4b4 | p50 / p99 in ms | 34/96, 33/87, 27/44 | 32/57, 35/118, 33/85 |
 | `three_liars`, seed 9301, with 1/16 of the replies checked; b00ea3a7 | Executions per request | 4.09, 4.11, 4.11 | 4.14, 4.14, 4.15 |
 | | Network bytes per request | 58,942, 59,638, 59,177 | 60,011, 59,256, 59,884 |
 | `peak`, seed 9102; 500ee50 | p50 / p99 in ms | 28/91, 29/72, 89/3,224 | 31/92, 111/316, 1,263/19,308 |
@@ -22,6 +27,8 @@ checked without a violation. Each cell lists the runs in order.
 
 With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](K1-key-reused-for-another-object.md). After 30 s its nodes
 are nearly empty. A day's nodes have up to 64 KiB, so fetching them will cost more; that is not measured.
+
+With seed 9401, the p99 of `trading_day` was higher with the fixes in all three pairs. Both builds have runs near 50 ms and near 300 ms; the cause was not profiled.
 
 With seed 9202 the host was quiet, and `peak` had a higher p99 with the fixes in two of three pairs. Its waits with seed 9102 are inconclusive. Only its first pair ran on a quiet host. In the others, the virtual cores waited 85 to 126 s for the host, against 5 and 9 s, and the workload runs near capacity.
 The fixes were slower in both of those pairs, so a regression under scarce CPU time is not excluded. The runs at saturation show no loss of capacity.

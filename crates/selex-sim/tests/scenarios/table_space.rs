@@ -10,6 +10,8 @@ use crate::*;
 const ENTRIES_PER_REQUEST: usize = 4;
 /// These requests exceed one node, whose pages hold at most three of the service's entries.
 const REQUEST_COUNT: usize = 3 * MAX_OBJECT_BYTES / PAGE_BYTES / ENTRIES_PER_REQUEST;
+const STALLED_DISK: DiskSpeed =
+    DiskSpeed { sync_delay: SECOND.saturating_mul(40), ..DiskSpeed::UNLIMITED };
 
 fn create_options() -> Options {
     Options { cache_bytes: 1 << 30, ..Options::new(1) }
@@ -39,8 +41,7 @@ fn writes_of_a_table_that_cannot_grow_wait_for_a_stable_checkpoint() {
     for has_power_loss in [false, true] {
         let mut cluster = Cluster::start(create_options());
         let all = cluster.get_replicas();
-        let disk = DiskSpeed { sync_delay: 40 * SECOND, ..DiskSpeed::UNLIMITED };
-        set_disk_speeds(&mut cluster, all, disk);
+        set_disk_speeds(&mut cluster, all, STALLED_DISK);
         for index in 0..REQUEST_COUNT {
             submit_insertion(&mut cluster, [CLIENT, OTHER_CLIENT][index % 2], OBJECT, index);
             cluster.run_for(10 * MILLISECOND);
@@ -60,6 +61,22 @@ fn writes_of_a_table_that_cannot_grow_wait_for_a_stable_checkpoint() {
         cluster.restore_disk_speeds();
         cluster.run_for(20 * SECOND);
         assert_all_succeed(&mut cluster);
+    }
+}
+
+#[test]
+#[should_panic(expected = "tables-1")]
+fn writes_that_wait_for_one_table_are_no_outage() {
+    let mut cluster = Cluster::start(create_options());
+    let all = cluster.get_replicas();
+    set_disk_speeds(&mut cluster, all, STALLED_DISK);
+    for index in 0..REQUEST_COUNT {
+        submit_insertion(&mut cluster, CLIENT, OBJECT, index);
+        cluster.run_for(MILLISECOND);
+    }
+    for _ in 0..200 {
+        cluster.run_for(SECOND / 10);
+        assert_eq!(cluster.get_status(ReplicaId(0)).progress.outage, None, "tables-1");
     }
 }
 

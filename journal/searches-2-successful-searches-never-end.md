@@ -9,4 +9,4 @@ Found by a model tester of the loss detector's searches. It needs more than f fa
 **Fix.** At the limit, a new search evicts one that checks no listing and has queried for 4 s plus two quorum delays. That can only delay a declaration of a loss.
 Ending a search on `WorkerEvent::Present` would not suffice, by reading: a replica without a copy joins the searches of f + 1 others and gets no such event.
 
-**Test.** `more_copies_from_before_failed_writes_are_found_than_one_query_can_name` failed without the fix. The tester's script and its control pass. Its variant with listed objects and a replica down was not run again.
+**Test.** `more_copies_from_before_failed_writes_are_found_than_one_query_can_name` failed without the fix. The tester's script, its control and its variant with a replica down pass.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+from collections.abc import Awaitable
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,29 @@ from test_cluster import PROGRAM
 
 class ArchiveGapError(Exception):
     """The archiver has reported a gap."""
+
+
+class ChangedOutcomeError(Exception):
+    """A repeat with an idempotency key has another outcome than the first call."""
+
+
+async def start_cluster(cluster: Cluster) -> None:
+    cluster.start_replicas(cluster.replicas)
+    await cluster.wait_until_repaired()
+
+
+async def upgrade_cluster(cluster: Cluster) -> None:
+    cluster.kill_replicas(cluster.replicas)
+    cluster.program = PROGRAM
+    await cluster.run_command("migrate")
+    await start_cluster(cluster)
+
+
+def run_scenario(cluster: Cluster, scenario: Awaitable[None]) -> None:
+    try:
+        asyncio.run(asyncio.wait_for(scenario, 180))
+    finally:
+        cluster.kill_processes(list(cluster.processes))
 
 
 async def deposit_collateral(cluster: Cluster) -> int:
@@ -34,19 +58,14 @@ async def archive_until(cluster: Cluster, sequence: int) -> None:
 
 async def continue_archive_after_upgrade(cluster: Cluster, is_archive_complete: bool) -> None:
     await cluster.create_cluster("init")
-    cluster.start_replicas(cluster.replicas)
-    await cluster.wait_until_repaired()
+    await start_cluster(cluster)
     await archive_until(cluster, await deposit_collateral(cluster))
     sequence = await deposit_collateral(cluster)
     if is_archive_complete:
         await archive_until(cluster, sequence)
     # The next release rebuilds only the records after the stable checkpoint.
     await asyncio.sleep(5)
-    cluster.kill_replicas(cluster.replicas)
-    cluster.program = PROGRAM
-    await cluster.run_command("migrate")
-    cluster.start_replicas(cluster.replicas)
-    await cluster.wait_until_repaired()
+    await upgrade_cluster(cluster)
     await archive_until(cluster, await deposit_collateral(cluster))
 
 
@@ -59,9 +78,34 @@ GAP_MARK = pytest.mark.xfail(
 @pytest.mark.parametrize("is_archive_complete", [True, pytest.param(False, marks=GAP_MARK)])
 def test_archive_of_release_0_1_continues(tmp_path: Path, is_archive_complete: bool) -> None:
     cluster = Cluster(os.environ["SELEX_0_1"], tmp_path, replica_count=4)
+    run_scenario(cluster, continue_archive_after_upgrade(cluster, is_archive_complete))
+
+
+async def repeat_rejected_deposit_after_upgrade(cluster: Cluster) -> None:
+    await cluster.create_cluster("init")
+    await start_cluster(cluster)
+    deposit = ("call", "--idempotency-key", "first", "adjust_collateral", "NEW", "--amount", 1)
+    with pytest.raises(ChildProcessError, match="does not exist"):
+        await cluster.run_command(*deposit)
+    await upgrade_cluster(cluster)
+    await cluster.run_command("call", "open_portfolio", "NEW")
     try:
-        asyncio.run(
-            asyncio.wait_for(continue_archive_after_upgrade(cluster, is_archive_complete), 180)
-        )
-    finally:
-        cluster.kill_processes(list(cluster.processes))
+        output = await cluster.run_command(*deposit)
+    except ChildProcessError as error:
+        if "does not exist" not in str(error):
+            raise
+    else:
+        raise ChangedOutcomeError(output)
+
+
+REJECTION_MARK = pytest.mark.xfail(
+    raises=ChangedOutcomeError, strict=True, reason="journal/commands-1-rejection-of-release-0-2.md"
+)
+
+
+@pytest.mark.parametrize("variable", ["SELEX_0_3", pytest.param("SELEX_0_2", marks=REJECTION_MARK)])
+def test_rejection_for_an_absent_portfolio_is_repeated(tmp_path: Path, variable: str) -> None:
+    if variable not in os.environ:
+        pytest.skip(f"{variable} must name that release")
+    cluster = Cluster(os.environ[variable], tmp_path, replica_count=4)
+    run_scenario(cluster, repeat_rejected_deposit_after_upgrade(cluster))

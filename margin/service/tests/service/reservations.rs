@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use selex_margin::ROLE_FIRM;
 use selex_margin::limits::MAX_RESERVATION_COUNT;
-use selex_service::Revision;
+use selex_service::{Caller, Revision};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -81,6 +82,20 @@ fn cleared_trade_uses_its_buyers_reservation() {
     fields["buyer_order_id"] = 1.into();
     let reply = fixture.call(HOUSE, "clear_trade", fields);
     assert_fields(&reply["buyer_margin"], json!({"requirement": 1_000, "reserved": 0}));
+}
+
+#[test]
+fn only_the_clearing_house_fills_an_order_once_its_firm_is_no_trade_source() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    assert_eq!(reserve_margin(&mut fixture, 1, 100, 100), "applied");
+    fixture.set_price(0, 50);
+    let fields = json!({
+        "portfolio": 1, "order_id": 1, "trade_id": 1, "instrument": 0, "quantity": 100, "price": 100
+    });
+    let firm = Caller { roles: ROLE_FIRM, ..FIRM };
+    let error = fixture.try_call(firm, "book_trade", fields.clone()).unwrap_err();
+    assert!(error.contains("trade_source"), "{error}");
+    assert_eq!(fixture.call(HOUSE, "book_trade", fields)["status"], "applied");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-# tables-1: writes that wait for one table are reported as an outage (open)
+# tables-1: writes that wait for one table are reported as an outage
 
 **Found by** a model tester of recent fixes, as a regression of the fix of [quota-2](quota-2-source-fills-a-shared-table.md), before which those writes were rejected.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Requests that were pooled before the limit wait for a checkpoint, but still count as waiting requests. Their new attempts keep them in the pool.
 
-**Fix.** None was tried. Every replica could refuse and remove such a request, or omit it from that count.
+**Fix.** When a node's certified size reaches the limit, every replica removes the pooled writes of that node and refuses them as `Throttled`, like new ones.
+It checks the limit again after verifying a signature. Omitting them from the count instead would take a scan of the pool at each tick.
 
-**Expected to fail:** `writes_that_wait_for_one_table_are_no_outage`.
+**Cost.** One scan of the pool each time that a node reaches the limit.
+
+**Test.** `writes_that_wait_for_one_table_are_no_outage`, which also checks that a request that does not finish is still reported.

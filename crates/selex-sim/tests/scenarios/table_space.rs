@@ -2,7 +2,7 @@
 
 use selex_sim::{DiskSpeed, Operation, RequestHandle};
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{AccessMode, Digest, Sequence};
+use selex_types::{AccessMode, Digest, Outage, Sequence};
 
 use crate::slow_disks::set_disk_speeds;
 use crate::*;
@@ -65,7 +65,6 @@ fn writes_of_a_table_that_cannot_grow_wait_for_a_stable_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "tables-1")]
 fn writes_that_wait_for_one_table_are_no_outage() {
     let mut cluster = Cluster::start(create_options());
     let all = cluster.get_replicas();
@@ -76,8 +75,16 @@ fn writes_that_wait_for_one_table_are_no_outage() {
     }
     for _ in 0..200 {
         cluster.run_for(SECOND / 10);
-        assert_eq!(cluster.get_status(ReplicaId(0)).progress.outage, None, "tables-1");
+        assert_eq!(cluster.get_status(ReplicaId(0)).progress.outage, None);
     }
+    // A request that executes for this long is an outage, also beside the refused writes.
+    let slow = Operation { undeclared_cost_us: 4_000_000, ..Operation::write(ObjectId(8)) };
+    cluster.submit_operation(OTHER_CLIENT, slow);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(ReplicaId(0)).progress.outage, Some(Outage::NotFinishing));
+    cluster.restore_disk_speeds();
+    cluster.run_for(20 * SECOND);
+    assert_all_succeed(&mut cluster);
 }
 
 #[test]

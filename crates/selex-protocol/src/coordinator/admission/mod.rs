@@ -154,9 +154,13 @@ impl Admission {
         PendingCall { subscribers: pooled.subscribers, ordering_wait }
     }
 
-    pub fn record_progress(&mut self, context: &Context, progress: &Progress) {
+    pub fn record_progress(&mut self, context: &Context, outbox: &mut Outbox, progress: &Progress) {
         self.backlog.finish_requests(&progress.finished);
-        progress.full_node_sizes.iter().for_each(|&size| self.backlog.tables.record_size(size));
+        for &size in &progress.full_node_sizes {
+            if self.backlog.tables.record_size(size) {
+                self.drop_requests_without_table_space(context, outbox);
+            }
+        }
         for &ExecutionCost { client, declared_us, measured_us } in &progress.execution_costs {
             self.costs.record_execution(client, declared_us, measured_us, context.now);
         }

@@ -109,7 +109,9 @@ impl Admission {
                 let demand = self.compute_demand(context, record, &request);
                 if !self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
                     Disposition::Refused(demand.get_refusal())
-                } else if !self.try_charge_forbidden_request(context, record, &request) {
+                } else if self.backlog.tables.needs_checkpoint(context, &request.plan)
+                    || !self.try_charge_forbidden_request(context, record, &request)
+                {
                     Disposition::Refused(Refusal::Throttled)
                 } else {
                     let pooled = self.pool.insert(request, demand, context.get_now());
@@ -175,6 +177,22 @@ impl Admission {
             {
                 self.drop_request(outbox, digest, disposition);
             }
+        }
+    }
+
+    /// Refuses the pooled requests that need a checkpoint, like new ones. Status would report their
+    /// wait as an outage. That includes proposed ones, whose block may never become final.
+    pub(super) fn drop_requests_without_table_space(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let digests: Vec<_> = (self.pool.iter())
+            .filter(|pooled| self.backlog.tables.needs_checkpoint(context, &pooled.request.plan))
+            .map(|pooled| pooled.request.digest)
+            .collect();
+        for digest in digests {
+            self.drop_request(outbox, digest, &Disposition::Refused(Refusal::Throttled));
         }
     }
 

@@ -44,12 +44,18 @@ impl TableSpace {
         }
     }
 
-    /// Outcomes are certified in any order.
-    pub fn record_size(&mut self, size: NodeSize) {
+    /// Returns whether `size` brings its node to the limit. Outcomes are certified in any order.
+    pub fn record_size(&mut self, size: NodeSize) -> bool {
+        let was_at_limit = self.is_at_limit(size.node);
         let latest = self.recent_sizes.entry(size.node).or_insert(size);
         if latest.sequence < size.sequence {
             *latest = size;
         }
+        !was_at_limit && self.is_at_limit(size.node)
+    }
+
+    fn is_at_limit(&self, node: ObjectId) -> bool {
+        self.recent_sizes.get(&node).is_some_and(|size| size.byte_count >= MAX_NODE_BYTES)
     }
 
     /// Discards the sizes that a stable checkpoint through `last` has.
@@ -61,8 +67,8 @@ impl TableSpace {
     pub fn needs_checkpoint(&self, context: &Context, plan: &Plan) -> bool {
         !self.recent_sizes.is_empty()
             && iter_written_tables(plan)
-                .filter_map(|table| self.recent_sizes.get(&find_written_node(context, table)?))
-                .any(|size| size.byte_count >= MAX_NODE_BYTES)
+                .filter_map(|table| find_written_node(context, table))
+                .any(|node| self.is_at_limit(node))
     }
 
     /// Returns the root of a table that might have no space for a write of `plan`.

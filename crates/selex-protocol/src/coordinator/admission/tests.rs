@@ -246,9 +246,11 @@ fn measured_costs_raise_the_declared_ones() {
     let mut fixture = Fixture::new();
     let execution_costs =
         vec![ExecutionCost { client: BUSY, declared_us: 20_000, measured_us: 200_000 }];
-    fixture
-        .admission
-        .record_progress(&fixture.context, &Progress { execution_costs, ..Default::default() });
+    fixture.admission.record_progress(
+        &fixture.context,
+        &mut fixture.outbox,
+        &Progress { execution_costs, ..Default::default() },
+    );
     assert_within(fixture.submit_writes(BUSY, 0..1000), 18..23);
     assert_eq!(fixture.propose_block().len(), 3);
 }

@@ -174,7 +174,7 @@ impl OrderingHalf {
         match event {
             TrackingEvent::Progress(progress) => {
                 self.tracked_height = progress.height;
-                admission.record_progress(context, &progress);
+                admission.record_progress(context, outbox, &progress);
                 self.proposal_contents.load_corrections_us = progress.load_corrections_us;
             }
             TrackingEvent::Conditions(conditions) => context.conditions = conditions,

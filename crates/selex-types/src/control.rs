@@ -1,14 +1,14 @@
 //! The replicated state that is neither an object nor a client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortVote, FaultKind, Membership, ObjectStatement, OrderedLosses, Placement, ReplicaId,
-    ReplicaSet, Revision, Rules, Signed, Timestamp,
+    AbortVote, FaultKind, Membership, ObjectStatement, OrderedLosses, Placement, PublicKey,
+    ReplicaId, ReplicaSet, Revision, Rules, Signed, Timestamp,
 };
 
 #[derive(
@@ -74,6 +74,8 @@ pub struct ControlState {
     pub rules: Rules,
     /// Empty before [`Revision::R3`].
     pub ordered_losses: OrderedLosses,
+    /// The keys of former members. Empty before [`Revision::R3`].
+    pub retired_keys: BTreeSet<PublicKey>,
 }
 
 /// The replicated view of one replica's health and load.
@@ -100,6 +102,7 @@ impl ControlState {
             replicas,
             rules: Rules::default(),
             ordered_losses: OrderedLosses::default(),
+            retired_keys: BTreeSet::new(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::STATE_VERSION;
-use crate::{ControlState, Digest, Height, OrderedLosses, Revision, Rules, Sequence, Timestamp};
+use crate::{ControlState, Digest, Height, Revision, Rules, Sequence, Timestamp};
 
 /// A checkpoint's position in the order: the end of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,13 +65,14 @@ impl BorshSerialize for Manifest {
             replicas,
             rules,
             ordered_losses,
+            retired_keys,
         } = &self.control;
         let version = self.get_state_version();
         (version, self.position, self.history_digest).serialize(writer)?;
         (parameters, membership, next_membership, replicas).serialize(writer)?;
         rules.write_fields(writer)?;
         if rules.revision >= Revision::R3 {
-            ordered_losses.serialize(writer)?;
+            (ordered_losses, retired_keys).serialize(writer)?;
         }
         self.partitions.serialize(writer)
     }
@@ -91,9 +92,9 @@ impl BorshDeserialize for Manifest {
         let (position, history_digest, parameters, membership, next_membership, replicas) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = Rules::read_fields(revision, reader)?;
-        let ordered_losses = match revision >= Revision::R3 {
-            true => OrderedLosses::deserialize_reader(reader)?,
-            false => OrderedLosses::default(),
+        let (ordered_losses, retired_keys) = match revision >= Revision::R3 {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => Default::default(),
         };
         let control = ControlState {
             parameters,
@@ -102,6 +103,7 @@ impl BorshDeserialize for Manifest {
             replicas,
             rules,
             ordered_losses,
+            retired_keys,
         };
         let partitions = Vec::deserialize_reader(reader)?;
         Ok(Self { position, history_digest, control, partitions })

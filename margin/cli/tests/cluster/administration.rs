@@ -156,6 +156,10 @@ fn replacement_by_the_current_member_fails_each_time() {
     write_host_list(SecretKey::generate().public_key());
     workspace.run_command("replace --replica 3 --hosts hosts.toml --output new --force");
     assert_refused();
+
+    write_host_list(initial_config.membership.members[3].key);
+    let command = "replace --replica 3 --hosts hosts.toml --output retired --force";
+    workspace.assert_error(command, "belongs to a former member");
 }
 
 #[test]

@@ -161,6 +161,12 @@ fn schedule_replacement(
     if let Some(owner) = control.membership.find_replica(member.key) {
         return Err(format!("key {} already belongs to replica {owner}", member.key));
     }
+    if control.retired_keys.contains(&member.key) {
+        return Err(format!(
+            "key {} belongs to a former member; give replica {replica} a new key",
+            member.key
+        ));
+    }
     let mut next = control.membership.clone();
     let slot = next.members.get_mut(replica.index());
     *slot.ok_or_else(|| format!("the cluster has no replica {replica}"))? = member.clone();

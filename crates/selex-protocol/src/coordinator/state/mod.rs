@@ -239,9 +239,10 @@ impl ReplicatedState {
         let next_membership = &mut self.control.next_membership;
         if let Some(membership) = next_membership.take_if(|next| next.first_height <= next_height) {
             let retained = membership.find_common_replicas(&self.control.membership);
-            self.control.membership = membership;
+            let previous = std::mem::replace(&mut self.control.membership, membership);
             if self.control.rules.revision >= Revision::R3 {
                 for replica in self.control.membership.quorums().all().difference(retained).iter() {
+                    self.control.retired_keys.insert(previous.members[replica.index()].key);
                     demotion::demote_new_member(&mut self.control, replica, self.position.time);
                 }
             }

@@ -1,8 +1,8 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use selex_types::{
-    CLIENT_PARTITION_COUNT, ClientTable, ExecutionMode, FaultKind, Membership, Parameters,
-    SecretKey, Sequence, Snapshot, Timestamp, encode,
+    CLIENT_PARTITION_COUNT, ClientTable, ExecutionMode, FaultKind, Manifest, Membership,
+    Parameters, SecretKey, Sequence, Snapshot, Timestamp, decode, encode,
 };
 
 use super::*;
@@ -63,6 +63,22 @@ impl State {
         assert!(message.contains(expected_message), "{message}");
     }
 
+    /// Also checks that a checkpoint stores `retired_keys`.
+    fn activate_membership(&mut self) {
+        let genesis = Snapshot::create_genesis(self.control.clone(), Sequence(0), [], []);
+        let decoded: Manifest = decode(&encode(genesis.manifest())).unwrap();
+        assert_eq!(decoded.control.retired_keys, self.control.retired_keys);
+        let mut replicated = ReplicatedState::decode(genesis.into()).unwrap();
+        replicated.position.height = Height(MEMBERSHIP_ACTIVATION_DELAY);
+        replicated.end_block();
+        self.control = replicated.control;
+    }
+
+    fn replace_replica(&mut self, slot: u8, member: Member) -> Result<(), String> {
+        let command = AdminCommand::ForceReplaceReplica { replica: ReplicaId(slot), member };
+        self.apply_command(ADMINISTRATOR, &command).map(|()| self.activate_membership())
+    }
+
     fn copy_contents(&self) -> (Bytes, ControlState) {
         (encode(&Vec::from_iter(self.registry.iter())), self.control.clone())
     }
@@ -107,15 +123,43 @@ fn new_member_counts_as_faulty_from_its_first_block_without_the_record_of_the_ol
         state.control.replicas[1].demotion = old_demotion;
         state.control.replicas[0].reports.insert(ReplicaId(1), Timestamp(1));
         state.apply_command(ADMINISTRATOR, &replace(1)).unwrap();
-        let genesis = Snapshot::create_genesis(state.control, Sequence(0), [], []);
-        let mut replicated = ReplicatedState::decode(genesis.into()).unwrap();
-        replicated.position.height = Height(MEMBERSHIP_ACTIVATION_DELAY);
-        replicated.end_block();
-        state.control = replicated.control;
+        state.activate_membership();
         state.assert_refused(replace(2), "replicas [1] are faulty");
         assert_eq!(state.control.replicas[1].demotion, Some(FaultKind::Silent));
         assert!(state.control.replicas[0].reports.is_empty());
     }
+}
+
+#[test]
+fn key_of_a_former_member_is_refused_for_every_slot() {
+    let mut state = State::new();
+    state.replace_replica(1, create_member(9)).unwrap();
+    state.replace_replica(1, create_member(10)).unwrap();
+    for (slot, key_seed) in [(1, 1), (2, 1), (1, 9), (3, 9)] {
+        let member = Member { key: create_key(key_seed), ..create_member(11) };
+        let message = state.replace_replica(slot, member).unwrap_err();
+        assert!(message.contains("former member"), "{message}");
+    }
+    // A former member's addresses remain usable.
+    state.replace_replica(1, Member { key: create_key(11), ..create_member(1) }).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "commands-9")]
+fn key_that_an_earlier_release_retired_is_refused() {
+    let mut state = State::new();
+    state.control.rules.revision = Revision::R2;
+    state.replace_replica(1, create_member(9)).unwrap();
+    state.control.rules.revision = Revision::CURRENT;
+    assert!(state.replace_replica(1, create_member(1)).is_err(), "commands-9");
+}
+
+#[test]
+fn replacement_of_a_released_revision_keeps_its_outcome() {
+    let mut state = State::new();
+    state.control.rules.revision = Revision::R2;
+    state.replace_replica(1, create_member(9)).unwrap();
+    assert_eq!(state.replace_replica(1, create_member(1)), Ok(()));
 }
 
 #[test]

@@ -152,6 +152,20 @@ fn removed_flags_are_refused() {
 }
 
 #[test]
+fn new_client_name_with_an_invisible_end_or_a_leading_symbol_is_refused() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    for name in ["\u{feff}firm", "firm\u{a0}", "firm\u{3164}", "–firm"] {
+        let mut command = workspace.create_command("client add 5000 --new-key-file added.key");
+        let output = command.args(["--name", name]).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("the client name is"),
+            "{output:?}"
+        );
+        assert!(!workspace.get_path("added.key").exists());
+    }
+}
+
+#[test]
 fn new_process_needs_a_valid_host_and_key() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();

@@ -8,4 +8,4 @@
 
 **Fix.** `CallerArguments::connect` shortens every command's attempts. An error that is not final exits with 5, and so does a failure of `replace` after its request. An interrupted `settle` still exits with 1, and names the command that completes it.
 
-**Tests.** `administrative_request_expires_within_a_second_of_an_interruption` and `administrative_command_with_an_unknown_outcome_exits_with_5`.
+**Tests.** `administrative_request_expires_within_a_second_of_an_interruption` and `administrative_command_with_an_unknown_outcome_exits_with_5`. For `abort`, the latter's proxies add an interrupted request to each status.

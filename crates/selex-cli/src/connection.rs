@@ -1,13 +1,21 @@
 //! What the commands that call a running cluster have in common.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use selex_client::{Client, ClientOptions, Identity};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use selex_client::{Client, ClientOptions, ClusterStatus, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
-use selex_types::{AdminCommand, Sequence};
+use selex_types::{AdminCommand, Query, Sequence};
+
+const DEFAULT_TIMEOUT_S: u32 = 10;
+/// The timeout of a command without `--timeout`.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_TIMEOUT_S as u64);
+/// A connection that fails later than this may have timed out, and its next attempt gets more time.
+const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -31,7 +39,7 @@ pub struct CallerArguments {
     #[arg(long, global = true, env = "SELEX_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Give up after this many seconds
-    #[arg(long, global = true, default_value_t = 10, value_name = "SECONDS")]
+    #[arg(long, global = true, default_value_t = DEFAULT_TIMEOUT_S, value_name = "SECONDS")]
     timeout: u32,
 }
 
@@ -147,6 +155,7 @@ pub struct Connection {
     pub directory: ClusterDirectory,
     /// As it was loaded.
     pub cluster: ClusterConfig,
+    timeout: Duration,
 }
 
 impl Connection {
@@ -154,7 +163,33 @@ impl Connection {
         let cluster = directory.load_cluster_for_client()?;
         let options = ClientOptions { timeout, ..ClientOptions::default() };
         let client = Client::open(directory.path(), options)?;
-        Ok(Self { client, directory, cluster })
+        Ok(Self { client, directory, cluster, timeout })
+    }
+
+    /// Returns the timeout for a query: `min_timeout`, or more if f + 1 replicas, which include a
+    /// correct one, are slow to connect and answer. It waits for them up to the command's timeout.
+    pub(crate) async fn measure_query_timeout(&self, min_timeout: Duration) -> Duration {
+        let (quorums, started_at) =
+            (self.client.watch_membership().borrow().quorums(), Instant::now());
+        while let Some(timeout) = self.timeout.checked_sub(started_at.elapsed()) {
+            let sent_at = Instant::now();
+            let send_query =
+                |replica| self.client.query_replica(replica, Query::Membership, timeout);
+            let results: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+            let responses = results.filter(|result| std::future::ready(result.is_ok()));
+            if responses.take(quorums.weak()).count().await == quorums.weak() {
+                return min_timeout.max(2 * sent_at.elapsed());
+            }
+            if sent_at.elapsed() < MIN_CONNECTION_TIMEOUT {
+                break;
+            }
+        }
+        min_timeout
+    }
+
+    /// Returns the replicas' reports, with the timeout of [`Self::measure_query_timeout`].
+    pub(crate) async fn fetch_status(&self, min_timeout: Duration) -> ClusterStatus {
+        self.client.get_cluster_status(self.measure_query_timeout(min_timeout).await).await
     }
 }
 

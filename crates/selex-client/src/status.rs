@@ -34,6 +34,9 @@ pub struct ClusterStatus {
     pub has_quorum: bool,
     /// The membership's epoch.
     pub epoch: Option<u64>,
+    /// The last ordered block.
+    #[serde(skip)]
+    pub applied_height: Option<Height>,
     /// The last ordered request.
     pub applied_sequence: Option<Sequence>,
     /// The stable checkpoint's block.
@@ -183,6 +186,7 @@ impl ClusterStatus {
             tolerated_fault_count,
             has_quorum: reports.is_confirmed(is_ordering),
             epoch: reports.get_confirmed_value(|status| status.epoch),
+            applied_height: reports.get_confirmed_value(|status| status.applied_height),
             applied_sequence: reports.get_confirmed_value(|status| status.applied_sequence),
             stable_height: reports.get_confirmed_value(|status| status.stable_height),
             stable_sequence: reports.get_confirmed_value(|status| status.stable_sequence),

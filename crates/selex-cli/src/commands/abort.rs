@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use selex_client::{Client, ClusterStatus};
+use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
-use crate::connection::{CallerArguments, ClusterArgument};
+use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::convert_admin_error;
 use crate::runtime::block_on;
 
@@ -35,7 +35,7 @@ pub fn run_command(
     let sequence = Sequence(sequence);
     block_on(async {
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
-        let status = wait_for_reports(&connection.client, sequence).await?;
+        let status = wait_for_reports(&connection, sequence).await?;
         let (command, voters) = if force {
             (AdminCommand::AbortRequest { sequence }, "2f + 1 replicas".into())
         } else {
@@ -53,10 +53,14 @@ pub fn run_command(
 }
 
 /// Returns a status in which over f replicas report the request, and if possible all reachable ones.
-async fn wait_for_reports(client: &Client, sequence: Sequence) -> anyhow::Result<ClusterStatus> {
+async fn wait_for_reports(
+    connection: &Connection,
+    sequence: Sequence,
+) -> anyhow::Result<ClusterStatus> {
+    let status_timeout = connection.measure_query_timeout(STATUS_TIMEOUT).await;
     let deadline = Instant::now() + REPORT_TIMEOUT;
     loop {
-        let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+        let status = connection.client.get_cluster_status(status_timeout).await;
         let reporters =
             find_replicas(&status, |report| report.interrupted_requests.contains(&sequence));
         ensure!(

@@ -7,7 +7,7 @@ use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
 
-use crate::connection::{CallerArguments, ClusterArgument, Connection};
+use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::outcome::convert_admin_error;
 use crate::output::print_line;
 use crate::runtime::block_on;
@@ -41,13 +41,13 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         match action {
             Action::Show(cluster) => {
-                let connection = Connection::open(cluster.get_directory(), STATUS_TIMEOUT)?;
-                print_versions(&connection.client.get_cluster_status(STATUS_TIMEOUT).await)
+                let connection = Connection::open(cluster.get_directory(), DEFAULT_TIMEOUT)?;
+                print_versions(&connection.fetch_status(STATUS_TIMEOUT).await)
             }
             Action::Set { version, cluster, caller, force } => {
                 let directory = cluster.get_directory();
                 let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
-                let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
+                let status = connection.fetch_status(STATUS_TIMEOUT).await;
                 check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
                 let command = AdminCommand::SetLogicVersion { version };
                 let sequence = connection

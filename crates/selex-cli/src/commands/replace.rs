@@ -11,7 +11,8 @@ use anyhow::{Context, bail, ensure};
 use selex_client::{CallError, Client, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, ProcessId, read_toml};
 use selex_replica::{StagingDirectory, Topology};
-use selex_types::{AdminCommand, Member, Membership, ReplicaId};
+use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
+use selex_types::{AdminCommand, Height, Member, Membership, ReplicaId};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::{Outcome, convert_admin_error};
@@ -21,6 +22,8 @@ const MEMBER_FILE_NAME: &str = "member.toml";
 const REPEAT_ADVICE: &str = "repeat the command with the same --output";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const HEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the new epoch may make no progress.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Without --as or --key-file, it calls as `administrator`.
@@ -51,21 +54,23 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let (connection, identity) = arguments.caller.connect(directory, ADMINISTRATOR_NAME)?;
-        let Connection { client, directory, cluster } = &connection;
+        let Connection { client, directory, cluster, .. } = &connection;
         let (replica, output_directory) =
             (arguments.replica, ClusterDirectory::new(&arguments.output));
         cluster.get_member(replica)?;
+        let status_timeout = connection.measure_query_timeout(STATUS_TIMEOUT).await;
         let member = if arguments.output.join(MEMBER_FILE_NAME).exists() {
             let member = load_unfinished_output(&arguments, cluster)?;
             // If the change is in force, ordering may need the new replica, which needs the output.
-            if wait_for_member(client, replica, &member, STATUS_TIMEOUT).await.is_err() {
-                let epoch = check_other_replicas(client, &arguments).await?;
+            let activation = wait_for_member(client, replica, &member);
+            if tokio::time::timeout(status_timeout, activation).await.is_err() {
+                let epoch = check_other_replicas(client, &arguments, status_timeout).await?;
                 order_replacement(client, &identity, create_command(replica, &member, epoch), true)
                     .await?;
             }
             member
         } else {
-            let epoch = check_other_replicas(client, &arguments).await?;
+            let epoch = check_other_replicas(client, &arguments, status_timeout).await?;
             let membership = client.watch_membership().borrow().clone();
             let member =
                 create_output(&arguments, &ClusterConfig { membership, ..cluster.clone() })?;
@@ -73,9 +78,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .await?;
             member
         };
-        let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT)
-            .await
-            .map_err(mark_unfinished)?;
+        let fetch_height = async || client.get_cluster_status(status_timeout).await.applied_height;
+        let membership = tokio::select! {
+            biased;
+            result = wait_for_member(client, replica, &member) => result.map_err(mark_unfinished)?,
+            () = wait_for_activation_timeout(fetch_height) => {
+                let message = format!("the new epoch has made no progress for {ACTIVATION_TIMEOUT:?}");
+                return Err(mark_unfinished(message));
+            }
+        };
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
         // The old replica is already excluded, so this file must not keep the new one from starting.
@@ -181,12 +192,13 @@ fn validate_member(
 async fn check_other_replicas(
     client: &Client,
     arguments: &Arguments,
+    status_timeout: Duration,
 ) -> anyhow::Result<Option<u64>> {
     let (replica, mut memberships) = (arguments.replica, client.watch_membership());
     let deadline = Instant::now() + arguments.caller.get_timeout();
     let (epoch, status) = loop {
         let epoch = memberships.borrow_and_update().epoch;
-        let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+        let status = client.get_cluster_status(status_timeout).await;
         // Without `--force`, the unreachable replicas count as faulty below.
         let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
         let reported_epochs = Vec::from_iter(reports.map(|report| report.epoch));
@@ -263,19 +275,62 @@ async fn wait_for_member(
     client: &Client,
     replica: ReplicaId,
     member: &Member,
-    timeout: Duration,
 ) -> anyhow::Result<Membership> {
     let mut memberships = client.watch_membership();
     let activation = memberships.wait_for(|current| current.get_member(replica) == Some(member));
-    let membership = tokio::time::timeout(timeout, activation)
-        .await
-        .with_context(|| format!("no new epoch within {timeout:?}"))?;
-    Ok(membership?.clone())
+    Ok(activation.await?.clone())
+}
+
+/// Returns [`ACTIVATION_TIMEOUT`] after the last block that an ordered replacement may have needed.
+/// Later blocks are no progress, so it also returns if the replacement was never ordered.
+async fn wait_for_activation_timeout(mut fetch_height: impl AsyncFnMut() -> Option<Height>) {
+    let (mut first_height, mut last_height) = (None, None);
+    loop {
+        let next_height = async {
+            loop {
+                tokio::time::sleep(HEIGHT_POLL_INTERVAL).await;
+                if let Some(height) = fetch_height().await
+                    && Some(height) > last_height
+                {
+                    return height;
+                }
+            }
+        };
+        let Ok(height) = tokio::time::timeout(ACTIVATION_TIMEOUT, next_height).await else {
+            return;
+        };
+        last_height = Some(height);
+        if height.0 - first_height.get_or_insert(height).0 >= MEMBERSHIP_ACTIVATION_DELAY {
+            return tokio::time::sleep(ACTIVATION_TIMEOUT).await;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::can_confirm_epoch;
+    use super::*;
+
+    /// Returns the seconds until the timeout. `get_height` takes the elapsed seconds.
+    async fn measure_activation_timeout(get_height: fn(u64) -> Option<u64>) -> u64 {
+        let started_at = tokio::time::Instant::now();
+        let get_elapsed_s = || started_at.elapsed().as_secs();
+        wait_for_activation_timeout(async || get_height(get_elapsed_s()).map(Height)).await;
+        get_elapsed_s()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_blocks_extend_the_activation_timeout() {
+        let elapsed_s = measure_activation_timeout(|elapsed_s| Some(elapsed_s / 10)).await;
+        assert_eq!(elapsed_s, 10 * MEMBERSHIP_ACTIVATION_DELAY + 60);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn activation_times_out_without_progress() {
+        assert_eq!(measure_activation_timeout(|_| None).await, 60);
+        assert_eq!(measure_activation_timeout(|_| Some(7)).await, 61);
+        assert_eq!(measure_activation_timeout(|elapsed_s| Some(elapsed_s % 2)).await, 61);
+        assert_eq!(measure_activation_timeout(|elapsed_s| Some(elapsed_s * 100)).await, 62);
+    }
 
     #[test]
     fn former_member_confirms_no_epoch_against_a_current_one() {

@@ -7,7 +7,7 @@ use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, ReplicaReport};
 use selex_types::{Progress, ReplicaStatus};
 
-use crate::connection::{ClusterArgument, Connection};
+use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::print_line;
 use crate::runtime::block_on;
 
@@ -41,8 +41,8 @@ pub struct Arguments {
 /// Fails, after printing, unless the cluster serves requests now.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
-        let connection = Connection::open(arguments.cluster.get_directory(), QUERY_TIMEOUT)?;
-        let status = connection.client.get_cluster_status(QUERY_TIMEOUT).await;
+        let connection = Connection::open(arguments.cluster.get_directory(), DEFAULT_TIMEOUT)?;
+        let status = connection.fetch_status(QUERY_TIMEOUT).await;
         if arguments.json {
             print_line(serde_json::to_string_pretty(&status)?)?;
         } else {

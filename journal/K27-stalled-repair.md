@@ -76,3 +76,22 @@ With both parts it took 90 s and 30 MB, 136 s with restarts, and 165 s with a ly
 
 **Tests.** `refill_finishes_under_write_load_if_one_object_takes_seconds` was the expected failure, and `refill_of_an_outdated_disk_finishes_under_write_load` is new. The worker's
 `each_source_is_asked_for_one_copy_until_it_responds` and the three tests after it cover markers, lost requests and a faulty source. All fail without the fix, except that for a lost request, which guards against a new stall.
+
+## Duplicate fetches
+
+The window of [refills-1](refills-1-large-objects-under-keyed-writes.md) keeps requests for copies at the requester, which drops them when another source has delivered. It removes most duplicates of a new worker.
+
+| Simulated refill at 20 writes/s | Without the window | With it |
+|---|---|---|
+| Wiped, seven replicas, keyed, 42 objects of 1 MB, four seeds: fetched bytes as a multiple of the share | 11.9 to 14.1 | 2.9 to 3.7 |
+| Wiped, 100 objects of 200 KB | 49 s, 17 MB | 39 s, 13 MB |
+| Wiped, 12 objects of 1.2 MB | 29 s, 10 MB | 28 s, 10 MB |
+| Outdated, 100 objects of 200 KB | 104 s, 38 MB | 82 s, 30 MB |
+| Outdated, 12 objects of 1.2 MB | 147 s, 57 MB | 162 s, 63 MB |
+
+The last four rows have one seed each, and a first version of the window without the caching of late copies.
+
+**Rejected.** Ending an acquisition that nothing needs at its next timeout, instead of at the end of its round, gave 2.6 to 4.2 times the share, and 74 s on real processes both with and without it.
+
+**What remains.** A source with a free window still sends a duplicate after a timeout, tasks fetch objects outside the share, and large deltas have no window.
+`refill_on_a_slow_link_fetches_little_more_than_its_share` is the expected failure.

@@ -13,7 +13,8 @@
 //! While a source may be sending one, it gets a *marker* instead of another request for that object.
 //! A marker asks for a version that does not exist, so its response is small, and follows the earlier
 //! one unless that was lost. Only then is the request sent, usually with a new base. Timeouts treat
-//! both as one request, so a faulty source gains no time.
+//! both as one request, so a faulty source gains no time. The same holds for a request for a copy that
+//! waits for its source's [`CopyWindow`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,8 +24,9 @@ use selex_types::{
     ObjectVersion, Sequence, WorkerAddress, WorkerEvent, update_average,
 };
 
+use super::copy_window::{CopyWindow, WaitingRequest};
 use super::sent_requests::{RequestKind, SentRequest, SentRequests};
-use super::sources::Sources;
+use super::sources::{Sources, is_announced};
 use super::{Context, LoadId, LoadPurpose, Peer};
 use crate::HashMap;
 
@@ -133,6 +135,7 @@ pub struct ObjectFetcher {
     acquisitions: BTreeMap<ObjectVersion, Acquisition>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     requests: SentRequests,
+    copy_windows: BTreeMap<WorkerAddress, CopyWindow>,
     /// Large deltas without an acquisition, with their expected digests, by the load of their base.
     late_deltas: HashMap<LoadId, (Digest, ObjectDelta)>,
     next_fetch_id: u64,
@@ -147,6 +150,7 @@ impl ObjectFetcher {
             acquisitions: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             requests: SentRequests::default(),
+            copy_windows: BTreeMap::new(),
             late_deltas: HashMap::default(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
@@ -155,6 +159,7 @@ impl ObjectFetcher {
     }
 
     pub fn set_directory(&mut self, directory: Directory) {
+        self.copy_windows.retain(|&source, _| is_announced(&directory, source));
         self.sources.set_directory(directory);
     }
 
@@ -315,12 +320,20 @@ impl ObjectFetcher {
         fetch_id: u64,
         delta: Option<ObjectDelta>,
     ) {
-        if self.requests.get(fetch_id).is_none_or(|request| request.source != source) {
+        if self
+            .requests
+            .get(fetch_id)
+            .is_none_or(|request| request.source != source || request.kind == RequestKind::Unsent)
+        {
             return;
         }
         let SentRequest { key, kind, sent_at, is_repair, .. } = self.requests.remove(fetch_id);
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
+        let byte_count = delta.as_ref().map_or(0, count_delta_bytes);
+        if let Some(window) = self.copy_windows.get_mut(&source) {
+            window.record_response(fetch_id, byte_count, context.now);
+        }
         if kind == RequestKind::Marker {
             return self.send_deferred_request(context, key, source, Some(fetch_id));
         }
@@ -333,11 +346,10 @@ impl ObjectFetcher {
             || delta.pages.iter().flatten().count() >= MIN_LATE_DELTA_PAGE_COUNT;
         let Some(mut acquisition) = self.take_acquisition(key) else {
             if is_new_base {
-                self.handle_late_delta(context, key, kind, delta);
+                self.handle_late_delta(context, key, kind, delta, is_repair);
             }
             return;
         };
-        let byte_count = count_delta_bytes(&delta);
         acquisition.byte_count += byte_count;
         let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
         if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
@@ -365,11 +377,17 @@ impl ObjectFetcher {
         key: ObjectVersion,
         kind: RequestKind,
         delta: ObjectDelta,
+        is_repair: bool,
     ) {
         let (RequestKind::Copy(digest) | RequestKind::Delta(digest)) = kind else { return };
         let base = context.memory.find_base(key).map(|(_, base)| base.clone());
         if base.is_some() || kind == RequestKind::Copy(digest) {
-            self.apply_late_delta(context, key, digest, &base.unwrap_or_default(), delta);
+            let object =
+                self.apply_late_delta(context, key, digest, &base.unwrap_or_default(), delta);
+            // If tasks end faster than a copy arrives, each of them would request another one.
+            if let Some(object) = object.filter(|_| !is_repair) {
+                context.memory.insert_cached(key, object);
+            }
         } else {
             let id = context.outbox.start_load(key, LoadPurpose::Repair);
             self.late_deltas.insert(id, (digest, delta));
@@ -383,15 +401,13 @@ impl ObjectFetcher {
         digest: Digest,
         base: &Object,
         delta: ObjectDelta,
-    ) {
+    ) -> Option<Object> {
         let byte_count = count_delta_bytes(&delta);
-        if let Some(object) =
-            base.apply_delta(delta).ok().filter(|object| object.digest() == digest)
-        {
-            context.outbox.counters.fetch_count += 1;
-            context.outbox.counters.fetched_bytes += byte_count as u64;
-            self.share_base(key, object);
-        }
+        let object = base.apply_delta(delta).ok().filter(|object| object.digest() == digest)?;
+        context.outbox.counters.fetch_count += 1;
+        context.outbox.counters.fetched_bytes += byte_count as u64;
+        self.share_base(key, object.clone());
+        Some(object)
     }
 
     fn handle_miss(&mut self, context: &mut Context, key: ObjectVersion, fetch_id: u64) {
@@ -417,14 +433,72 @@ impl ObjectFetcher {
                 || self.requests.is_obsolete_marker(latest_id))
         {
             let kind = acquisition.get_request_kind();
-            let deferred_id = self.send_request(context, key, &mut acquisition, source, kind);
-            if let Stage::Asking { fetch_id, .. } = &mut acquisition.stage
-                && *fetch_id == latest_id
-            {
-                *fetch_id = deferred_id;
-            }
+            self.replace_request(context, key, &mut acquisition, source, kind);
         }
         self.insert_acquisition(key, acquisition);
+    }
+
+    /// Returns the identifier and the version of a request for which the window of `source` has
+    /// capacity. Call [`Self::resume_request`] for it.
+    pub fn pop_waiting_request(&mut self, source: WorkerAddress) -> Option<(u64, ObjectVersion)> {
+        let window = self.copy_windows.get_mut(&source).filter(|window| window.has_capacity())?;
+        loop {
+            let WaitingRequest { fetch_id, is_requeued } = window.waiting.pop_front()?;
+            let Some(&SentRequest { key, .. }) = self.requests.get(fetch_id) else { continue };
+            if is_requeued || self.requests.iter_in_transit(key.object).next().is_none() {
+                return Some((fetch_id, key));
+            }
+            // Only once, since the source that is sending the object may be faulty.
+            window.waiting.push_back(WaitingRequest { fetch_id, is_requeued: true });
+        }
+    }
+
+    /// Sends the waiting request `fetch_id`, if its version `is_needed` and has not arrived.
+    pub fn resume_request(&mut self, context: &mut Context, fetch_id: u64, is_needed: bool) {
+        let Some(&SentRequest { key, source, .. }) = self.requests.get(fetch_id) else { return };
+        if !is_needed {
+            self.cancel_acquisition(key);
+        } else if let Some(mut acquisition) = self.take_acquisition(key) {
+            // A later round may have replaced it, and keeps its position in the queue.
+            let latest = acquisition.fetch_ids.get(&source).and_then(|&id| self.requests.get(id));
+            if let Some(SentRequest { kind: RequestKind::Marker | RequestKind::Unsent, .. }) =
+                latest
+            {
+                let kind = self.select_request_kind(context.now, key, &acquisition, source);
+                self.replace_request(context, key, &mut acquisition, source, kind);
+            }
+            self.insert_acquisition(key, acquisition);
+        }
+        self.requests.remove_unsent(fetch_id);
+    }
+
+    /// Like [`Sources::is_queued`]. An unsent request counts as queued while those before it do.
+    fn is_queued(&self, source: WorkerAddress, fetch_id: u64, now: LocalTime) -> bool {
+        let sent_id = match self.requests.get(fetch_id) {
+            Some(SentRequest { kind: RequestKind::Unsent, .. }) => {
+                self.copy_windows.get(&source).and_then(CopyWindow::get_last_fetch_id)
+            }
+            _ => Some(fetch_id),
+        };
+        sent_id.is_some_and(|sent_id| self.sources.is_queued(source, sent_id, now))
+    }
+
+    /// Sends a request that continues the timeout of the latest one to `source`.
+    fn replace_request(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+        source: WorkerAddress,
+        kind: RequestKind,
+    ) {
+        let latest_id = acquisition.fetch_ids[&source];
+        let deferred_id = self.send_request(context, key, acquisition, source, kind);
+        if let Stage::Asking { fetch_id, .. } = &mut acquisition.stage
+            && *fetch_id == latest_id
+        {
+            *fetch_id = deferred_id;
+        }
     }
 
     /// Makes a verified version the base of each acquisition of its object.
@@ -450,6 +524,7 @@ impl ObjectFetcher {
 
     /// Treats the requests to `source` as misses.
     pub fn handle_unreachable(&mut self, context: &mut Context, source: WorkerAddress) {
+        self.copy_windows.remove(&source);
         for fetch_id in self.requests.list_fetch_ids(source) {
             self.sources.get_ranking(false).record_failure(source, context.now);
             let key = self.requests.remove(fetch_id).key;
@@ -499,9 +574,7 @@ impl ObjectFetcher {
             Stage::Broadcasting => self.fail_round(context.now, key, acquisition),
             Stage::Loading(_) | Stage::Backoff => {
                 let Acquisition { asked, fetch_ids, .. } = acquisition;
-                asked.retain(|source| {
-                    self.sources.is_queued(*source, fetch_ids[source], context.now)
-                });
+                asked.retain(|source| self.is_queued(*source, fetch_ids[source], context.now));
                 acquisition.round_deadline =
                     (!asked.is_empty()).then(|| context.now + self.get_timeout(acquisition));
                 self.progress.push_back(Progress::RetryDue(key));
@@ -565,13 +638,25 @@ impl ObjectFetcher {
         acquisition.asked.push(source);
         let is_repeat = (acquisition.fetch_ids.get(&source))
             .is_some_and(|&fetch_id| self.requests.get(fetch_id).is_some());
+        let kind = match is_repeat {
+            true => RequestKind::Marker,
+            false => self.select_request_kind(context.now, key, acquisition, source),
+        };
+        self.send_request(context, key, acquisition, source, kind)
+    }
+
+    fn select_request_kind(
+        &self,
+        now: LocalTime,
+        key: ObjectVersion,
+        acquisition: &Acquisition,
+        source: WorkerAddress,
+    ) -> RequestKind {
         let is_busy =
             self.requests.find_oldest_in_transit(key.object, source).is_some_and(|oldest| {
-                acquisition.base.is_none() || oldest.key == key || oldest.is_overdue(context.now)
+                acquisition.base.is_none() || oldest.key == key || oldest.is_overdue(now)
             });
-        let kind =
-            if is_repeat || is_busy { RequestKind::Marker } else { acquisition.get_request_kind() };
-        self.send_request(context, key, acquisition, source, kind)
+        if is_busy { RequestKind::Marker } else { acquisition.get_request_kind() }
     }
 
     fn send_request(
@@ -580,14 +665,27 @@ impl ObjectFetcher {
         key: ObjectVersion,
         acquisition: &mut Acquisition,
         source: WorkerAddress,
-        kind: RequestKind,
+        mut kind: RequestKind,
     ) -> u64 {
         let fetch_id = self.allocate_fetch_id(context.now);
+        if matches!(kind, RequestKind::Copy(_)) {
+            let window = self.copy_windows.entry(source).or_default();
+            // This bounds the queue of a silent source.
+            while window
+                .waiting
+                .pop_front_if(|first| self.requests.get(first.fetch_id).is_none())
+                .is_some()
+            {}
+            kind = window.admit_request(fetch_id, kind, context.now);
+        }
         acquisition.fetch_ids.insert(source, fetch_id);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
         let expires_at = sent_at + self.get_timeout(acquisition);
         self.requests
             .insert(fetch_id, SentRequest { key, kind, source, sent_at, expires_at, is_repair });
+        if kind == RequestKind::Unsent {
+            return fetch_id;
+        }
         let version = if kind == RequestKind::Marker { MARKER_VERSION } else { key.version };
         let key = ObjectVersion { version, ..key };
         let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();

@@ -11,12 +11,14 @@
 //! | `memory` | own outputs and the cache |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
 //! | `sent_requests` | the unanswered requests of `acquisition` |
+//! | `copy_window` | limits the unanswered requests for whole objects at each source |
 //! | `sources` | which worker to ask next, and how long to wait for it |
 //!
 //! Bytes reach a task or the disk only from an own execution or through `acquisition` or `patching`.
 
 mod acquisition;
 mod budget;
+mod copy_window;
 mod fetch_window;
 mod interface;
 mod memory;
@@ -229,6 +231,10 @@ impl Worker {
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
                 self.fetcher.handle_response(context, source, fetch_id, delta);
+                while let Some((unsent_id, key)) = self.fetcher.pop_waiting_request(source) {
+                    let is_needed = self.is_needed(key);
+                    self.fetcher.resume_request(&mut self.context, unsent_id, is_needed);
+                }
             }
             (FetchMessage::Response { .. }, Peer::Connection(_)) => {}
         }

@@ -12,7 +12,7 @@ use selex_types::{Digest, LocalTime, ObjectId, ObjectVersion, ReplicaId, WorkerA
 const MIN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
 pub(super) const RETAINED_REQUEST_COUNT: usize = 16_384;
 /// A busy source on a fast link often misses a shorter timeout.
-const MIN_OVERDUE_AGE: Duration = Duration::from_millis(400);
+pub(super) const MIN_OVERDUE_AGE: Duration = Duration::from_millis(400);
 
 /// With the expected digest.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub enum RequestKind {
     Delta(Digest),
     Copy(Digest),
     Marker,
+    /// A request for a copy that waits for its source's window.
+    Unsent,
 }
 
 pub struct SentRequest {
@@ -42,13 +44,13 @@ impl SentRequest {
 pub struct SentRequests {
     /// By identifier, and so by age.
     requests: BTreeMap<u64, SentRequest>,
-    /// Those that are no markers, until their source answers a later request for their object.
+    /// Those for deltas and copies, until their source answers a later request for their object.
     in_transit: BTreeSet<(ObjectId, WorkerAddress, u64)>,
 }
 
 impl SentRequests {
     pub fn insert(&mut self, fetch_id: u64, request: SentRequest) {
-        if request.kind != RequestKind::Marker {
+        if matches!(request.kind, RequestKind::Delta(_) | RequestKind::Copy(_)) {
             self.in_transit.insert((request.key.object, request.source, fetch_id));
         }
         self.requests.insert(fetch_id, request);
@@ -63,6 +65,11 @@ impl SentRequests {
         let [first, last] = [0, fetch_id].map(|id| (request.key.object, request.source, id));
         self.in_transit.extract_if(first..=last, |_| true).for_each(drop);
         request
+    }
+
+    /// Removes a request that was not sent, so earlier requests for its object stay in transit.
+    pub fn remove_unsent(&mut self, fetch_id: u64) {
+        self.requests.remove(&fetch_id);
     }
 
     pub fn remove_expired(&mut self, now: LocalTime) {

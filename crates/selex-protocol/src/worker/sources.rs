@@ -194,7 +194,7 @@ impl Sources {
     }
 }
 
-fn is_announced(directory: &Directory, source: WorkerAddress) -> bool {
+pub fn is_announced(directory: &Directory, source: WorkerAddress) -> bool {
     let workers = directory.workers.get(source.replica.index());
     workers.is_some_and(|workers| workers.iter().any(|info| info.id == source.worker))
 }

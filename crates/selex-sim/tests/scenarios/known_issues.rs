@@ -15,7 +15,15 @@ use crate::*;
 #[test]
 #[should_panic(expected = "has incomplete buckets after 150 s")]
 fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
-    crate::repair::refill_small_objects_under_write_load(200_000);
+    crate::repair::refill_small_objects_under_write_load(150_000);
+}
+
+/// See journal/K27-stalled-repair.md.
+#[test]
+#[should_panic(expected = "times its share")]
+fn refill_on_a_slow_link_fetches_little_more_than_its_share() {
+    let ratio = crate::repair::measure_refill_under_keyed_writes();
+    assert!(ratio < 1.5, "the replica fetched {ratio:.1} times its share");
 }
 
 /// See journal/leads-5-new-request-after-start.md.

@@ -364,3 +364,32 @@ pub fn refill_small_objects_under_write_load(bytes_per_second: u64) {
 fn refill_finishes_if_changed_pages_nearly_fill_the_link() {
     refill_small_objects_under_write_load(400_000);
 }
+
+/// Wipes one of seven replicas under keyed writes of large objects, on a link of 800 KB/s. Returns
+/// the bytes that it fetches until it is refilled, as a multiple of its share of those objects.
+pub fn measure_refill_under_keyed_writes() -> f64 {
+    let timeout_s = 80;
+    let (mean_object_bytes, object_count) = (Some(1_000_000), 42);
+    let options = Options { mean_object_bytes, object_count, ..Options::new(2) };
+    let (mut cluster, replica) = (Cluster::start(options), ReplicaId(0));
+    cluster.wait_for_checkpoint();
+    cluster.set_link_speed(replica, 800_000);
+    restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+    let is_refilled = (0..20 * timeout_s).any(|index| {
+        let objects = [index, 5 * index + 1].map(|number| ObjectId(number % object_count));
+        let operation = Operation::new(AccessMode::Write, objects);
+        cluster.submit_with_key(CLIENT, operation, &format!("key-{index}"));
+        cluster.run_for(SECOND / 20);
+        index >= 200 && cluster.get_status(replica).incomplete_bucket_count == 0
+    });
+    assert!(is_refilled, "replica {replica} has incomplete buckets after {timeout_s} s");
+    let maintained = (0..object_count)
+        .filter(|&number| cluster.get_maintainers(ObjectId(number)).contains(replica));
+    let share_bytes = maintained.count() * 1_000_000;
+    cluster.get_status(replica).worker_counters.fetched_bytes as f64 / share_bytes as f64
+}
+
+#[test]
+fn refill_of_large_objects_finishes_under_keyed_writes() {
+    measure_refill_under_keyed_writes();
+}

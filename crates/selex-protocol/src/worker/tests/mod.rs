@@ -1,5 +1,6 @@
 //! Scenarios for one worker of a four-replica cluster. The test plays the coordinator and the peers.
 
+mod copy_window;
 mod fetching;
 mod persistence;
 mod scheduling;

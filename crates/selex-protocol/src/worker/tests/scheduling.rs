@@ -72,7 +72,7 @@ fn prefetch_is_bounded_but_admits_an_older_task() {
     for sequence in 10..2000 {
         harness.submit_task(sequence, create_key(sequence, 1), Some(create_location(1, &[1])));
     }
-    assert!((100..500).contains(&harness.requests.len()), "{}", harness.requests.len());
+    assert!((100..500).contains(&harness.load_count), "{}", harness.load_count);
     harness.send_command(create_task(2, ObjectId(2), TaskInput::Absent));
     harness.assert_executions(&[(2, 1)]);
     harness.respond_to_all(|_| Some(1));

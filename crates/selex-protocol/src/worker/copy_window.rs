@@ -1,0 +1,104 @@
+//! How many requests for copies one source may have unanswered.
+//!
+//! The size of a copy is unknown until it arrives, and a sent request cannot be withdrawn. A request
+//! that waits for the window costs nothing if another source delivers first, or if its version is no
+//! longer needed. Each source has its own window, so a faulty one delays only requests to itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use selex_types::LocalTime;
+
+use super::sent_requests::{MIN_OVERDUE_AGE, RequestKind};
+
+const INITIAL_LIMIT: usize = 2;
+/// A slower copy halves the limit, if that many copies of its size exceed [`MIN_WINDOW_BYTES`].
+const MAX_LATENCY: Duration = Duration::from_secs(2);
+const MIN_WINDOW_BYTES: usize = 1 << 20;
+
+pub struct WaitingRequest {
+    pub fetch_id: u64,
+    /// It has moved to the end of the queue once, because its object was in transit.
+    pub is_requeued: bool,
+}
+
+pub struct CopyWindow {
+    limit: usize,
+    /// When each unanswered request was sent, by its identifier.
+    send_times: BTreeMap<u64, LocalTime>,
+    next_marker_at: LocalTime,
+    pub waiting: VecDeque<WaitingRequest>,
+}
+
+impl Default for CopyWindow {
+    fn default() -> Self {
+        Self {
+            limit: INITIAL_LIMIT,
+            send_times: BTreeMap::new(),
+            next_marker_at: LocalTime(0),
+            waiting: VecDeque::new(),
+        }
+    }
+}
+
+impl CopyWindow {
+    pub fn has_capacity(&self) -> bool {
+        self.send_times.len() < self.limit
+    }
+
+    /// Returns `kind` if the window has capacity. Otherwise the request waits, or at intervals becomes
+    /// a marker, whose response shows that the unanswered requests were lost.
+    pub fn admit_request(
+        &mut self,
+        fetch_id: u64,
+        kind: RequestKind,
+        now: LocalTime,
+    ) -> RequestKind {
+        if !self.has_capacity() && now < self.next_marker_at {
+            self.waiting.push_back(WaitingRequest { fetch_id, is_requeued: false });
+            return RequestKind::Unsent;
+        }
+        self.next_marker_at = now + MIN_OVERDUE_AGE;
+        if !self.has_capacity() {
+            return RequestKind::Marker;
+        }
+        self.send_times.insert(fetch_id, now);
+        kind
+    }
+
+    /// Returns the identifier of the newest unanswered request.
+    pub fn get_last_fetch_id(&self) -> Option<u64> {
+        self.send_times.keys().next_back().copied()
+    }
+
+    /// Records the response to a request of any kind, with `byte_count` bytes of pages.
+    pub fn record_response(&mut self, fetch_id: u64, byte_count: usize, now: LocalTime) {
+        let is_lost = |_: &u64, sent_at: &mut LocalTime| now >= *sent_at + MIN_OVERDUE_AGE;
+        self.send_times.extract_if(..fetch_id, is_lost).for_each(drop);
+        let Some(sent_at) = self.send_times.remove(&fetch_id) else { return };
+        if now > sent_at + MAX_LATENCY && (self.limit + 1) * byte_count > MIN_WINDOW_BYTES {
+            self.limit = self.limit.div_ceil(2);
+        } else if !self.waiting.is_empty() {
+            self.limit += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::Digest;
+
+    use super::*;
+
+    #[test]
+    fn only_a_slow_and_large_copy_halves_the_limit() {
+        for (latency_s, byte_count, expected_limit) in
+            [(3, 1 << 20, 8), (1, 1 << 20, 16), (3, 1000, 16)]
+        {
+            let mut window = CopyWindow { limit: 16, ..CopyWindow::default() };
+            window.admit_request(1, RequestKind::Copy(Digest::ZERO), LocalTime(0));
+            window.record_response(1, byte_count, LocalTime(0) + Duration::from_secs(latency_s));
+            assert_eq!(window.limit, expected_limit);
+        }
+    }
+}

@@ -327,6 +327,10 @@ impl<S: ResultSender> Pending<S> {
             Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) } => {
                 Err(Uncertainty::OutcomeLost { sequence }.into())
             }
+            Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. } => {
+                self.request.renumber_with_unused_key(now);
+                Err(self.create_expiry_error("a table that it writes had no space"))
+            }
             Answer::Ordered { sequence, result: Err(failure) } => {
                 // Another request may have used the key between this refusal and the latest call's start.
                 if failure == Failure::IdempotencyKeyQuotaExceeded && self.request.is_reused() {
@@ -356,12 +360,15 @@ impl<S: ResultSender> Pending<S> {
             }
             Answer::SessionClosed => {
                 self.request.renumber_request(now);
-                let timeouts = self.waiters.iter().map(|waiter| waiter.timeout);
-                let cause = "the cluster had evicted its session".into();
-                Err(CallError::Expired { timeout: timeouts.max().unwrap_or_default(), cause })
+                Err(self.create_expiry_error("the cluster had evicted its session"))
             }
             Answer::Expired { .. } => unreachable!("expiry is counted apart from other answers"),
         }
+    }
+
+    fn create_expiry_error(&self, cause: &str) -> CallError {
+        let timeouts = self.waiters.iter().map(|waiter| waiter.timeout);
+        CallError::Expired { timeout: timeouts.max().unwrap_or_default(), cause: cause.into() }
     }
 
     pub fn notify_waiters(self, result: CallResult) {

@@ -147,7 +147,9 @@ pub(crate) fn execute_once(
     let is_denied_read = context.revision >= Revision::R3
         && matches!(&result, Err(Failure::Service(error)) if is_denial(error))
         && service_plan.iter_writes().next().is_none();
-    if is_denied_read || result == Err(Failure::IdempotencyKeyQuotaExceeded) {
+    if is_denied_read
+        || matches!(result, Err(Failure::IdempotencyKeyQuotaExceeded | Failure::TableNodeFull(_)))
+    {
         return (result, outputs);
     }
     let encode_evidence = |result: &RequestResult| encode(&(fingerprint, context.sequence, result));

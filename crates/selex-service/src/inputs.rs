@@ -44,14 +44,15 @@ impl Inputs<'_> {
         self.plan.iter_writes().position(|written| written == resolved)
     }
 
-    fn resolve_id(self, object: ObjectId) -> ObjectId {
+    /// Returns the last node of the plan on the path to `object`, or else `object`.
+    pub fn resolve_id(self, object: ObjectId) -> ObjectId {
         if !object.is_table_node() {
             return object;
         }
         object.iter_table_path().rfind(|&node| self.find_object(node).is_some()).unwrap_or(object)
     }
 
-    fn find_object(&self, object: ObjectId) -> Option<&Object> {
+    pub fn find_object(&self, object: ObjectId) -> Option<&Object> {
         self.objects.get(self.plan.accesses.iter().position(|access| access.object == object)?)
     }
 }

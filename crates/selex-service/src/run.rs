@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use selex_types::limits::{
     MAX_ACCESS_COUNT, MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_COST_US, MAX_TEXT_BYTES,
+    PAGE_BYTES,
 };
 use selex_types::{
     Access, ClientId, Command, Failure, HistoryRecord, Object, ObjectId, Outcome, Plan,
@@ -94,10 +95,32 @@ pub fn run_request(
         Ok((Ok(reply.into()), outputs))
     };
     let execute = || {
-        execute().unwrap_or_else(|cause| (Err(Failure::Service(cause)), inputs.create_outputs()))
+        execute().unwrap_or_else(|cause| {
+            let failure = find_node_without_space(context, &service_plan, inputs)
+                .map_or(Failure::Service(cause), Failure::TableNodeFull);
+            (Err(failure), inputs.create_outputs())
+        })
     };
     let (result, outputs) = execute_once(service, context, payload, &service_plan, inputs, execute);
     create_outcome(context, result, inputs, outputs)
+}
+
+/// Returns a table node that `service_plan` writes, that can get children, and that may be too large
+/// for a request's insertions. The leader decides when it gets them, so a failure must not be final.
+fn find_node_without_space(
+    context: &Context,
+    service_plan: &Plan,
+    inputs: Inputs,
+) -> Option<ObjectId> {
+    if context.revision < Revision::R3 {
+        return None;
+    }
+    let tables = service_plan.iter_writes().filter(|object| object.is_object_table_node());
+    tables.map(|table| inputs.resolve_id(table)).find(|&node| {
+        let byte_count = inputs.find_object(node).map_or(0, Object::len);
+        !node.is_deepest_node()
+            && byte_count + MAX_ACCESS_COUNT * PAGE_BYTES > node.get_max_table_bytes()
+    })
 }
 
 /// Returns what [`run_request`] does if the request fails with `failure`, without executing it. So

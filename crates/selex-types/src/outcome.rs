@@ -56,6 +56,10 @@ pub enum Failure {
         "a request at or before sequence {sequence} may have used the idempotency key for the same operation; read the state or the history before you send it with another key"
     )]
     IdempotencyKeyUnresolved { sequence: Sequence },
+    /// Not a rejection: the request failed while this table node had no space and lacked a child. Its
+    /// idempotency key stays unused, and a client sends its command again as a new request.
+    #[error("table node {0} has no space until it gets a child; send the request again")]
+    TableNodeFull(ObjectId),
 }
 
 impl Failure {

@@ -321,6 +321,10 @@ impl PreparedRequest {
         }
     }
 
+    pub(crate) fn get_first_signing_time(&self) -> Option<Timestamp> {
+        self.0.first_signed_at.get().copied()
+    }
+
     pub(crate) fn is_restored(&self) -> bool {
         self.0.contents.is_none()
     }
@@ -344,7 +348,8 @@ impl PreparedRequest {
         self.create_successor(Identity::clone, now);
     }
 
-    /// Numbers the command again, since the request was ordered without using its idempotency key.
+    /// Numbers the command again, since the request was ordered, had no effect and used no
+    /// idempotency key.
     pub(crate) fn renumber_with_unused_key(&self, now: Instant) {
         self.create_successor(Identity::clone, now);
     }
@@ -383,8 +388,8 @@ impl PreparedRequest {
         }
     }
 
-    /// Returns the request that stands for this one since [`Self::renumber_request`].
-    pub(crate) fn get_current(&self) -> &Self {
+    /// Returns the request that stands for this one since its command was last numbered again.
+    pub fn get_current(&self) -> &Self {
         self.get_successor().map_or(self, Self::get_current)
     }
 

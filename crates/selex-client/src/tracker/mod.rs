@@ -13,6 +13,7 @@
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
 //! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers, or move them if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
+//! | `TableNodeFull` from f + 1 | number the command again, once the request is 1 s old |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //! | the last call of a keyed request ends without an outcome | retain the request for a repeat, unless 2f + 1 replicas refuse it |
 //!
@@ -36,7 +37,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{
-    Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId,
+    Answer, ClientMessage, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId,
     ServerMessage, Timestamp, encode,
 };
 
@@ -53,6 +54,9 @@ use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 /// The least time until a submission, or a poll for an expiry, is repeated.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The least time between the requests of one call that get [`Failure::TableNodeFull`]. Each is ordered,
+/// and stays in memory until the call ends, so a faulty leader must not set their rate.
+const TABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the time from a request's first answer to its poll for the missing ones.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(15);
@@ -316,6 +320,12 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
+        if matches!(answer, Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. })
+            && self.measure_request_age(digest, now).is_some_and(|age| age < TABLE_RETRY_INTERVAL)
+        {
+            // The retry gets this answer again.
+            return self.handle_refusal(replica, digest, Refusal::NotReady, now);
+        }
         let Some(pending) = self.pending.get_mut(&digest) else { return };
         let senders = pending.record_answer(replica, Digest::of_value("selex answer", &answer));
         if senders.len() >= self.quorums.weak() {
@@ -331,6 +341,12 @@ impl<S: ResultSender> Tracker<S> {
                 Some(if pending.has_mismatch() { now } else { first_answer_at + delay });
             update_timer(&mut self.timers, pending, self.quorums);
         }
+    }
+
+    /// Returns the cluster's time since a pending request's first attempt, unless it was restored.
+    fn measure_request_age(&self, digest: Digest, now: Instant) -> Option<Duration> {
+        let signed_at = self.pending.get(&digest)?.request.get_first_signing_time()?;
+        Some(self.get_cluster_time(now)?.duration_since(signed_at))
     }
 
     fn accept_result(

@@ -377,6 +377,32 @@ async fn request_that_cannot_take_effect_twice_moves_to_a_new_session() {
 }
 
 #[tokio::test]
+async fn request_that_finds_a_table_node_full_is_sent_again_after_a_delay() {
+    for options in [RequestOptions::default(), create_keyed_options()] {
+        let mut first_id = None;
+        let cluster = MockCluster::start(move |_, message| {
+            let Submit(request, _) = message else { return Response::Nothing };
+            let result = Err(Failure::TableNodeFull(ObjectId(1)));
+            match *first_id.get_or_insert(request.body.id) == request.body.id {
+                true => Response::Answers(vec![Answer::Ordered { sequence: Sequence(1), result }]),
+                false => reply_with("right"),
+            }
+        })
+        .await;
+        let request = cluster.identity.prepare_request_with("payload".into(), options);
+        let started_at = std::time::Instant::now();
+        request.sign_attempt(get_cluster_time(), LONG_TIMEOUT);
+        let restored = PreparedRequest::restore(request.get_attempt().unwrap());
+        let accepted = cluster.client.send_request(&request, LONG_TIMEOUT).await.unwrap();
+        assert_eq!(accepted.reply, "right");
+        assert!(started_at.elapsed() > Duration::from_millis(500));
+        // The restored attempt had no effect, but its successor had one.
+        let error = cluster.client.send_request(&restored, LONG_TIMEOUT).await.unwrap_err();
+        assert!(!error.is_final(), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn keyed_call_that_was_not_ordered_has_an_unknown_outcome() {
     for refusal in [Refusal::Unauthorized, Refusal::ArchiverBehind] {
         let cluster =

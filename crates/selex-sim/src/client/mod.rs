@@ -15,9 +15,9 @@ use selex_client::{
 };
 use selex_service::Service;
 use selex_types::{
-    AdminCommand, Answer, ClientId, Command, Digest, IdempotencyKey, Quorums, Refusal, ReplicaId,
-    ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey, Sequence,
-    Timestamp, encode,
+    AdminCommand, Answer, ClientId, Command, Digest, Failure, IdempotencyKey, Quorums, Refusal,
+    ReplicaId, ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey,
+    Sequence, Timestamp, encode,
 };
 
 pub(crate) use self::links::{ClientEvent, Submitted};
@@ -341,7 +341,13 @@ impl Cluster {
         let submission = &mut clients.submissions[handle.0];
         let id = submission.request.body.id;
         if let Err(CallError::Expired { .. } | CallError::Unauthorized { .. }) = result
-            && answer != Some(&Answer::SessionClosed)
+            && !matches!(
+                answer,
+                Some(
+                    Answer::SessionClosed
+                        | Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. }
+                )
+            )
         {
             self.oracle.record_final_refusal(submission.digest);
         } else if let Some(answer) = answer {

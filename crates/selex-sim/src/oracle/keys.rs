@@ -85,7 +85,7 @@ impl Oracle {
                     may_exceed_quota,
                     "request {sequence} is within the quota of client {client}"
                 );
-            } else {
+            } else if !matches!(result, Err(Failure::TableNodeFull(_))) {
                 assert!(
                     !matches!(
                         result,

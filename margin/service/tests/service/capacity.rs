@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use selex_margin::limits::*;
 use selex_margin::*;
-use selex_service::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable};
+use selex_service::{
+    Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable, Revision,
+};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -143,7 +145,13 @@ fn full_trade_table_refuses_both_sides_until_it_grows_or_its_entries_expire() {
     let trade = json!({"buyer": 1, "seller": 3, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 100});
     assert_eq!(fixture.clone().call(HOUSE, "clear_trade", trade.clone())["status"], "applied");
     fixture.table_node_bytes = usize::MAX;
-    fixture.assert_error(HOUSE, "clear_trade", trade.clone(), "portfolio 3 has no space to retain");
+    for (revision, expected) in [
+        (Revision::R2, "portfolio 3 has no space to retain"),
+        (Revision::CURRENT, "has no space until it gets a child"),
+    ] {
+        fixture.revision = revision;
+        fixture.assert_error(HOUSE, "clear_trade", trade.clone(), expected);
+    }
     fixture.advance_time(TRADE_RETENTION + Duration::from_secs(60));
     assert_eq!(fixture.call(HOUSE, "clear_trade", trade)["status"], "applied");
 }

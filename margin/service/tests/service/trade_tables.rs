@@ -3,6 +3,7 @@
 use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
 use selex_margin::*;
 use selex_service::{Caller, Digest, ObjectId, Revision, Sequence, TableLoss};
+use selex_types::Failure;
 use serde_json::{Value, json};
 
 use crate::amendments::{cancel_trade, clear_trade, get_trade};
@@ -227,11 +228,9 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
     );
 }
 
-/// Shows the open part of journal/quota-2-source-fills-a-shared-table.md. Like a faulty leader, the
-/// fixture orders requests without admission.
+/// Like a faulty leader, the fixture orders requests without admission.
 #[test]
-#[should_panic(expected = "portfolio 3 has no space")]
-fn trade_source_cannot_fail_another_firms_trade_while_tables_cannot_grow() {
+fn trade_source_cannot_get_another_firms_trade_rejected_while_tables_cannot_grow() {
     let mut fixture = Fixture::with_empty_portfolios();
     fixture.table_node_bytes = usize::MAX;
     // Each step adds 1 to the placement hash.
@@ -255,5 +254,6 @@ fn trade_source_cannot_fail_another_firms_trade_while_tables_cannot_grow() {
     let mut trade_ids = Vec::from_iter(0..200_000);
     trade_ids.sort_by_cached_key(|&id| compute_trade_key(portfolio, id));
     _ = trade_ids.into_iter().try_for_each(|id| book_trade(FIRM, portfolio, id));
-    (0..1_000).try_for_each(|id| book_trade(OTHER_FIRM, 3, id)).unwrap();
+    let expected = Err(Failure::TableNodeFull(table.get_root_node()).to_string());
+    assert_eq!((0..1_000).try_for_each(|id| book_trade(OTHER_FIRM, 3, id)), expected);
 }

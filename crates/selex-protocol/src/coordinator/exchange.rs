@@ -113,7 +113,7 @@ pub(crate) struct Progress {
     pub height: Height,
     /// Requests that no longer count as unfinished work. One may be repeated.
     pub finished: Vec<Sequence>,
-    /// The full nodes of objects' tables that those requests have changed.
+    /// The full table nodes that those requests have changed.
     pub full_node_sizes: Vec<NodeSize>,
     pub execution_costs: Vec<ExecutionCost>,
     pub load_corrections_us: Vec<i32>,

@@ -12,6 +12,8 @@ use selex_types::{
     ObjectId, Plan, ReplicaId, RequestOptions, RequestResult, Revision, SelectionHints,
 };
 
+use crate::slow_disks::set_disk_speeds;
+use crate::table_space::STALLED_DISK;
 use crate::{CLIENT, OBJECT, SECOND, cut_power, start_cluster};
 
 const ABSENT_OBJECT: ObjectId = ObjectId(1000);
@@ -226,20 +228,24 @@ fn keys_keep_their_replies_while_their_table_grows_through_power_losses() {
     }
 }
 
+fn find_index_table(key: &str) -> ObjectId {
+    let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
+    add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT).unwrap();
+    plan.iter_writes().next().unwrap().get_root_node()
+}
+
+fn list_keys_of_one_index_table(key_count: usize) -> Vec<String> {
+    let table = find_index_table("0");
+    let keys = (0..).map(|index: u32| index.to_string());
+    keys.filter(|key| find_index_table(key) == table).take(key_count).collect()
+}
+
 #[test]
 fn key_index_grows_only_to_the_depth_that_the_quota_needs() {
     let mut cluster = Cluster::start(Options { key_quota_per_weight: 30_000, ..Options::new(1) });
     let operation =
         Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
-    let find_index_table = |key: &str| {
-        let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
-        add_key_tables(&mut plan, CLIENT, IdempotencyKey::from_text(key), Revision::CURRENT)
-            .unwrap();
-        plan.iter_writes().next().unwrap().get_root_node()
-    };
-    let table = find_index_table("0");
-    let keys = (0..).map(|index: u32| index.to_string());
-    let keys = Vec::from_iter(keys.filter(|key| find_index_table(key) == table).take(300));
+    let keys = list_keys_of_one_index_table(300);
     let mut replies = Vec::new();
     for (weight, keys, expected_node_count) in [(1, &keys[..150], 1), (2, &keys[150..], 17)] {
         let handle = cluster.submit_admin(ADMINISTRATOR, create_weight_update(weight));
@@ -275,6 +281,27 @@ fn leader_cannot_declare_a_small_table_node_full() {
         call_with_key(&mut cluster, Operation::write(OBJECT), &index.to_string()).unwrap();
     }
     assert!(cluster.get_final_blocks().iter().all(|block| block.payload != payload));
+}
+
+#[test]
+fn voters_accept_a_full_node_that_their_stable_checkpoint_lacks() {
+    let mut cluster = start_cluster(1);
+    let all = cluster.get_replicas();
+    set_disk_speeds(&mut cluster, all, STALLED_DISK);
+    let operation =
+        Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+    let keys = list_keys_of_one_index_table(90);
+    for key in &keys {
+        call_with_key(&mut cluster, operation.clone(), key).unwrap();
+    }
+    // A correct leader proposes this if it has saved a checkpoint long before its peers.
+    let full_nodes = vec![find_index_table(&keys[0])];
+    let hints = SelectionHints { full_nodes, ..SelectionHints::default() };
+    let payload = BlockPayload { hints, ..BlockPayload::default() }.encode();
+    cluster.add_behavior(ReplicaId(0), FixedProposal(payload.clone()));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.stable_sequence.0), 0);
+    assert!(cluster.get_final_blocks().iter().any(|block| block.payload == payload));
 }
 
 /// Shows journal/keys-2-quota-of-a-refused-creation.md.

@@ -14,7 +14,7 @@ use crate::*;
 const ENTRIES_PER_REQUEST: usize = 4;
 /// These requests exceed one node, whose pages hold at most three of the service's entries.
 const REQUEST_COUNT: usize = 3 * MAX_OBJECT_BYTES / PAGE_BYTES / ENTRIES_PER_REQUEST;
-const STALLED_DISK: DiskSpeed =
+pub(crate) const STALLED_DISK: DiskSpeed =
     DiskSpeed { sync_delay: SECOND.saturating_mul(40), ..DiskSpeed::UNLIMITED };
 
 fn create_options() -> Options {

@@ -54,6 +54,11 @@ impl TableSpace {
         !was_at_limit && self.is_at_limit(size.node)
     }
 
+    /// Returns whether an outcome after the stable checkpoint shows that `node` is full.
+    pub fn is_certified_full(&self, node: ObjectId) -> bool {
+        self.recent_sizes.contains_key(&node)
+    }
+
     fn is_at_limit(&self, node: ObjectId) -> bool {
         self.recent_sizes.get(&node).is_some_and(|size| size.byte_count >= MAX_NODE_BYTES)
     }

@@ -53,8 +53,12 @@ impl Admission {
             chain_us = chain_us.max(self.add_to_backlog(request));
         }
         let is_urgent = planned.requests.iter().all(|request| is_administration(context, request));
+        // The proposer's stable checkpoint may be newer than this replica's.
+        let is_nearly_full = |&node| {
+            context.state.is_node_nearly_full(node) || self.backlog.tables.is_certified_full(node)
+        };
         let is_within_limits = ineffective_bytes <= MAX_INEFFECTIVE_BYTES
-            && planned.hints.full_nodes.iter().all(|&node| context.state.is_node_nearly_full(node))
+            && planned.hints.full_nodes.iter().all(is_nearly_full)
             && (is_urgent || self.is_backlog_within_limit(context, chain_us));
         // Without state, the replica has no backlog of its own, and the other voters bound the block.
         if context.has_state && !is_within_limits {

@@ -30,8 +30,11 @@ impl StoredRequest {
         let outcome = self.tally.get_trusted().expect("a certified outcome is trusted");
         outcome.iter_sizes(&self.request.plan).filter_map(|(node, size_class)| {
             let byte_count = size_class.get_byte_count() as usize;
-            (node.is_object_table_node() && byte_count >= node.get_full_node_bytes())
-                .then_some(NodeSize { node, sequence: self.sequence, byte_count })
+            (node.is_table_node() && byte_count >= node.get_full_node_bytes()).then_some(NodeSize {
+                node,
+                sequence: self.sequence,
+                byte_count,
+            })
         })
     }
 }

@@ -17,4 +17,13 @@ Arbitrary keys gave 1 before it, on a busy machine.
 
 **Cost.** While a peer lags or lies, a node that fills at once gets its children up to two such waits later, and a coordinator keeps up to two earlier snapshots.
 
-**What remains.** Voters still abstain if over f of them save a checkpoint later than that.
+## Voters that save a checkpoint later than the wait
+
+They still abstained. A voter now also accepts a node that a certified outcome after its stable checkpoint shows as full, which needs no disk write.
+Admission had those sizes for [quota-2](quota-2-source-fills-a-shared-table.md), and now gets them for key indexes too. The proposer's rule is unchanged, and a faulty one still cannot declare a small node full.
+
+**Test.** `voters_accept_a_full_node_that_their_stable_checkpoint_lacks`. With a sync that took 4 s longer on two of four real replicas, 26 and 35 views timed out in 40 s before this change, and 2 in each run after it.
+
+**Cost.** One map entry per full node of a key index that has grown since the stable checkpoint. While there is one, admission looks up the node of each write of an object's table. That was not measured.
+
+**Limit.** A voter that has neither the checkpoint nor the outcomes, as just after a restart, abstains until it has caught up.

@@ -1,6 +1,6 @@
 # quota-2: a trade source fills another firm's table while checkpoints stall
 
-**Found by** a model that checked the fix of [K28](K28-keys-in-another-firms-table.md). It is fixed for correct leaders.
+**Found by** a model that checked the fix of [K28](K28-keys-in-another-firms-table.md).
 
 **Symptom.** Three of four real replicas had stalled object stores, and each a cache of 7 GiB. A `trade_source` opened a portfolio with the table of another firm's, and filled 43,000 orders
 whose keys were ascending. The clearing house's trades of that other portfolio then got 654 rejections in 3,000, and none in 200 after the next stable checkpoint.
@@ -42,7 +42,32 @@ On real replicas of a busy machine, one portfolio got keyed trades from 4,000 op
 The machine's load varied, so four pairs then ran at the same time: 859, 1,168, 1,501 and 1,974 without it, against 868, 1,185, 1,567 and 1,779.
 The CPU time of the proposer's further lookups was not measured.
 
-**What remains.** Voters do not check the limit, so a faulty leader can still fill a node during a stall. A node at depth 6 never gets children and is not limited;
-filling one takes about 2^41 hashes to choose the identifiers.
+## Nodes that fill up despite the limit
 
-**Expected to fail:** `trade_source_cannot_fail_another_firms_trade_while_tables_cannot_grow`.
+Voters do not check the limit, so a faulty leader could still fill a node. So could a client under correct leaders: admission expects a child for each write of a node that
+may be declared full, but `resolve_tables` adds one child per request. Requests with 31 insertions, the first for a new child each, filled a root that had reached the limit.
+
+| Option, none of them built | Why not |
+|---|---|
+| Voters apply the proposer's bound | A voter that certifies later counts more unfinished writes, and an abstention is final for its view. A busy table would fail correct leaders' blocks |
+| Voters check the certified size and the block's own writes | A faulty leader can order many blocks before one is certified |
+| The order skips the request when it applies the block | Replicas know different sizes at that time |
+| A request adds a child to each of its full nodes | It changes the history's format, and does not restrain a faulty leader |
+
+**Fix: the failure is not final.** Executors know the exact size. Under revision 3, a request that the service fails while it writes a node with fewer than 32 free pages gets
+`Failure::TableNodeFull`. It changes nothing, and its key stays unused. The client numbers the command again, as after an evicted session. Successes, smaller nodes and earlier revisions keep their outcomes.
+
+- A failed request still adds its one child, so its successor adds the next.
+- The client ignores that answer until the request is 1 s old. A faulty leader could otherwise make each call a chain of hundreds of requests per second.
+- A restored attempt with that answer has an unknown outcome, since its process may have sent a successor.
+
+**Tests.** `leader_that_overfills_a_node_cannot_get_another_clients_write_rejected`, `writes_that_get_no_child_of_a_full_node_are_not_rejected` and
+`trade_source_cannot_get_another_firms_trade_rejected_while_tables_cannot_grow` fail without the rule. `request_that_finds_a_table_node_full_is_sent_again_after_a_delay` covers the client.
+
+On four real replicas with stalled stores, built so that every leader ignored the limit, the source sent 46,000 orders and their fills. Without the rule, 4,437 fills and 440 of the clearing house's 1,500 trades were rejected for lack of space.
+With it, the source waited after about 41,800. After a kill of all replicas and the end of the stall, all fills and the clearing house's 1,500 trades were applied once, and none was rejected.
+
+**Cost.** A new variant of `Failure`. Each repeat takes a history record, and one of the client's key quota if it has a key. A request that the service fails for another reason
+while its node is that full gets its rejection only after the node has a child.
+
+**Limit.** A node at depth 6 never gets children, so its rejections are final. Filling one takes about 2^41 hashes to choose the identifiers.

@@ -13,5 +13,5 @@ A single round of queries was not enough on real processes: the first handshake 
 
 **Test.** `commands_wait_for_the_status_on_slow_connections`.
 
-**Not changed.** `scrub`, `client list` and `backup` succeeded over the same link. Each query of `scrub` still has 5 s, and each of the dashboard its documented 0.8 s.
+**Not changed.** `scrub` and `client list` succeeded over the same link; for `backup`, see [commands-13](commands-13-lease-of-an-outdated-offer.md). Each query of `scrub` still has 5 s, and each of the dashboard its documented 0.8 s.
 `status` and `logic show` have no `--timeout`, so 10 s limits them to a round trip of about 2 s. A replica that is far slower than the fastest f + 1 still counts as unreachable.

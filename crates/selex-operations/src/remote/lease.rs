@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use selex_types::{Height, Query, QueryResponse, ReplicaId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -18,9 +19,32 @@ pub(super) struct Lease {
 }
 
 impl Lease {
+    /// Like [`Self::acquire`], for one of several attempts that share `last_refused_height`.
+    ///
+    /// Over a slow link, each offered checkpoint is pruned before its lease arrives. So a repeated
+    /// refusal leases the estimated height of the next offer, which keeps all later checkpoints too.
+    pub async fn acquire_offered(
+        cluster: &RemoteCluster,
+        height: Height,
+        required_count: usize,
+        last_refused_height: &Mutex<Option<Height>>,
+    ) -> Result<Self, String> {
+        let result = Self::acquire(cluster, height, required_count).await;
+        if result.is_ok() || Some(height) <= *last_refused_height.lock() {
+            return result;
+        }
+        let earlier_height = last_refused_height.lock().replace(height);
+        if let Some(earlier_height) = earlier_height {
+            // It lasts for a minute without a renewal.
+            let next_height = Height(height.0.saturating_add(height.0 - earlier_height.0));
+            _ = Self::acquire(cluster, next_height, required_count).await;
+        }
+        result
+    }
+
     /// Asks all replicas at once, and waits until `required_count` have granted the lease, or too
     /// many have not.
-    pub async fn acquire(
+    async fn acquire(
         cluster: &RemoteCluster,
         height: Height,
         required_count: usize,

@@ -59,10 +59,12 @@ struct Workers {
 impl CheckpointReader {
     /// Leases a recent stable checkpoint that covers `min_sequence`, and downloads its tables.
     pub async fn open(cluster: &RemoteCluster, min_sequence: Sequence) -> Result<Self> {
+        let last_refused_height = &Mutex::new(None);
         let (lease, checkpoint) = cluster
             .use_checkpoint(min_sequence, |header, response_count| async move {
+                let height = header.manifest.position.height;
                 let lease =
-                    Lease::acquire(cluster, header.manifest.position.height, response_count);
+                    Lease::acquire_offered(cluster, height, response_count, last_refused_height);
                 tokio::try_join!(lease, cluster.fetch_tables(header))
             })
             .await?;

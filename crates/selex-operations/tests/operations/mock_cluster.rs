@@ -1,5 +1,6 @@
 //! Ten replicas on loopback that answer queries and fetches from a [`Ledger`].
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -49,6 +50,10 @@ pub struct MockState {
     pub is_latest_checkpoint_private: bool,
     /// Each replica also announces this worker.
     pub added_worker: Option<WorkerInfo>,
+    /// The replicas retain no objects of the checkpoint that they offer, unless an earlier lease
+    /// covers it, as if the offer were two checkpoints old.
+    pub are_offers_outdated: bool,
+    min_leased_height: Cell<Height>,
     link: Option<Arc<Mutex<SlowLink>>>,
 }
 
@@ -70,6 +75,8 @@ impl MockCluster {
             oldest_retained: Sequence(1),
             is_latest_checkpoint_private: false,
             added_worker: None,
+            are_offers_outdated: false,
+            min_leased_height: Cell::new(Height(u64::MAX)),
             link,
         };
         let cluster = Self(Arc::new(Mutex::new(state)));
@@ -222,6 +229,12 @@ impl MockState {
                 QueryResponse::SearchVersion {
                     is_lost: is_lost != (behavior == Behavior::Corrupting),
                 }
+            }
+            Query::LeaseObjects(height) if self.are_offers_outdated => {
+                if height > self.offer_checkpoint(index).manifest.position.height {
+                    self.min_leased_height.update(|earlier| earlier.min(height));
+                }
+                QueryResponse::LeaseObjects { is_granted: height >= self.min_leased_height.get() }
             }
             Query::LeaseObjects(_) => {
                 QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }

@@ -384,6 +384,8 @@ fn number_that_is_the_name_of_another_client_is_no_identifier() {
     let key = workspace.get_directory().load_client_key("prices").unwrap();
     workspace.get_directory().write_client_keys([("101", &key)]).unwrap();
     let _cluster = workspace.start_cluster();
+    // An archive starts at the current checkpoint, which must precede the requests.
+    workspace.run_command("archive --output archive --until-sequence 0");
     workspace.assert_error("call open_portfolio A --owner 101", "id:101 or id:1");
     assert_eq!(workspace.call_operation("open_portfolio A --owner id:101")["owner"], 101);
     assert_eq!(workspace.call_operation("open_portfolio B --owner 100")["owner"], 100);

@@ -49,12 +49,15 @@ pub enum TaskMode {
     /// [`crate::Digest::LOST`]. A success is executed, and loses its outputs if it has another checksum
     /// or lacks another input. A failure becomes [`Failure::OutcomeLost`] with unchanged objects.
     Recover(CertifiedResult),
+    /// Produce the abort if its outcome has this certified checksum. Otherwise call the service, even
+    /// if [`AttemptHistory::is_abandoned`].
+    Reproduce { checksum: u32 },
 }
 
 impl TaskMode {
     /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
     pub fn is_imposed(&self) -> bool {
-        !matches!(self, Self::Execute | Self::Repeat | Self::Retry)
+        !matches!(self, Self::Execute | Self::Repeat | Self::Retry | Self::Reproduce { .. })
     }
 
     pub fn omits_input(&self, object: ObjectId) -> bool {
@@ -159,7 +162,8 @@ impl AttemptHistory {
         match mode {
             TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
-            TaskMode::Fail(_)
+            TaskMode::Reproduce { .. }
+            | TaskMode::Fail(_)
             | TaskMode::FailForLoss(_)
             | TaskMode::FailOrLose(_)
             | TaskMode::FailWithout(_)
@@ -175,7 +179,9 @@ impl AttemptHistory {
     pub fn plan_attempt(&self, mode: &TaskMode) -> Attempt {
         use AttemptRecord::{ExceededCpuLimit, Hung};
         let is_exclusive = match mode {
-            TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
+            TaskMode::Execute | TaskMode::Repeat | TaskMode::Reproduce { .. } => {
+                self.latest_record.is_some()
+            }
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
             TaskMode::Fail(_)
             | TaskMode::FailForLoss(_)

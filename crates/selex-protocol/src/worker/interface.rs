@@ -213,6 +213,11 @@ impl Execution {
                 let objects = omitted.iter().copied().chain(lost_objects);
                 Some(find_loss_failure(&context, objects).expect("the mode names an input"))
             }
+            &TaskMode::Reproduce { checksum } => {
+                let (outcome, _) =
+                    abort_request(service, &context, payload, plan, &self.inputs, Failure::Aborted);
+                (compute_checksum(plan, &outcome) == checksum).then_some(Failure::Aborted)
+            }
             &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)
             | TaskMode::RebuildFailure(outcome)

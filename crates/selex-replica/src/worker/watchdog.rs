@@ -62,7 +62,7 @@ impl ExecutionGuard {
                 return run();
             }
             TaskMode::Execute => true,
-            TaskMode::Repeat | TaskMode::Retry => false,
+            TaskMode::Repeat | TaskMode::Retry | TaskMode::Reproduce { .. } => false,
         };
         let fingerprint = compute_fingerprint(task);
         if task.mode == TaskMode::Retry

@@ -44,6 +44,11 @@ impl Fingerprints {
         self.recorded.get(&sequence).is_some_and(|entry| entry.checksum == OBJECT_LOST_CHECKSUM)
     }
 
+    /// Returns the checksum of the outcome that was certified before this start, unless it is a loss.
+    pub fn find_checksum(&self, sequence: Sequence) -> Option<u32> {
+        Some(self.recorded.get(&sequence)?.checksum).filter(|_| !self.is_object_lost(sequence))
+    }
+
     /// Returns the result that was certified before this start, if its fingerprint shows its kind.
     pub fn find_result(&self, sequence: Sequence) -> Option<CertifiedResult> {
         let &OutcomeFingerprint { checksum, is_success, .. } = self.recorded.get(&sequence)?;

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause,
-    Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, Failure, LocalTime,
+    NoResultCause, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -157,9 +157,11 @@ impl RequestTracker {
             _ if self.lost_inputs.contains_key(&sequence) => {
                 trusted.map(|outcome| TaskMode::RebuildUnchanged(Box::new(outcome.clone())))
             }
-            Some(interruption) => {
-                (interruption.phase == Phase::Retrying).then_some(TaskMode::Retry)
-            }
+            Some(interruption) if interruption.phase != Phase::Retrying => None,
+            Some(_) => Some(match self.find_unverified_checksum(context, sequence) {
+                Some(checksum) => TaskMode::Reproduce { checksum },
+                None => TaskMode::Retry,
+            }),
             None if trusted.is_some() || stored.has_lost_worker || !self.is_new(sequence) => {
                 Some(TaskMode::Repeat)
             }
@@ -175,7 +177,8 @@ impl RequestTracker {
         self.interruptions.retain(|&sequence, _| self.log.get(sequence).is_some());
         let listed = self.list_interrupted_requests();
         for sequence in self.interruptions.keys().copied().collect::<Vec<_>>() {
-            let evidence = self.find_evidence(sequence).filter(|_| listed.contains(&sequence));
+            let evidence =
+                self.find_evidence(context, sequence).filter(|_| listed.contains(&sequence));
             if let Some(evidence) = evidence {
                 let cause = NoResultCause::Interrupted(evidence);
                 self.statements.set_own_cause(context, sequence, cause);
@@ -186,12 +189,14 @@ impl RequestTracker {
                 entry.has_retried |= phase == Phase::Retrying;
             });
             let is_idle = self.log[sequence].execution == Execution::NotStarted;
+            let is_unverified = listed.contains(&sequence)
+                && self.find_unverified_checksum(context, sequence).is_some();
             match (phase, evidence) {
                 (Phase::Stopping, _) => interrupt_executions(context, outbox, sequence),
                 (Phase::Voting { deadline, .. }, Some(evidence)) => {
                     self.send_vote(context, outbox, sequence, evidence, deadline)
                 }
-                (Phase::Retrying, Some(_)) if is_idle => {
+                (Phase::Retrying, _) if is_idle && (evidence.is_some() || is_unverified) => {
                     self.start_execution(context, outbox, sequence, Purpose::Substitute, None)
                 }
                 _ => {}
@@ -202,12 +207,24 @@ impl RequestTracker {
         self.vote_state.start_save(outbox);
     }
 
+    /// Returns the certified checksum of an abandoned request, until a worker has found it to be that of
+    /// an abort. The coordinator cannot compute that, since an abort writes the request's key.
+    fn find_unverified_checksum(&self, context: &Context, sequence: Sequence) -> Option<u32> {
+        let tally = &self.log[sequence].tally;
+        let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
+        self.fingerprints.find_checksum(sequence).filter(|_| {
+            self.interruptions[&sequence].is_abandoned()
+                && !aborters.contains(context.config.replica)
+        })
+    }
+
     /// Returns `None` if this replica does not vote on a request without a trusted outcome.
-    fn find_evidence(&self, sequence: Sequence) -> Option<AbortEvidence> {
+    fn find_evidence(&self, context: &Context, sequence: Sequence) -> Option<AbortEvidence> {
         let interruption = &self.interruptions[&sequence];
         let is_decided = self.aborts.is_ordered(sequence)
             || self.lost_inputs.contains_key(&sequence)
-            || (self.fingerprints.is_recorded(sequence) && !interruption.is_abandoned());
+            || (self.fingerprints.is_recorded(sequence) && !interruption.is_abandoned())
+            || self.find_unverified_checksum(context, sequence).is_some();
         (!is_decided).then(|| AbortEvidence {
             is_unanswered: self.is_unanswered(sequence),
             is_reproducible: interruption.is_reproducible(),
@@ -223,6 +240,13 @@ impl RequestTracker {
         let (stored, interruption) = (&self.log[sequence], &self.interruptions[&sequence]);
         let (time, retry_count) = (context.state.position.time, interruption.count_retries());
         let started_at = match interruption.phase {
+            _ if self.find_unverified_checksum(context, sequence).is_some() => {
+                return Phase::Retrying;
+            }
+            // Peers without a fingerprint need this replica's vote.
+            Phase::Retrying if interruption.is_abandoned() && evidence.is_some() => {
+                return Phase::Stopping;
+            }
             Phase::Stopping
                 if !stored.is_running() && self.silent_workers.find_backup(sequence).is_none() =>
             {

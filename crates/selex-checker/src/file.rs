@@ -13,7 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Header, Record};
 
 const MAGIC: [u8; 14] = *b"selex history\n";
-const FORMAT_VERSION: u16 = 2;
+/// The checker executes requests under the current revision, so each revision needs a new version.
+const FORMAT_VERSION: u16 = 3;
 const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]

@@ -105,6 +105,14 @@ fn every_truncation_and_changed_byte_is_an_error() {
 }
 
 #[test]
+fn history_of_release_0_3_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, b"selex history\n\x02\x00").unwrap();
+    let result = check_histories(&[file.path()], create_model, &CheckOptions::default(), |_, _| {});
+    assert!(matches!(result, Err(HistoryError::UnsupportedVersion { version: 2, .. })));
+}
+
+#[test]
 fn histories_of_different_clusters_are_not_merged() {
     let directory = tempfile::tempdir().unwrap();
     let paths = [1, 2].map(|object_count| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use selex_types::{
     AbortEvidence, AbortVote, AdminCommand, Failure, LocalTime, NoResultCause, PeerMessage,
-    Quorums, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
+    Quorums, ReplicaId, ReplicaSet, Revision, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
 };
 
 use super::RequestTracker;
@@ -191,7 +191,7 @@ impl RequestTracker {
     }
 
     /// Applies an administrator's command that has succeeded, if it concerns an abort.
-    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand) {
+    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand, revision: Revision) {
         let (AdminCommand::AbortRequest { sequence }
         | AdminCommand::ExcludeFromAbort { sequence, .. }) = *command
         else {
@@ -203,6 +203,9 @@ impl RequestTracker {
                 stored.abort_rule.excluded = replicas
             }
             _ => stored.abort_rule.is_forced = true,
+        }
+        if revision < Revision::R3 && !stored.assignment.executors.is_empty() {
+            self.abandon_request(sequence);
         }
         self.stop_retry(sequence);
     }
@@ -315,5 +318,46 @@ impl RequestTracker {
 pub(super) fn interrupt_executions(context: &Context, outbox: &mut Outbox, sequence: Sequence) {
     for worker in context.workers.iter_ids() {
         outbox.send_to_worker(worker, WorkerCommand::Interrupt(sequence));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{
+        Caller, ClientId, LogicVersion, ObjectId, OutcomeFingerprint, RequestNumber,
+    };
+
+    use super::*;
+    use crate::coordinator::state::{Assignment, OrderedRequest};
+    use crate::coordinator::testing::{create_context, create_planned_request};
+
+    /// Returns the task mode of a request without a crash record, after an abort command of `revision`.
+    fn select_mode_after_command(revision: Revision, checksum: Option<u32>) -> Option<TaskMode> {
+        let (context, mut outbox, sequence) = (create_context(1), Outbox::default(), Sequence(1));
+        let fingerprint =
+            checksum.map(|checksum| OutcomeFingerprint { sequence, checksum, is_success: None });
+        let mut tracker = RequestTracker::new(&context, Vec::from_iter(fingerprint));
+        let request = create_planned_request(ClientId(1), RequestNumber(1), ObjectId(1)).into();
+        let ordered = OrderedRequest {
+            sequence,
+            caller: Caller { client: ClientId(1), roles: 0 },
+            logic_version: LogicVersion::INITIAL,
+            running_time: Timestamp(0),
+            result_slot: Default::default(),
+            decision: Ok(Assignment { executors: context.quorums.all(), ..Assignment::default() }),
+        };
+        tracker.store_request(&context, &mut outbox, request, ordered, Default::default(), true);
+        tracker.apply_abort_command(&AdminCommand::AbortRequest { sequence }, revision);
+        tracker.record_ordered_start();
+        tracker.advance_interruptions(&context, &mut outbox);
+        tracker.select_task_mode(&context, sequence)
+    }
+
+    #[test]
+    fn request_that_an_earlier_release_was_told_to_abort_is_executed_only_with_a_fingerprint() {
+        assert_eq!(select_mode_after_command(Revision::R2, None), None);
+        let expected = Some(TaskMode::Reproduce { checksum: 7 });
+        assert_eq!(select_mode_after_command(Revision::R2, Some(7)), expected);
+        assert_eq!(select_mode_after_command(Revision::R3, None), Some(TaskMode::Repeat));
     }
 }

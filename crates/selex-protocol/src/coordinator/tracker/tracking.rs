@@ -26,7 +26,7 @@ impl RequestTracker {
         let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
             ordered;
         if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision) {
-            self.apply_abort_command(command);
+            self.apply_abort_command(command, request.request.body.get_revision());
         }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),

@@ -35,3 +35,33 @@ its request stayed queued. The link then carried obsolete versions, and repair's
 takes 20 to 100 s for four seeds, none of which finishes in 150 s without the fix. `window_is_small_only_while_queued_acquisitions_are_superseded` and `neither_one_slow_replica_nor_a_long_round_trip_counts_as_a_queue` cover
 the conditions. `refill_finishes_if_pages_change_faster_than_the_link_carries_them` is the expected failure.
 Its link had 200 KB/s, at which two of four seeds finished before the fix of [refills-1](refills-1-large-objects-under-keyed-writes.md), and three with it, including the test's. It now has 150 KB/s, at which none does.
+
+## Attempts at the remainder
+
+None was adopted. All include the fix of refills-1. Attempts A to C were prototypes that always applied to the refilling replica.
+
+- **A.** The replica also executes every write of its buckets.
+- **B.** Its tasks acquire only shared objects, and otherwise use what is in memory.
+- **C.** Both.
+- **D.** A complete form of B. For 10 s after the `FetchWindow` has halved, a task's fetch waits 2 s, so that a stable checkpoint usually cancels the task first. Shared objects and persist jobs are exempt.
+
+| Time to refill | No attempt | A | B | C | D |
+|---|---|---|---|---|---|
+| Real processes, keyed, 250 KB/s | unfinished after 123 s | unfinished after 123 s, no complete bucket | 25 s | 25 s, twice | 25 and 33 s |
+| The same at 150 KB/s | not run | not run | not run | 58 s | 58 s |
+| Simulated, 200 KB/s: seeds that finish in 150 s | 3 of 4 | 0 of 4 | not run | 4 of 4 | not run |
+| The same at 175 KB/s | 0 of 4 | not run | not run | 1 of 4 | not run |
+| The same at 150 KB/s | 0 of 4 | not run | not run | 0 of 4 | 0 of 1 |
+
+So on real processes, the fetches of tasks keep the link saturated, and executing more gains nothing. D also shortened the case of refills-1 to 42 s, and passed all scenarios and 300 random seeds.
+
+**Why D was rejected.** It makes calls fail if every executor has a saturated link. With one of four replicas stopped, all fetch links at 50 KB/s, and about 35 keyed deposits or trades per second:
+
+| Three runs of 75 s each | Without D | With D |
+|---|---|---|
+| Calls that missed their timeout of 10 s | 0, 0, 0 | 0, 111, 9 |
+| 90th percentile of the latency | 0.6, 0.4, 0.4 s | 0.6, 5.2, 1.8 s |
+| Highest age of the stable checkpoint | 8, 14, 2 s | 14, 27, 30 s |
+
+The first run with D had an earlier build of the same rule. At 120 KB/s, or at 70 KB/s without a stopped replica, no call failed.
+A delay would have to apply only to tasks that other replicas can certify. Canceling an assigned task as soon as its request is certified might do that, and was not tried.

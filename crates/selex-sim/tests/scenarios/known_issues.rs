@@ -169,6 +169,28 @@ fn calls_succeed_in_the_first_10_s_after_the_link_delay_rises_to_600_ms() {
     assert!(failure_count == 0, "{failure_count} of 4000 calls failed after the rise");
 }
 
+/// `load_is_accepted_after_the_round_trip_rises_by_a_second`, with pauses that model waits for a core.
+/// See journal/window-1-throttled-long-links.md.
+#[test]
+#[should_panic(expected = "calls failed on a shared core")]
+fn load_is_accepted_after_the_link_delay_rises_while_one_replica_runs_at_a_time() {
+    let mut cluster = crate::long_links::start_loaded_cluster(1, MILLISECOND);
+    cluster.set_one_way_delay(500 * MILLISECOND);
+    let replicas: Vec<_> = cluster.get_replicas().iter().collect();
+    replicas.iter().for_each(|&replica| cluster.pause_replica(replica));
+    // Omits the calls of the first 5 s.
+    let first_index = cluster.get_submissions().len() + 2000;
+    for &replica in replicas.iter().cycle().take(200) {
+        cluster.resume_replica(replica);
+        crate::slow_ordering::start_calls(&mut cluster, 40, SECOND / 400, 10 * SECOND);
+        cluster.pause_replica(replica);
+    }
+    replicas.iter().for_each(|&replica| cluster.resume_replica(replica));
+    cluster.run_for(10 * SECOND);
+    let failure_count = count_errors(&cluster.get_submissions()[first_index..]);
+    assert!(failure_count <= 300, "{failure_count} of 6000 calls failed on a shared core");
+}
+
 /// See journal/window-1-throttled-long-links.md.
 #[test]
 #[should_panic(expected = "calls failed with a constant delay")]

@@ -170,3 +170,23 @@ fn throttled_request_defers_no_later_call_of_its_session() {
     fixture.deliver_refusals(0..4, digest, Refusal::Throttled);
     assert!(fixture.start_call(10 * SECOND).was_sent());
 }
+
+/// The retry budget needs about 100 s for the backlog's retries, since no request is answered.
+/// See journal/K18-client-at-its-reply-quota.md.
+#[test]
+#[should_panic(expected = "no retry within 1 s")]
+fn retry_does_not_wait_for_the_backlog_of_another_client() {
+    let Backlog { mut fixture, calls, .. } = Backlog::new(1, SECOND);
+    let identity = Identity::new(ClusterId([0; 16]), ClientId(2), SecretKey::generate());
+    let digest = fixture.send_request(&identity.prepare_request(Bytes::new()), Duration::MAX);
+    fixture.deliver_refusals(0..4, digest, Refusal::NotReady);
+    // First retries are not queued.
+    fixture.advance_clock(200);
+    calls.keys().for_each(|&digest| fixture.deliver_refusals(0..4, digest, Refusal::Throttled));
+    fixture.advance_clock(1000);
+    let refused_at = fixture.now;
+    fixture.deliver_refusals(0..4, digest, Refusal::NotReady);
+    fixture.advance_clock(1000);
+    let retried_at = fixture.tracker.pending[&digest].retried_at;
+    assert!(retried_at > Some(refused_at), "no retry within 1 s of the refusal");
+}

@@ -478,6 +478,35 @@ mod tests {
         assert_eq!(pool.timers.len(), 0);
     }
 
+    /// See journal/K18-client-at-its-reply-quota.md.
+    #[test]
+    #[should_panic(expected = "ordered requests are from client 0")]
+    fn client_keeps_its_share_while_its_oldest_requests_expire() {
+        let (mut pool, mut numbers) = (Pool::default(), 0..);
+        let mut insert_for_client = |pool: &mut Pool, client: u32| {
+            let number = numbers.next().unwrap();
+            insert_request(pool, number, client, Class::Normal, client.into()).digest
+        };
+        let mut backlog: Vec<_> = (0..1000).map(|_| insert_for_client(&mut pool, 0)).collect();
+        (0..90).for_each(|index| _ = insert_for_client(&mut pool, 1 + index % 9));
+        let mut ordered_count = 0;
+        for step in 0..1000 {
+            // Client 0 replaces an expired request, and each other client an ordered one.
+            pool.remove(backlog[step]);
+            backlog.push(insert_for_client(&mut pool, 0));
+            let mut first = None;
+            pool.visit_requests(|pooled| {
+                first = Some(pooled.digest);
+                Visit::Stop
+            });
+            match pool.remove(first.unwrap()).unwrap().demand.client.0 {
+                0 => ordered_count += 1,
+                client => _ = insert_for_client(&mut pool, client),
+            }
+        }
+        assert!(ordered_count >= 50, "{ordered_count} of 1000 ordered requests are from client 0");
+    }
+
     #[test]
     fn polls_do_not_displace_a_subscriber() {
         let mut subscribers = Subscribers::default();

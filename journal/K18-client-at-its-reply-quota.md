@@ -82,8 +82,35 @@ With four replicas, no liar and one pause of 25 s, three pairs of runs showed no
 
 **Open.** The original run still fails on an overloaded machine. Each replica then got 0.22 cores, and the cluster answered about 400 requests/s, where the limit needs 480.
 That run logged no quota refusals, so their share in its slow periods is unknown.
-`throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` is the expected failure for the slow recovery at the quota: the model stays below 100 answers/s for 9 s. No test shows the 45 s of that run.
+`throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` is the expected failure for the slow recovery at the quota: the model stays below 100 answers/s for 9 s. [Two other causes](#slow-periods-within-the-quota) give periods as long as that run's.
 
 **One cause of the model's slow recovery.** The tracker signs the next queued requests as soon as one is answered, while the caller still holds that one's number. They do not acknowledge it, so neither is exempt,
 and at a full quota they need a second round trip. When the model released the number before the answer, its 9 s became 7 s, and the whole run 73 s instead of 81 s. The rest is the doubling from a few requests,
 once per round trip of 2 s. The client is unchanged, since this alone does not reach the test's limit of 4 s.
+
+## Slow periods within the quota
+
+The reproduction ran again, with a client that logged its queues, retries and refusals each second. With 0.21 cores per replica, one client stayed below 100 answers/s for 79 s,
+nearly all of it before its first quota refusal. Two causes were found. Both are open, each with an expected failure.
+
+| Cause | Evidence | Test |
+|---|---|---|
+| All clients of one tracker share a FIFO queue of retries and polls | It held 150,000 to 200,000 entries, in long runs of one client, and drained at about 4,000 per second or less. For 40 s, a client had nearly all its 32,590 retries queued, and sent almost none | `retry_does_not_wait_for_the_backlog_of_another_client` |
+| The pool charges a client for attempts that expire. They take its earliest tags with them, so other clients' new requests precede its remaining ones | Clients sent 900 retries per second, of which about a quarter were not refused, and got under 2 answers. In the test, one of ten clients gets 2 of 1,000 requests ordered. Without expiries the test passes. The pools of real processes were not traced | `client_keeps_its_share_while_its_oldest_requests_expire` |
+
+**Attempts.** D gives each client its own queue of repeats, and serves those round-robin. It passes the first test. With E, an expired attempt passes its tag to the newest request of its lane, and is not charged.
+The runs of each pair ran at the same time on the same cores, at load averages of 90 to 230. No checked reply was wrong.
+
+| Pair | Build | Cores per replica | Longest time below 100 answers/s after second 100, for each of the three | Below 20 | Open 300 s after the traffic |
+|---|---|---|---|---|---|
+| 1 | Unchanged | 0.12 | 52, 53, 111 s | 43, 46, 84 s | 102,999 |
+| 1 | D | 0.12 | 117, 121, 129 s | 93, 102, 109 s | 102,891 |
+| 2 | Unchanged | 0.15 | 68, 69, 71 s | 51, 53, 66 s | 99,743 |
+| 2 | D | 0.16 | 64, 102, 130 s | 43, 79, 102 s | 83,193 |
+| 3 | Unchanged | 0.16 | 30, 36, 75 s | 28, 33, 64 s | 81,088 |
+| 3 | D and E | 0.16 | 47, 99, 136 s | 25, 28, 35 s | 72,111 |
+
+Neither was kept, since the slow periods became longer. The other clients had about 50,000 open calls, and the cluster answered only 250 to 350 per second. D serves those first: they finished by
+second 260 to 350, when the unchanged client still had over 10,000 of them. E seems to shorten the periods with almost no answer, but has one run, and changes the order in every overload.
+
+Not tried: admitting fewer attempts that will expire. The estimate of the cluster's speed has a floor of 1/16, which may be too high for such replicas.

@@ -55,3 +55,31 @@ did not help. Each number is one seed's failed calls, of 12,000.
 
 **A lead that was noise.** In a new client's first 10 s, 0ffeb62c had failed more calls than 68e4ea16 in 7 of 8 pairs. In 15 concurrent pairs per delay on real processes, with 597 calls per run and a timeout of 5 s,
 68e4ea16 failed 94 calls at 200 ms and 1,081 at 300 ms. e3a4af30 failed 46 and 1,138, and was worse in 11 pairs and better in 16. Single runs range from 0 to 276.
+
+## Replicas that lack CPU time
+
+**Reproduction.** Four replicas shared their cores with busy loops, under 400 deposits per second, and the delay between them rose from 1 to 600 ms. With 6 to 10 s of CPU time per replica in the whole run,
+960 to 2,147 of the next 24,000 calls failed (four runs). With 4 to 5 s, 12,952 to 21,992 failed (three runs), which may simply exceed their capacity.
+
+`load_is_accepted_after_the_link_delay_rises_while_one_replica_runs_at_a_time` is the expected failure. Each replica runs for 100 ms of every 400 ms, and the delay of all links rises to 500 ms.
+No call fails without the rise, and at most 5% without the pauses.
+
+**Cause, in part.** A wait for a core makes round trips vary. The client's link window and the proposer's least limit both take that for a queue on the link, and shrink.
+Disabling both removes nearly all failures with two of three seeds. That is no fix, since slow links need both, and the remaining seed is not diagnosed.
+
+**Attempts.** None was kept. Each number counts failed calls in one run. The real processes ran at load averages of 100 to 250, so only large differences count.
+With jitter, their delay varied from 300 to 900 ms.
+
+| Variant | That test, three seeds, of 6,000 | Real processes with 4 s of CPU time, of 24,000 | With jitter, of 24,000 |
+|---|---|---|---|
+| Unchanged | 3,390; 4,276; 3,288 | 21,992 | 17,341; 19,529 |
+| The client renews an attempt a quarter of its lifetime early | 3,043; 3,798; 4,438 | 20,387 | |
+| A round trip is late only if it also exceeds twice the base | 3,390; 4,276; 3,288 | 20,283 | 3,055; 23,053 |
+| The least limit shrinks only after two base round trips without a timely one | | | 17,247 |
+| A timely round trip doubles the least limit. This fails `results_continue_while_links_of_1_mbit_are_overloaded` | | | 13,187 |
+| For diagnosis: attempts of 10 s | 1,680; 3,079; 2,738 | | |
+| For diagnosis: the least limit never shrinks | 2,855; 3,650; 1,915 | 18,832 | 383 |
+| For diagnosis: no link window | 2,298; 3,672; 462 | | |
+| For diagnosis: the last two together | 34; 3,875; 49 | | |
+
+Not tried: replicas could report how long a marker or clock request waited for a core, so that both windows subtract it.

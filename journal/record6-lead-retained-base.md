@@ -8,4 +8,5 @@
 
 **Fix.** A base is stored only if its bucket has had a persist job since its last release. Remembering only the releases failed, since these versions were newer than their sequence numbers.
 
-**Test.** Both seeds failed without the fix, and pass with it. `base_is_usable_only_between_a_job_and_a_release_of_its_bucket` tests the rule alone.
+**Test.** Both seeds failed without the fix, and pass with it. `base_is_usable_only_between_a_job_and_a_release_of_its_bucket` tests the rule alone, and a second model developer saw it fail without the rule.
+No test of the worker noticed if `release_bucket` did not apply the rule, so `superseded_copy_is_not_stored_after_a_release_of_older_versions` covers that.

@@ -140,8 +140,8 @@ pub enum WorkerCommand {
         bucket: BucketId,
         sequence: Sequence,
     },
-    /// Answer [`WorkerEvent::Absent`] without a copy, and [`WorkerEvent::Present`] with a verified one.
-    /// Any other copy gives no answer.
+    /// Answer [`WorkerEvent::Absent`] without a copy, and [`WorkerEvent::Present`] with a verified one
+    /// on disk. Any other copy gives no answer.
     FindVersion(VersionSearch),
     /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
     /// it. Other tasks that need it wait until they are cancelled.
@@ -324,7 +324,7 @@ pub enum WorkerEvent {
     StepDurations(Box<crate::DurationHistogram>),
     /// The version of a [`WorkerCommand::FindVersion`] is neither in memory nor on disk.
     Absent(VersionSearch),
-    /// The worker has a verified copy of it.
+    /// It is empty, or the worker has read and verified a stored copy, whichever search has asked.
     Present(ObjectVersion),
     /// Every stored version has been verified in the last `duration_us`, after the request of this
     /// number, or 0.

@@ -158,7 +158,8 @@ fn find_original_version(
         && !lost.contains(previous)
         && match find_digest(key).zip(find_digest(previous)) {
             Some((digest, previous_digest)) => digest == previous_digest,
-            None => producer.is_rejected_for_loss && !key.object.is_key_table(),
+            None if key.object.is_key_table() => producer.is_key_table_lost,
+            None => producer.is_rejected_for_loss,
         }
     {
         key = previous;

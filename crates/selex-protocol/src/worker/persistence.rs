@@ -119,6 +119,10 @@ pub struct Persister {
     search_loads: HashMap<ObjectVersion, (LoadId, VersionSearch)>,
 }
 
+fn is_in_memory(context: &Context, entry: ObjectEntry) -> bool {
+    context.memory.peek_version(entry.key(), Some(entry.digest)).is_some()
+}
+
 impl Persister {
     pub fn new(repair_bytes_per_second: u64) -> Self {
         Self {
@@ -219,11 +223,9 @@ impl Persister {
     /// See [`selex_types::WorkerCommand::FindVersion`].
     pub fn find_version(&mut self, context: &mut Context, search: VersionSearch) {
         let entry = search.entry;
-        if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
+        if search.verifies_copy || !is_in_memory(context, entry) {
             let operation = StoreOperation::CheckPresence(vec![entry]);
             self.store.request_result(context, operation, PendingOperation::Search(search));
-        } else {
-            context.outbox.report_event(WorkerEvent::Present(entry.key()));
         }
     }
 
@@ -415,6 +417,8 @@ impl Persister {
                 return context.outbox.report_event(WorkerEvent::Present(key));
             }
             Presence::Outdated(base) if is_unchanged_since(base) => true,
+            // This copy can be dropped at any time, so no vote for a return may depend on it.
+            _ if search.verifies_copy && is_in_memory(context, search.entry) => false,
             _ => return context.outbox.report_event(WorkerEvent::Absent(search)),
         };
         if needs_load && self.search_loads.len() < MAX_SEARCH_LOAD_COUNT {

@@ -88,13 +88,6 @@ fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
     assert!(count_failures(&mut cluster) == 0, "the call of a connecting client failed");
 }
 
-/// See journal/returns-3-rejection-names-another-object.md.
-#[test]
-#[should_panic(expected = "))) and Err(ObjectLost(ObjectId(7)))")]
-fn rejection_of_a_suspended_request_names_an_unlisted_key_table_after_its_return() {
-    crate::object_votes::restore_key_table_after_rejection(true);
-}
-
 /// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
 #[test]
 #[should_panic(expected = "calls on lost objects timed out")]

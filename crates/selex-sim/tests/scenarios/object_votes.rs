@@ -294,8 +294,8 @@ fn rejection_of_a_suspended_request_names_the_same_object_after_an_unlisted_one_
     assert_eq!(result, Err(Failure::ObjectLost(OTHER_OBJECT)));
 }
 
-/// Loses [`OBJECT`] and its key table, rejects a keyed write, and restores the table.
-pub fn restore_key_table_after_rejection(is_object_listed: bool) {
+/// Also returns the key table of [`OBJECT`], which has one key and is only on disk.
+fn start_cluster_with_key_table() -> (Cluster, ObjectId) {
     let mut cluster = start_cluster_after_checkpoint(10_000);
     cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "first");
     cluster.wait_for_all_answers();
@@ -304,7 +304,26 @@ pub fn restore_key_table_after_rejection(is_object_listed: bool) {
     cluster.run_for(SECOND);
     cut_power(&mut cluster);
     cluster.wait_for_checkpoint();
-    let table = ObjectId::table(OBJECT, selex_types::Digest::ZERO).get_root_node();
+    (cluster, ObjectId::table(OBJECT, selex_types::Digest::ZERO).get_root_node())
+}
+
+#[test]
+fn rejections_from_before_the_listing_of_a_key_table_are_repeated_while_a_replica_is_down() {
+    let (mut cluster, table) = start_cluster_with_key_table();
+    cluster.lose_object(table);
+    for key in ["second", "third"] {
+        cluster.submit_with_key(CLIENT, Operation::write(OBJECT), key);
+    }
+    cluster.wait_for_all_answers();
+    cluster.run_for(SECOND);
+    cut_power(&mut cluster);
+    cluster.crash_replica(ReplicaId(3), DataLoss::None);
+    cluster.wait_for_checkpoint();
+}
+
+/// Loses [`OBJECT`] and its key table, rejects a keyed write, and restores the table.
+fn restore_key_table_after_rejection(is_object_listed: bool) {
+    let (mut cluster, table) = start_cluster_with_key_table();
     back_up_and_lose_objects(&mut cluster, &[OBJECT]);
     if is_object_listed {
         cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
@@ -319,4 +338,43 @@ pub fn restore_key_table_after_rejection(is_object_listed: bool) {
 #[test]
 fn rejection_from_before_a_listing_names_the_key_table_after_its_return() {
     restore_key_table_after_rejection(false);
+}
+
+#[test]
+fn rejection_of_a_suspended_request_names_an_unlisted_key_table_after_its_return() {
+    restore_key_table_after_rejection(true);
+}
+
+/// Answers each replica's search only for the object at that replica's index.
+#[derive(Debug)]
+struct PartialSearchAnswers([ObjectId; 4]);
+
+impl Behavior for PartialSearchAnswers {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::Missing { versions, .. } = &mut message {
+            versions.retain(|key| key.object == self.0[recipient.index()]);
+        }
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn rejection_by_votes_for_different_inputs_names_the_same_object_after_its_return() {
+    for mode in [AccessMode::Read, AccessMode::Write] {
+        let mut cluster = start_cluster_after_checkpoint(10_000);
+        let lost = [7, 8, 9, 10].map(ObjectId);
+        back_up_and_lose_objects(&mut cluster, &lost);
+        cluster.add_behavior(ReplicaId(0), PartialSearchAnswers(lost));
+        let request = cluster.submit_operation(CLIENT, Operation::new(mode, lost));
+        cluster.run_for(5 * SECOND);
+        cluster.make_correct(ReplicaId(0));
+        let result = cluster.wait_for_answer(request).get_result();
+        assert_eq!(*result, Err(Failure::ObjectLost(lost[0])));
+        execute_again_after_return(&mut cluster, lost[0]);
+    }
 }

@@ -49,6 +49,8 @@ pub(crate) struct StoredRequest {
     pub(super) has_lost_worker: bool,
     /// A block has rejected it for a lost input, so it changes at most key tables.
     pub is_rejected_for_loss: bool,
+    /// A block has named a key table for its rejection, so it inserts no key.
+    pub is_key_table_lost: bool,
     /// How many requests are executed again if an output of this one is unavailable.
     pub(super) rebuild_count: u32,
     pub request: Arc<PlannedRequest>,

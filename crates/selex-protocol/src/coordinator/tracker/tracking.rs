@@ -55,6 +55,7 @@ impl RequestTracker {
             abort_rule: AbortRule::default(),
             has_lost_worker: false,
             is_rejected_for_loss: false,
+            is_key_table_lost: false,
             rebuild_count: 1,
             logic_version,
             charge: request.get_charge(assignment.input_bytes),

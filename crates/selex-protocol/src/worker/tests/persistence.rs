@@ -270,6 +270,50 @@ fn search_does_not_report_an_unreadable_version_as_absent() {
 }
 
 #[test]
+fn search_reports_a_cached_copy_as_neither_present_nor_absent() {
+    let (mut harness, key) = (Harness::new(), create_key(1, 1));
+    harness.submit_task(2, key, Some(create_location(1, &[1])));
+    harness.respond_to_all(|_| Some(1));
+    let entry = ObjectEntry::new(key.object, key.version, &create_object(1));
+    for (is_stored, verifies_copy) in [(false, false), (false, true), (true, true)] {
+        harness.disk.extend(is_stored.then(|| (key, create_object(1))));
+        harness.events.clear();
+        let search = VersionSearch { entry, accepts_older_version: true, verifies_copy };
+        harness.send_command(WorkerCommand::FindVersion(search));
+        match harness.events[..] {
+            [WorkerEvent::Present(_)] if is_stored => {}
+            [] if !is_stored => {}
+            _ => panic!("{search:?} gives {:?}; is_stored is {is_stored}", harness.events),
+        }
+    }
+}
+
+/// So the event need not name its search.
+#[test]
+fn every_kind_of_search_reports_only_a_verified_copy_as_present() {
+    let key = create_key(1, 2);
+    let entry = ObjectEntry::new(key.object, key.version, &create_object(1));
+    for (accepts_older_version, verifies_copy) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        for (version, value, is_expected) in
+            [(2, 1, verifies_copy), (1, 1, accepts_older_version), (2, 9, false), (1, 9, false)]
+        {
+            let mut harness = Harness::new();
+            harness.disk.insert(create_key(1, version), create_object(value));
+            let search = VersionSearch { entry, accepts_older_version, verifies_copy };
+            harness.send_command(WorkerCommand::FindVersion(search));
+            let is_present =
+                harness.events.iter().any(|event| matches!(event, WorkerEvent::Present(_)));
+            assert_eq!(is_present, is_expected, "{search:?}, version {version}, value {value}");
+            if is_present {
+                assert_eq!((harness.load_count, harness.disk[&key].digest()), (1, entry.digest));
+            }
+        }
+    }
+}
+
+#[test]
 fn superseded_copy_is_stored_unless_it_is_wrong_or_released() {
     let (older, newer) = (create_key(1, 1), create_key(1, 2));
     for (value, is_released) in [(1, false), (99, false), (1, true)] {
@@ -290,6 +334,20 @@ fn superseded_copy_is_stored_unless_it_is_wrong_or_released() {
             assert!(!list_persisted_jobs(&harness).contains(&1));
         }
     }
+}
+
+#[test]
+fn superseded_copy_is_not_stored_after_a_release_of_older_versions() {
+    let (older, newer) = (create_key(1, 1), create_key(1, 2));
+    let mut harness = Harness::new();
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[older]));
+    let request = harness.take_only_request();
+    harness.send_command(create_job(1, PersistPriority::Maintainer, &[newer]));
+    harness.stabilize(2, &[newer]);
+    let bucket = get_bucket(older.object, 64);
+    harness.send_command(WorkerCommand::Release { bucket, sequence: Sequence(0) });
+    harness.respond(&request, Some(1));
+    assert!(!harness.disk.contains_key(&older));
 }
 
 #[test]

@@ -76,6 +76,50 @@ fn collateral_whose_point_may_mark_thousands_is_refused() {
 }
 
 #[test]
+fn decimal_point_is_not_assumed_in_a_book_with_decimal_commas() {
+    let import_price = |cells: &str, portfolios: &str| {
+        let prices = format!("instrument,price (EUR),multiplier\n0,{cells}\n1,1,1\n");
+        import_files(&[
+            ("prices.csv", prices.as_bytes()),
+            ("portfolios.csv", portfolios.as_bytes()),
+        ])
+    };
+    let commas = PORTFOLIOS.replace("2500", "\"2500,50\"");
+    let semicolons = PORTFOLIOS.replace(',', ";").replace("2500", "2500,50");
+    for (cells, portfolios) in
+        [("\"99,125\",1", &commas), ("99,1.000", &commas), ("\"99,125\",1", &semicolons)]
+    {
+        assert_error(import_price(cells, portfolios), "may mark thousands or a fraction");
+    }
+    for (cells, portfolios, expected) in [
+        ("\"99,125\",1", PORTFOLIOS, "99125.00"),
+        ("99.125,1", &semicolons, "99.125"),
+        ("99.125,0.5", &commas, "99.125"),
+    ] {
+        let book = import_price(cells, portfolios).unwrap();
+        assert_eq!(book.market.instruments[0].price.to_string(), expected);
+    }
+    let prices = b"instrument,price (EUR),multiplier\n0,99.125,1\n1,1,1\n";
+    let files = [("portfolios.csv", commas.as_bytes()), ("prices.csv", prices)];
+    import_export(4, "logic_version = 1", &files).unwrap();
+}
+
+#[test]
+fn column_name_with_a_minus_sign_is_refused() {
+    let import_columns = |names: &str| {
+        import_file("positions.csv", &format!("portfolio,instrument,{names}\n7,0,5,99\n"))
+    };
+    for name in ["quantity (-)", "qty [ - ]", "-quantity", "quantity-"] {
+        assert_error(import_columns(&format!("{name},price")), "no header row has quantity");
+    }
+    assert_error(import_columns("quantity,price (-USD)"), "an unknown column");
+    for names in ["quantity,trade-price", "quantity,Trade - Price"] {
+        import_columns(names).unwrap();
+    }
+    import_file("prices.csv", "instrument,price - $,multiplier\n0,1,1\n1,1,1\n").unwrap();
+}
+
+#[test]
 fn row_is_a_total_only_if_it_cannot_be_data() {
     let import_rows = |rows: &str| import_file("portfolios.csv", &format!("{PORTFOLIOS}{rows}\n"));
     for rows in

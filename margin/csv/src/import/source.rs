@@ -10,7 +10,7 @@ use selex_types::LogicVersion;
 use crate::CsvError;
 use crate::report::ErrorReport;
 use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, Schema};
-use crate::table::{BookCurrency, Table};
+use crate::table::{BookCurrency, BookNotation, Table};
 
 pub(super) struct Source {
     pub directory: PathBuf,
@@ -20,6 +20,7 @@ pub(super) struct Source {
     pub errors: ErrorReport,
     /// What the import has assumed, and what it has accepted only because it was exported.
     pub warnings: ErrorReport,
+    notation: Arc<BookNotation>,
     unopened_paths: Vec<PathBuf>,
 }
 
@@ -42,6 +43,7 @@ impl Source {
             currency,
             errors,
             warnings: ErrorReport::default(),
+            notation: Arc::default(),
             unopened_paths,
         };
         if let Some(path) = source.find_file(MANIFEST_FILE_NAME) {
@@ -99,7 +101,8 @@ impl Source {
             return None;
         };
         let export_format = self.manifest.as_ref().map(|manifest| manifest.format_version);
-        let table = Table::open(path.clone(), schema, self.currency.clone(), export_format);
+        let (currency, notation) = (self.currency.clone(), self.notation.clone());
+        let table = Table::open(path.clone(), schema, currency, notation, export_format);
         table.map_err(|cause| self.errors.add_file_error(&path, "header", cause)).ok()
     }
 

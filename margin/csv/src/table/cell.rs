@@ -11,7 +11,8 @@ use selex_types::Revision;
 
 use super::header::Field;
 use super::number::{
-    DecimalMark, Number, is_fractional_quote, parse_formatted_number, parse_plain_number,
+    BookNotation, DecimalMark, Number, is_fractional_quote, parse_formatted_number,
+    parse_plain_number,
 };
 use super::unit::{BookCurrency, Unit};
 use crate::report::{Cause, ErrorKind};
@@ -32,6 +33,7 @@ pub(super) struct ColumnFormat {
 pub(super) struct Row<'a> {
     pub record: &'a ByteRecord,
     pub currency: &'a BookCurrency,
+    pub notation: &'a BookNotation,
     pub is_export: bool,
     /// Whether the file ends with the last field, without a line break or a quote.
     pub is_unterminated: bool,
@@ -131,10 +133,14 @@ impl<'a> Cell<'a> {
     #[inline]
     pub fn parse_measurement(self) -> Option<(Number, Option<Unit>)> {
         let column_unit = self.format.field.and_then(|field| field.unit);
-        if let Some(number) = parse_plain_number(self.bytes(), self.format.mark) {
+        let bytes = self.bytes();
+        let is_ambiguous = self.format.is_mark_assumed
+            && self.row.notation.is_ambiguous(bytes, self.row.is_export);
+        let mark = if is_ambiguous { DecimalMark::Unknown } else { self.format.mark };
+        if let Some(number) = parse_plain_number(bytes, mark) {
             return Some((number, column_unit));
         }
-        match parse_formatted_number(self.bytes(), self.format.mark) {
+        match parse_formatted_number(bytes, mark) {
             Ok((_, Some(unit))) if column_unit.is_some_and(|other| unit.conflicts_with(other)) => {
                 self.reject("the column's name states another unit")
             }

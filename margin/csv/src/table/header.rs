@@ -10,15 +10,16 @@ use csv::ByteRecord;
 
 use super::chunk::{create_reader, read_record};
 use super::number::is_number;
+use super::preamble::find_table_row;
 use super::shape::has_several_rows;
 use super::title::{find_scale_word, find_unknown_word, is_unit_note, list_currencies};
 use super::unit::Unit;
 use crate::schema::{Column, Schema};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
 /// The search for units takes quadratic time.
-const MAX_TITLE_BYTES: usize = 4_096;
+pub(super) const MAX_TITLE_BYTES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_COLUMN_COUNT: usize = 1_000;
 
@@ -86,6 +87,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 let is_missing = |column: &&Column| find_fields(&row, column).is_empty();
                 let missing: Vec<_> = required.iter().filter(is_missing).collect();
                 if missing.is_empty() {
+                    let start = row.position().map_or(0, |position| position.byte() as usize);
                     let mut header = Self::new(schema, delimiter, row, reader.position().byte())?;
                     let field_count = header.count_named_columns();
                     if titles
@@ -96,6 +98,9 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                         return Err("the header or a row above it has an unclosed quote".into());
                     }
                     titles.iter().try_for_each(|title| header.check_title(schema, title))?;
+                    if let Some(text) = find_table_row(schema, &header, &bytes[..start]) {
+                        return Err(describe_misplaced_row(&text));
+                    }
                     header.check_unit_notes()?;
                     return Ok(header);
                 }
@@ -154,6 +159,18 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
         })
     }
 
+    /// Whether `row` has a value of the right type in each required column.
+    pub fn has_required_values(&self, schema: &Schema<COLUMN_COUNT>, row: &ByteRecord) -> bool {
+        let mut columns = schema.columns.iter().zip(self.fields).take(schema.required_count);
+        columns.all(|(column, field)| {
+            let value = field.and_then(|field| row.get(field.index)).unwrap_or_default();
+            match column.is_number {
+                true => is_number(value),
+                false => !value.trim_ascii().is_empty(),
+            }
+        })
+    }
+
     /// A row above the header is skipped, so it must be neither data nor a statement of a unit.
     fn check_title(
         &mut self,
@@ -162,18 +179,8 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
     ) -> Result<(), String> {
         let fields: Vec<_> = title.iter().map(String::from_utf8_lossy).collect();
         let text = fields.join(&char::from(self.delimiter).to_string());
-        let mut columns = schema.columns.iter().zip(self.fields).take(schema.required_count);
-        let has_required_values = columns.all(|(column, field)| {
-            let value = field.and_then(|field| title.get(field.index)).unwrap_or_default();
-            match column.is_number {
-                true => is_number(value),
-                false => !value.trim_ascii().is_empty(),
-            }
-        });
-        if has_required_values && title.len() >= self.count_named_columns() {
-            return Err(format!(
-                "the row {text:?} is above the header; move the header to the top"
-            ));
+        if self.has_required_values(schema, title) && title.len() >= self.count_named_columns() {
+            return Err(describe_misplaced_row(&text));
         }
         let words = fields.join(" ");
         if words.len() > MAX_TITLE_BYTES {
@@ -217,6 +224,10 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
     }
 }
 
+fn describe_misplaced_row(text: &str) -> String {
+    format!("the row {text:?} is above the header; move the header to the top, or remove a title")
+}
+
 /// `present_names` are those of the schema's columns that the file has.
 fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> bool {
     let is_among = |names: &[&str], name: &str| names.iter().any(|it| is_same_name(it, name));
@@ -234,12 +245,12 @@ fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> b
         })
 }
 
-fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
+pub(super) fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
     let is_column = |name: &str| column.iter_names().any(|expected| is_same_name(expected, name));
     let fields = names.iter().enumerate().filter_map(|(index, name)| {
         let name = str::from_utf8(name).ok().filter(|name| name.len() <= MAX_NAME_BYTES)?.trim();
         let unit = match split_unit(name) {
-            _ if name.starts_with('#') => return None,
+            _ if name.starts_with('#') || column.is_number && has_minus_sign(name) => return None,
             Some((stem, unit)) if column.is_number && is_column(stem) => Some(unit),
             _ if is_column(name) => None,
             _ => return None,
@@ -247,6 +258,17 @@ fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
         Some(Field { index, unit })
     });
     fields.collect()
+}
+
+/// Whether `name` has a `-` that joins no two words, as in `quantity (-)`. It may negate the values.
+fn has_minus_sign(name: &str) -> bool {
+    name.match_indices('-').any(|(index, _)| {
+        let (before, after) = (name[..index].trim_end(), name[index + 1..].trim_start());
+        before.is_empty()
+            || before.ends_with(['(', '['])
+            || after.is_empty()
+            || after.starts_with([')', ']'])
+    })
 }
 
 /// Splits `price (USD)`, `shock_1_bp` and `shock_1%`.

@@ -10,9 +10,14 @@ use csv::ByteRecord;
 use super::cell::{Cell, ColumnFormat, Row, quote_value};
 use super::chunk::{Chunk, create_reader, read_record};
 use super::header::Header;
-use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
+use super::number::{
+    BookNotation, DecimalMark, Number, parse_formatted_number, parse_plain_number,
+};
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
-use super::totals::{is_totals_label, is_totals_row, starts_with_bare_label};
+use super::totals::{
+    check_totals_units, is_totals_label, is_totals_row, list_unaligned_totals,
+    starts_with_bare_label,
+};
 use super::unit::{BookCurrency, Unit};
 use crate::report::{ErrorKind, ErrorReport};
 use crate::schema::{CURRENCY, POSITIONS, Schema};
@@ -30,7 +35,19 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     formats: [ColumnFormat; COLUMN_COUNT],
     first_row: ByteRecord,
     currency: Arc<BookCurrency>,
+    notation: Arc<BookNotation>,
 }
+
+/// A number of a totals row.
+#[derive(Clone, Copy)]
+struct StatedTotal {
+    value: Number,
+    /// It is outside the `total_column`, as in `Total: 40`.
+    may_be_row_count: bool,
+}
+
+/// At most three distinct [`StatedTotal`]s are valid, so these include an invalid one if there is any.
+const MAX_STATED_TOTAL_COUNT: usize = 4;
 
 /// What is known of a file after some of its rows.
 #[derive(Default)]
@@ -39,8 +56,8 @@ pub(crate) struct TableSummary {
     row_count: u64,
     /// The sum of the schema's `total_column`, or `None` after an invalid row.
     sum: Option<Number>,
-    /// The line number and value of the first totals row, and of the first with another value.
-    stated_totals: Vec<(u64, Number)>,
+    /// The first distinct totals, each with its line number.
+    stated_totals: Vec<(u64, StatedTotal)>,
 }
 
 impl TableSummary {
@@ -55,9 +72,13 @@ impl TableSummary {
         other.stated_totals.into_iter().for_each(|(row, total)| self.add_total(|| row, total));
     }
 
-    fn add_total(&mut self, get_row: impl FnOnce() -> u64, total: Number) {
+    fn add_total(&mut self, get_row: impl FnOnce() -> u64, total: StatedTotal) {
         let totals = &mut self.stated_totals;
-        if totals.len() < 2 && !totals.iter().any(|&(_, first)| first.has_same_value(total)) {
+        let is_same = |(_, other): &(u64, StatedTotal)| {
+            other.value.has_same_value(total.value)
+                && other.may_be_row_count == total.may_be_row_count
+        };
+        if totals.len() < MAX_STATED_TOTAL_COUNT && !totals.iter().any(is_same) {
             totals.push((get_row(), total));
         }
     }
@@ -76,6 +97,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         header: Header<COLUMN_COUNT>,
         sample: &[u8],
         currency: Arc<BookCurrency>,
+        notation: Arc<BookNotation>,
         export_format: Option<u32>,
     ) -> Self {
         let fields = schema.columns.iter().zip(header.fields);
@@ -111,6 +133,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 }
             }
         }
+        notation.record_mark(inferred_mark, header.delimiter);
         // Where the comma is the decimal mark, spreadsheets separate fields by another character.
         let default_mark =
             if header.delimiter == b',' { DecimalMark::Point } else { DecimalMark::Unknown };
@@ -135,6 +158,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             formats,
             first_row,
             currency,
+            notation,
         }
     }
 
@@ -173,6 +197,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             let row = Row {
                 record: &record,
                 currency: &self.currency,
+                notation: &self.notation,
                 is_export: self.is_export,
                 is_unterminated: is_last
                     && !matches!(chunk.bytes.last(), Some(b'\n' | b'\r' | b'"')),
@@ -185,8 +210,18 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 summary.row_count += 1;
                 summary.add_value(None);
             } else if let Some(column) = self.schema.total_column.filter(is_total) {
-                if let Some(Some(total)) = cells[column].parse_optional(Cell::parse_money) {
-                    summary.add_total(|| chunk.get_row(start), total);
+                check_totals_units(&row, &self.shape.columns);
+                let may_be_row_count = cells[column].is_empty();
+                let values = if may_be_row_count {
+                    list_unaligned_totals(&record, field_count, self.formats[column].mark)
+                } else {
+                    Vec::from_iter(cells[column].parse_money())
+                };
+                for value in values {
+                    summary.add_total(
+                        || chunk.get_row(start),
+                        StatedTotal { value, may_be_row_count },
+                    );
                 }
             } else {
                 let is_complete = (!is_last
@@ -284,9 +319,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
 
     fn check_total(&self, summary: &mut TableSummary) {
         let (Some(column), Some(sum)) = (self.schema.total_column, summary.sum) else { return };
-        for &(row, total) in
-            summary.stated_totals.iter().filter(|(_, total)| !total.has_same_value(sum))
-        {
+        let row_count = Number { mantissa: summary.row_count.into(), scale: 0 };
+        for &(row, StatedTotal { value: total, may_be_row_count }) in &summary.stated_totals {
+            if total.has_same_value(sum) || may_be_row_count && total == row_count {
+                continue;
+            }
             let kind =
                 ErrorKind { column: self.schema.columns[column].name, cause: "total".into() };
             let message = format!(

@@ -6,6 +6,7 @@ mod chunk;
 mod header;
 mod layout;
 mod number;
+mod preamble;
 mod shape;
 mod title;
 mod totals;
@@ -18,7 +19,7 @@ pub(crate) use cell::{Cell, NameForm, classify_name};
 pub(crate) use chunk::{Chunk, ChunkReader};
 use header::Header;
 pub(crate) use layout::{Layout, TableSummary};
-pub(crate) use number::Number;
+pub(crate) use number::{BookNotation, Number};
 pub(crate) use totals::is_totals_label;
 pub(crate) use unit::{BookCurrency, Unit};
 
@@ -36,13 +37,14 @@ impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
         path: PathBuf,
         schema: &'static Schema<COLUMN_COUNT>,
         currency: Arc<BookCurrency>,
+        notation: Arc<BookNotation>,
         export_format: Option<u32>,
     ) -> Result<Self, String> {
         let mut chunks = ChunkReader::open(&path).map_err(|error| error.to_string())?;
         let header = Header::find(schema, chunks.peek_bytes())?;
         chunks.skip_bytes(header.end);
         let sample = chunks.peek_rows(header.delimiter);
-        let layout = Layout::new(path, schema, header, sample, currency, export_format);
+        let layout = Layout::new(path, schema, header, sample, currency, notation, export_format);
         Ok(Self { layout, chunks })
     }
 

@@ -1,5 +1,7 @@
 //! Numbers as people and spreadsheets write them. One that has two readings is an error.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use super::unit::Unit;
 
 const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}'];
@@ -72,6 +74,32 @@ impl DecimalMark {
             [false, true] => Some(Self::Comma),
             _ => None,
         }
+    }
+}
+
+/// Whether the files of an import have shown decimal commas so far.
+#[derive(Default)]
+pub(crate) struct BookNotation {
+    has_decimal_commas: AtomicBool,
+    /// A file has commas both as its delimiter and as its decimal mark.
+    has_quoted_decimal_commas: AtomicBool,
+}
+
+impl BookNotation {
+    pub(super) fn record_mark(&self, mark: Option<DecimalMark>, delimiter: u8) {
+        if mark == Some(DecimalMark::Comma) {
+            self.has_decimal_commas.store(true, Ordering::Relaxed);
+            self.has_quoted_decimal_commas.fetch_or(delimiter == b',', Ordering::Relaxed);
+        }
+    }
+
+    /// Whether `bytes` may be in the notation of another file, if its own shows no decimal mark.
+    /// An export has decimal points, so only a comma can be from another program.
+    #[inline]
+    pub(super) fn is_ambiguous(&self, bytes: &[u8], is_export: bool) -> bool {
+        self.has_decimal_commas.load(Ordering::Relaxed)
+            && (bytes.contains(&b',')
+                || !is_export && self.has_quoted_decimal_commas.load(Ordering::Relaxed))
     }
 }
 

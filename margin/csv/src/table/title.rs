@@ -32,6 +32,11 @@ const PLAIN_WORDS: &str = "\
     unit valuation utc gmt monday tuesday wednesday thursday friday saturday sunday jan january feb \
     february mar march apr april may jun june jul july aug august sep september oct october nov \
     november dec december";
+/// A number beside one of these may be a count or an identifier. Each may also end with `s`.
+const METADATA_WORDS: &str = "\
+    account batch client code count date day entries firm id instrument item line member month no \
+    number of page period portfolio position record report revision row run sequence time trade \
+    version year";
 /// What follows one of these and `in` is a unit.
 #[rustfmt::skip]
 const AMOUNT_WORDS: [&str; 11] = [
@@ -147,6 +152,12 @@ pub(super) fn is_unit_note(name: &str) -> bool {
     let (tokens, scale_word) = (split_tokens(name), find_scale_word(name));
     tokens.iter().all(|&token| is_plain(token) || scale_word.as_deref() == Some(token))
         && (scale_word.is_some() || tokens.iter().any(|token| token.eq_ignore_ascii_case("in")))
+}
+
+pub(super) fn is_metadata_word(token: &str) -> bool {
+    METADATA_WORDS
+        .split(' ')
+        .any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
 }
 
 fn is_amount_word(token: &str) -> bool {
@@ -300,7 +311,7 @@ fn is_other_notation(title: &str, token: &str) -> bool {
 }
 
 /// Returns the text before and after `part`, which must be a slice of `title`.
-fn split_around<'a>(title: &'a str, part: &str) -> (&'a str, &'a str) {
+pub(super) fn split_around<'a>(title: &'a str, part: &str) -> (&'a str, &'a str) {
     let start = part.as_ptr().addr() - title.as_ptr().addr();
     (&title[..start], &title[start + part.len()..])
 }

@@ -2,7 +2,12 @@
 
 use csv::ByteRecord;
 
-use super::header::Field;
+use super::cell::{Row, quote_value};
+use super::header::{Field, MAX_TITLE_BYTES};
+use super::number::{DecimalMark, Number, is_number, parse_formatted_number};
+use super::title::{
+    find_scale_word, find_unknown_word, is_metadata_word, list_currencies, split_around,
+};
 use crate::schema::{CURRENCY, Column, MULTIPLIER};
 
 const LABEL_WORDS: [&[u8]; 6] =
@@ -13,8 +18,12 @@ const LABEL_WORDS: [&[u8]; 6] =
 pub(crate) fn is_totals_label(field: &[u8]) -> bool {
     let words = field.split(|byte| matches!(byte, b' ' | b':' | b'(' | b')'));
     let mut words = words.filter(|word| !word.is_empty());
-    let is_label = |word: &[u8]| LABEL_WORDS.iter().any(|label| label.eq_ignore_ascii_case(word));
-    !field.starts_with(b"'") && words.next().into_iter().chain(words.next_back()).any(is_label)
+    !field.starts_with(b"'") && words.next().into_iter().chain(words.next_back()).any(is_label_word)
+}
+
+#[inline]
+fn is_label_word(word: &[u8]) -> bool {
+    LABEL_WORDS.iter().any(|label| label.eq_ignore_ascii_case(word))
 }
 
 /// Whether the first value of `record`, in any column, is only `Total`, `Grand total` or the like.
@@ -48,6 +57,79 @@ pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -
         }
     }
     label_count <= 1 && record.iter().any(is_totals_label)
+}
+
+/// Refuses a totals row whose text states a scale, or a currency other than the book's, as a title may.
+#[cold]
+pub(super) fn check_totals_units(row: &Row, columns: &[(&Column, Field)]) {
+    let currency_column = columns.iter().find(|(column, _)| column.name == CURRENCY.name);
+    for (index, cell) in row.record.iter().map(<[u8]>::trim_ascii).enumerate() {
+        let is_scale =
+            cell.iter().filter(|byte| byte.is_ascii_digit()).eq(b"000") && cell.ends_with(b"000");
+        if cell.is_empty() || is_number(cell) && !is_scale {
+            continue;
+        }
+        let reject_cell = |cause, word: &str| {
+            row.reject(
+                cause,
+                format_args!(" {word} in {}; correct or remove the row", quote_value(cell)),
+            );
+        };
+        if cell.len() > MAX_TITLE_BYTES {
+            return reject_cell("the totals row exceeds", &format!("{MAX_TITLE_BYTES} bytes"));
+        }
+        let mut text = String::from_utf8_lossy(cell);
+        // A code that is also a word, such as `PHP`, counts only where a currency is expected.
+        if currency_column.is_some_and(|(_, field)| field.index == index) {
+            text = format!("({text})").into();
+        }
+        // `Sum` and `Subtotal` may stand beside a currency, like `Total`.
+        let words = text.split(' ').map(|word| {
+            if is_label_word(word.trim_end_matches(':').as_bytes()) { "Total" } else { word }
+        });
+        let text = words.collect::<Vec<_>>().join(" ");
+        if let Some(word) = find_scale_word(&text).or_else(|| find_unknown_word(&text)) {
+            return reject_cell("the totals row may state the unit", &word);
+        }
+        if let Some(name) = list_currencies(&text).iter().find(|name| !row.currency.has_name(name))
+        {
+            return reject_cell("the totals row may state the currency", name);
+        }
+    }
+}
+
+/// Returns the numbers that `record` has in a label, as in `Total: 9000`, or after the header's
+/// `field_count` columns.
+#[cold]
+pub(super) fn list_unaligned_totals(
+    record: &ByteRecord,
+    field_count: usize,
+    mark: DecimalMark,
+) -> Vec<Number> {
+    let cells = record.iter().enumerate();
+    let cells = cells.filter(|&(index, cell)| {
+        cell.len() <= MAX_TITLE_BYTES && (index >= field_count || is_totals_label(cell))
+    });
+    cells.flat_map(|(_, cell)| list_amounts(&String::from_utf8_lossy(cell), mark)).collect()
+}
+
+/// Returns the numbers in `label`, except a count (`2 firms`) and a part of a name (`HOUSE-01`).
+fn list_amounts(label: &str, mark: DecimalMark) -> Vec<Number> {
+    const SEPARATORS: [char; 5] = [' ', ':', '=', '(', ')'];
+    let parse_amount = |part: &str| {
+        let parse_part = |mark| parse_formatted_number(part.trim().as_bytes(), mark).ok();
+        let (number, _) =
+            [mark, DecimalMark::Point, DecimalMark::Comma].into_iter().find_map(parse_part)?;
+        let (before, after) = split_around(label, part);
+        let previous = before.rsplit(SEPARATORS).find(|word| !word.is_empty());
+        let is_count = number.scale == 0
+            && previous.into_iter().chain(after.split(SEPARATORS).next()).any(is_metadata_word);
+        let is_in_name = before.ends_with(char::is_alphabetic) && !part.starts_with(' ');
+        (!is_count && !is_in_name).then_some(number)
+    };
+    let parts =
+        label.split(|character: char| character.is_alphabetic() || ":=()".contains(character));
+    parts.filter_map(parse_amount).collect()
 }
 
 /// Matches `All firms` in the column of the firms.

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import select
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import suppress
@@ -152,6 +153,10 @@ class _BaseClient:
     def _get_timeout(self, timeout: float | None) -> float:
         return self.timeout if timeout is None else timeout
 
+    def _get_watch_timeout(self, position: str | None) -> float:
+        # A second call without a position would start later, and omit the changes in between.
+        return math.inf if position is None else self.timeout
+
 
 class Client(_BaseClient):
     """A blocking client. Threads may share it."""
@@ -224,7 +229,8 @@ class Client(_BaseClient):
         """
         while True:
             with suppress(TimeoutError):
-                batch = self.fetch_changes(from_position=from_position)
+                timeout = self._get_watch_timeout(from_position)
+                batch = self.fetch_changes(timeout=timeout, from_position=from_position)
                 from_position = batch.next_position
                 yield batch
 
@@ -334,7 +340,8 @@ class AsyncClient(_BaseClient):
         """Like `Client.watch_batches`."""
         while True:
             with suppress(TimeoutError):
-                batch = await self.fetch_changes(from_position=from_position)
+                timeout = self._get_watch_timeout(from_position)
+                batch = await self.fetch_changes(timeout=timeout, from_position=from_position)
                 from_position = batch.next_position
                 yield batch
 

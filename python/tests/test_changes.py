@@ -3,6 +3,10 @@
 import asyncio
 import dataclasses
 import itertools
+import re
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
 
 import jsonschema
 import pytest
@@ -57,3 +61,48 @@ def test_position_advances_without_changes_and_names_its_cluster(cluster: Cluste
         firm.fetch_changes(from_position=position[:-1])
     with pytest.raises(ValueError, match="not both"):
         firm.fetch_changes(1, from_position=position)
+
+
+async def start_proxies(cluster: Cluster, directory: Path, is_connected: asyncio.Event) -> None:
+    """Writes a cluster.toml whose client addresses drop connections until `is_connected` is set."""
+
+    async def forward_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError):
+            while is_connected.is_set() and (segment := await reader.read(1 << 16)):
+                writer.write(segment)
+
+    async def handle_connection(
+        port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        replies, requests = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(forward_bytes(reader, requests), forward_bytes(replies, writer))
+
+    text = (cluster.directory / "cluster.toml").read_text()
+    for port in re.findall(r'client_address = "127\.0\.0\.1:(\d+)"', text):
+        server = await asyncio.start_server(partial(handle_connection, int(port)), "127.0.0.1", 0)
+        text = text.replace(f':{port}"', f':{server.sockets[0].getsockname()[1]}"')
+    (directory / "cluster.toml").write_text(text)
+
+
+def test_iterators_that_begin_during_an_outage_omit_no_change(
+    cluster: Cluster, client: selex.Client, tmp_path: Path
+) -> None:
+    key_path = cluster.get_key_path("firm-102")
+    deposit = selex.AdjustCollateral(portfolio=2, amount=5)
+
+    async def check_first_changes() -> None:
+        is_connected = asyncio.Event()
+        await start_proxies(cluster, tmp_path, is_connected)
+        async with selex.AsyncClient(tmp_path, key_path, timeout=1) as async_firm:
+            with selex.Client(tmp_path, key_path, timeout=1) as firm:
+                first_changes = asyncio.gather(
+                    anext(async_firm.watch()), asyncio.to_thread(lambda: next(firm.watch()))
+                )
+                await asyncio.sleep(2)
+                expected = client.call(deposit).sequence
+                await asyncio.sleep(4)
+                is_connected.set()
+                changes = await asyncio.wait_for(first_changes, 60)
+        assert [change.sequence for change in changes] == [expected] * 2
+
+    asyncio.run(check_first_changes())

@@ -138,7 +138,9 @@ pub(crate) async fn get_changes(
             | WatchError::UnknownSequence(_)
             | WatchError::AmbiguousSequence { .. }),
         ) => Err(ErrorCode::ForeignPosition.with_message(error)),
-        Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
+        Err(error @ (WatchError::Discarded { .. } | WatchError::UnknownStart)) => {
+            Err(ErrorCode::Discarded.with_message(error))
+        }
         Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
     }
 }

@@ -116,7 +116,7 @@ pub enum Query {
         /// Whether `after` is known to be a number of this cluster.
         is_cluster_known: bool,
     },
-    /// This and the following queries need a connection authenticated with an administrator's key.
+    /// The queries from this one to `Scrub` need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
     /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
     /// Repeat it to renew the lease.
@@ -141,6 +141,14 @@ pub enum Query {
     Clock,
     /// Makes the replica verify all its stored objects at once.
     Scrub,
+    /// Asks for the block clock by which the replica answers [`Self::FeedStart`]. It needs no key.
+    FeedClock,
+    /// Asks for an empty batch that ends where a feed began at `time`. It needs a connection
+    /// authenticated with the key of `client`.
+    FeedStart {
+        client: ClientId,
+        time: Timestamp,
+    },
 }
 
 /// The requests of an archive: those after `base` up to `last`.
@@ -175,7 +183,7 @@ pub enum QueryResponse {
     ArchiveAcknowledged(Option<Sequence>),
     /// It ends at the latest certified request at most, also if that precedes the requested one.
     Changes(ChangeBatch),
-    /// The replica has released the next request, or never had it.
+    /// The replica has released the next request or never had it, or has no position for a feed's start time.
     ChangesDiscarded,
     /// The position names no cluster, and follows the last request that a restore kept.
     ChangesAmbiguous {

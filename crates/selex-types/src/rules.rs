@@ -16,6 +16,8 @@ use crate::{ClientRecord, LogicVersion, Revision, Timestamp};
 const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
 /// The block clock gains or loses at most the elapsed time divided by this, to follow system clocks.
 pub const BLOCK_CLOCK_SLEW_DIVISOR: u32 = 50;
+/// How far a block's time may be behind a voter's block clock, however slow the cluster is.
+pub const MAX_BLOCK_TIME_LAG: Duration = Duration::from_secs(2);
 
 /// The part of [`crate::ControlState`] that state version 3 added.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -77,6 +77,12 @@ pub enum WatchError {
         /// The first request whose changes were asked for and are not available.
         first_missing: Sequence,
     },
+    /// The replicas no longer know the position at the time when the feed began.
+    #[error(
+        "the replicas were unreachable when the feed began, and no longer know the position at that \
+         time; watch from the present, then read the state again"
+    )]
+    UnknownStart,
     /// Too few replicas sent matching responses within this timeout.
     #[error("fewer than f + 1 replicas confirmed any changes in {0:?}")]
     Timeout(Duration),
@@ -117,18 +123,24 @@ impl ChangeFeed {
         self.connections.cluster_id()
     }
 
-    /// Returns a position that no later request precedes, from which to follow new changes.
+    /// Returns a position from which to follow new changes. It precedes every request that is sent
+    /// after this call began, however late the replicas respond. A repeated call has a later position.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
-        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        let started_at = Instant::now();
+        let deadline = started_at + timeout.min(MAX_TIMEOUT);
         let mut poll =
-            ChangePoll::new(self.connections.clone(), self.client, Sequence(u64::MAX), true);
-        let quorum = self.get_quorums().strong();
+            ChangePoll::for_feed_start(self.connections.clone(), self.client, started_at);
+        let mut unknown_since = None;
         while Instant::now() < deadline {
-            poll.run_round(deadline, |poll| poll.iter_batches().count() >= quorum).await?;
-            let mut positions: Vec<_> = poll.iter_batches().map(|batch| batch.through).collect();
-            positions.sort_unstable();
-            if positions.len() >= quorum {
-                return Ok(*self.state.lock().last_position.insert(positions[positions.len() / 2]));
+            poll.run_round(deadline, |poll| poll.find_start_position().is_some()).await?;
+            if let Some(position) = poll.find_start_position() {
+                return Ok(*self.state.lock().last_position.insert(position));
+            }
+            // A correct replica has no position, but those that have yet to respond may have one.
+            let is_unknown = poll.count_discards() >= self.get_quorums().weak();
+            unknown_since = is_unknown.then(|| unknown_since.unwrap_or_else(Instant::now));
+            if unknown_since.is_some_and(|since| since.elapsed() >= QUERY_TIMEOUT) {
+                return Err(WatchError::UnknownStart);
             }
         }
         Err(WatchError::Timeout(timeout))
@@ -148,7 +160,7 @@ impl ChangeFeed {
     }
 
     /// Does what [`Self::fetch_changes`] does, and refuses a `position` of another cluster. Without
-    /// `position`, it returns an empty batch that ends at the present.
+    /// `position`, it returns an empty batch that ends at [`Self::fetch_position`].
     pub async fn fetch_changes_from(
         &self,
         position: Option<FeedPosition>,

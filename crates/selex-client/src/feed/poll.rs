@@ -9,7 +9,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use selex_types::{
-    Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse, Quorums, ReplicaId, Sequence,
+    BLOCK_CLOCK_SLEW_DIVISOR, Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse,
+    Quorums, ReplicaId, Sequence,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -34,6 +35,8 @@ pub(super) struct ChangePoll {
     client: ClientId,
     after: Sequence,
     is_cluster_known: bool,
+    /// If set, the poll asks for the position of a feed that began at this instant.
+    feed_started_at: Option<Instant>,
     quorums: Quorums,
     epoch: u64,
     sources: Vec<Source>,
@@ -57,6 +60,7 @@ impl ChangePoll {
             client,
             after,
             is_cluster_known,
+            feed_started_at: None,
             quorums: membership.quorums(),
             epoch: membership.epoch,
             sources: membership.members.iter().map(create_source).collect(),
@@ -64,6 +68,12 @@ impl ChangePoll {
             started_at: now,
             polled_at: now,
         }
+    }
+
+    /// Returns a poll whose batches are empty, and end where a feed began at `started_at`.
+    pub fn for_feed_start(connections: Client, client: ClientId, started_at: Instant) -> Self {
+        let poll = Self::new(connections, client, Sequence(u64::MAX), true);
+        Self { feed_started_at: Some(started_at), ..poll }
     }
 
     /// Returns whether a call for the position `after` may continue this poll.
@@ -90,8 +100,9 @@ impl ChangePoll {
         is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), WatchError> {
         if self.connections.watch_membership().borrow().epoch != self.epoch {
-            *self =
+            let poll =
                 Self::new(self.connections.clone(), self.client, self.after, self.is_cluster_known);
+            *self = Self { feed_started_at: self.feed_started_at, ..poll };
         }
         self.polled_at = Instant::now();
         self.send_due_queries();
@@ -117,8 +128,16 @@ impl ChangePoll {
                     is_cluster_known: self.is_cluster_known,
                 };
                 let (connections, timeout) = (self.connections.clone(), source.timeout);
+                let (client, feed_started_at) = (self.client, self.feed_started_at);
                 let response = async move {
-                    (replica, connections.query_replica(replica, query, timeout).await)
+                    let response = match feed_started_at {
+                        Some(started_at) => {
+                            query_feed_start(&connections, replica, client, started_at, timeout)
+                                .await
+                        }
+                        None => connections.query_replica(replica, query, timeout).await,
+                    };
+                    (replica, response)
                 };
                 self.queries.push(response.boxed());
             }
@@ -155,7 +174,7 @@ impl ChangePoll {
                 position,
             });
         }
-        if self.is_discarded() {
+        if self.feed_started_at.is_none() && self.is_discarded() {
             return Err(WatchError::Discarded {
                 first_missing: Sequence(self.after.0.saturating_add(1)),
             });
@@ -193,6 +212,15 @@ impl ChangePoll {
         confirm_batch(&Vec::from_iter(self.iter_batches()), self.after, self.quorums.weak())
     }
 
+    /// Returns the median of at least 2f + 1 positions, which is not later than that of a correct
+    /// replica. A replica that has no position counts as the earliest.
+    pub fn find_start_position(&self) -> Option<Sequence> {
+        let mut positions = vec![None; self.count_discards()];
+        positions.extend(self.iter_batches().map(|batch| Some(batch.through)));
+        positions.sort_unstable();
+        (positions.len() >= self.quorums.strong()).then(|| positions[positions.len() / 2])?
+    }
+
     pub fn iter_batches(&self) -> impl Iterator<Item = &ChangeBatch> {
         self.sources.iter().filter_map(|source| match &source.response {
             Some(Ok(QueryResponse::Changes(batch))) => Some(batch),
@@ -200,7 +228,7 @@ impl ChangePoll {
         })
     }
 
-    fn count_discards(&self) -> usize {
+    pub fn count_discards(&self) -> usize {
         self.count_responses(|response| matches!(response, Ok(QueryResponse::ChangesDiscarded)))
     }
 
@@ -210,6 +238,24 @@ impl ChangePoll {
             .filter(|source| source.response.as_ref().is_some_and(&is_counted))
             .count()
     }
+}
+
+/// Asks `replica` where a feed began at `started_at`. The query names a time of that replica's own
+/// clock, so neither a delay nor the skew between replicas makes the position later.
+async fn query_feed_start(
+    connections: &Client,
+    replica: ReplicaId,
+    client: ClientId,
+    started_at: Instant,
+    timeout: Duration,
+) -> Response {
+    let response = connections.query_replica(replica, Query::FeedClock, timeout).await?;
+    let QueryResponse::Clock(block_clock) = response else {
+        return Err(QueryError::UnexpectedResponse { replica });
+    };
+    let elapsed = started_at.elapsed();
+    let time = block_clock - (elapsed + elapsed / BLOCK_CLOCK_SLEW_DIVISOR);
+    connections.query_replica(replica, Query::FeedStart { client, time }, timeout).await
 }
 
 /// Returns how many of `batches` cover `batch`, with the same changes.

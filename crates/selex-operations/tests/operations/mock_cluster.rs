@@ -280,6 +280,8 @@ impl MockState {
             | Query::Status
             | Query::Membership
             | Query::Clock
+            | Query::FeedClock
+            | Query::FeedStart { .. }
             | Query::Scrub => {
                 return None;
             }

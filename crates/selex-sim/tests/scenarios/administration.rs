@@ -2,7 +2,9 @@
 
 use selex_faults::Faults;
 use selex_sim::{Operation, create_profile};
-use selex_types::{AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence};
+use selex_types::{
+    AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence, Timestamp,
+};
 
 use crate::*;
 
@@ -152,10 +154,42 @@ fn restarted_replica_reports_the_present_as_soon_as_it_is_ready() {
     assert_eq!(query_present(&mut cluster), Some(Sequence(1)));
 }
 
+#[test]
+fn late_query_gets_the_position_at_the_start_of_its_feed() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_cluster(1);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.wait_for_checkpoint();
+        cluster.run_for(1000 * MILLISECOND);
+        let response = cluster.query_replica(ReplicaId(0), None, Query::FeedClock);
+        let QueryResponse::Clock(time) = response else { panic!("unexpected {response:?}") };
+        cluster.run_for(500 * MILLISECOND);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        match is_restarted {
+            true => cut_power(&mut cluster),
+            false => cluster.run_for(5000 * MILLISECOND),
+        }
+        assert_eq!(wait_for_present(&mut cluster), Some(Sequence(2)));
+        assert_eq!(query_feed_start(&mut cluster, time), Some(Sequence(1)));
+
+        cluster.run_for(5000 * MILLISECOND);
+        cut_power(&mut cluster);
+        cluster.run_for(5000 * MILLISECOND);
+        assert_eq!(query_present(&mut cluster), Some(Sequence(2)));
+        assert_eq!(query_feed_start(&mut cluster, time), None);
+    }
+}
+
 fn query_present(cluster: &mut Cluster) -> Option<Sequence> {
+    match cluster.query_replica(ReplicaId(0), None, Query::FeedClock) {
+        QueryResponse::Clock(time) => query_feed_start(cluster, time),
+        _ => None,
+    }
+}
+
+fn query_feed_start(cluster: &mut Cluster, time: Timestamp) -> Option<Sequence> {
     let key = create_client_key(CLIENT).public_key();
-    let query =
-        Query::Changes { client: CLIENT, after: Sequence(u64::MAX), is_cluster_known: true };
+    let query = Query::FeedStart { client: CLIENT, time };
     match cluster.query_replica(ReplicaId(0), Some(key), query) {
         QueryResponse::Changes(batch) => Some(batch.through),
         _ => None,

@@ -118,8 +118,6 @@ pub(super) struct History {
     certificates: CertificateFetcher,
     replacer: CheckpointReplacer,
     has_unwritten_epoch: bool,
-    /// The last request from before this process's start. No new feed begins earlier.
-    start_sequence: Sequence,
     metadata: HistoryMetadata,
     /// The last metadata that was read from the store or queued for it.
     queued_metadata: HistoryMetadata,
@@ -185,7 +183,6 @@ impl History {
             certificates: CertificateFetcher::new(config.cluster, quorums, peers),
             replacer: CheckpointReplacer::default(),
             has_unwritten_epoch: false,
-            start_sequence: Sequence(0),
             metadata,
             queued_metadata: metadata,
             has_archiver_reported: false,

@@ -80,8 +80,14 @@ impl History {
         Some(QueryResponse::HistoryCheckpoint(latest.cloned()))
     }
 
-    pub fn set_start_sequence(&mut self, sequence: Sequence) {
-        self.start_sequence = sequence;
+    /// Answers an authenticated client's query for the start of a feed, which is at `position`.
+    pub fn serve_feed_start(
+        &self,
+        outbox: &mut Outbox,
+        query: ChangeQuery,
+        position: Option<Sequence>,
+    ) {
+        self.feed.handle_start_query(outbox, query, position);
     }
 
     /// Answers an authenticated client's query for its changes, now or after a read.
@@ -96,11 +102,7 @@ impl History {
         let first = Sequence(query.after.0.saturating_add(1));
         match &self.certified {
             Some(header) if self.find_next_available(first) == first => {
-                let last = match query.is_for_present() {
-                    true => header.sequence().max(self.start_sequence),
-                    false => header.sequence(),
-                };
-                self.feed.handle_query(outbox, &self.index, (query, last), now);
+                self.feed.handle_query(outbox, &self.index, (query, header.sequence()), now);
             }
             _ => query.send_refusal(outbox, QueryResponse::ChangesDiscarded),
         }

@@ -1,6 +1,8 @@
 //! The ordering half's events, and the changes of membership and demotion that its blocks bring.
 
-use selex_types::{Command, Membership, QueryResponse, ReplicaSet, StageHistograms};
+use selex_types::{
+    Command, MAX_BLOCK_TIME_LAG, Membership, QueryResponse, ReplicaSet, StageHistograms,
+};
 
 use crate::coordinator::exchange::{AppliedBlock, Conditions, OrderingEvent, TrackingEvent};
 use crate::coordinator::prefetching::handle_in_groups;
@@ -36,10 +38,11 @@ impl TrackingHalf {
                 }
             }
             // Its state can have any age. A longer wait would omit the calls that it serves meanwhile.
-            OrderingEvent::ChangeQuery(query)
-                if query.is_for_present() && !tracker.is_start_ordered() =>
-            {
+            OrderingEvent::FeedStartQuery(query, _) if !tracker.is_start_ordered() => {
                 outbox.respond_to_query(query.requester, QueryResponse::NotReady)
+            }
+            OrderingEvent::FeedStartQuery(query, time) => {
+                self.history.serve_feed_start(outbox, query, self.feed_starts.find_position(time))
             }
             OrderingEvent::ChangeQuery(query) => {
                 self.history.serve_changes(outbox, query, context.now)
@@ -90,8 +93,13 @@ impl TrackingHalf {
             self.route_events();
         }
         self.recovery.record_block(block.position.height, &block.start_nonces);
-        if !self.tracker.is_start_ordered() && self.recovery.has_own_nonce(&block.start_nonces) {
-            self.history.set_start_sequence(self.tracker.record_ordered_start());
+        if !self.tracker.is_start_ordered() {
+            let (time, sequence) = match self.recovery.has_own_nonce(&block.start_nonces) {
+                true => (self.context.block_clock, self.tracker.record_ordered_start()),
+                // A faulty leader may have backdated the block.
+                false => (block.position.time + MAX_BLOCK_TIME_LAG, block.position.sequence),
+            };
+            self.feed_starts.record_position(time, sequence);
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);

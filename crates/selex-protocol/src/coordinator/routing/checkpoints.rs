@@ -18,11 +18,12 @@ impl TrackingHalf {
             checkpointer.set_claims(height, claims);
         }
         checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
-        if let Some(header) = checkpointer.take_certified(context) {
-            self.history.set_certified(header);
-        }
+        let certified = checkpointer.take_certified(context);
         context.checkpoint_backlog =
             replicator.compute_backlog(context, log, checkpointer.sum_session_bytes());
+        if let Some(header) = certified {
+            self.record_certified_checkpoint(header);
+        }
         self.save_next_checkpoint();
     }
 

@@ -55,11 +55,6 @@ pub(crate) struct ChangeQuery {
 }
 
 impl ChangeQuery {
-    /// Returns whether the client asks for the position at which to start a new feed.
-    pub fn is_for_present(&self) -> bool {
-        self.after == Sequence(u64::MAX) && self.is_cluster_known
-    }
-
     /// A refusal ends the client's feed, so it must not rest on an outdated state.
     pub fn send_refusal(&self, outbox: &mut Outbox, refusal: QueryResponse) {
         let response = if self.is_ready { refusal } else { QueryResponse::NotReady };
@@ -110,6 +105,26 @@ impl ChangeFeed {
         }
     }
 
+    fn is_authorized(&self, query: ChangeQuery) -> bool {
+        let caller = Caller { client: query.client, roles: query.roles };
+        call_service(|| self.service.authorize_watch(caller)).is_ok()
+    }
+
+    pub fn handle_start_query(
+        &self,
+        outbox: &mut Outbox,
+        query: ChangeQuery,
+        position: Option<Sequence>,
+    ) {
+        if !self.is_authorized(query) {
+            return query.send_refusal(outbox, QueryResponse::Unauthorized);
+        }
+        match position {
+            Some(position) => send_empty_batch(outbox, query.requester, position),
+            None => query.send_refusal(outbox, QueryResponse::ChangesDiscarded),
+        }
+    }
+
     /// Answers `query` in its client's turn. `certified` is the last certified request.
     pub fn handle_query(
         &mut self,
@@ -118,8 +133,7 @@ impl ChangeFeed {
         (query, certified): (ChangeQuery, Sequence),
         now: LocalTime,
     ) {
-        let caller = Caller { client: query.client, roles: query.roles };
-        if call_service(|| self.service.authorize_watch(caller)).is_err() {
+        if !self.is_authorized(query) {
             return query.send_refusal(outbox, QueryResponse::Unauthorized);
         }
         let watcher = self.watchers.entry(query.client).or_insert_with(|| Watcher {

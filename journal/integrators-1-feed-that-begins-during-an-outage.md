@@ -8,6 +8,7 @@
 
 **Fix.** Each replica records from which time of its block clock each certified position applied. A client reads that clock, subtracts the time since its call began,
 and asks the same replica for the position at that time. The median of 2f + 1 is not later than a correct replica's. Python's iterators make one call without a timeout.
+The gateway counts from the request's arrival at its machine.
 
 A restarted replica rebuilds the record from its checkpoint and the blocks before its start nonce, with 2 s added for backdated blocks. So
 [commands-4](commands-4-present-after-a-restart.md) and [resumption-1](resumption-1-late-present-of-a-feed.md) stay fixed. It has no position for a time before that checkpoint,
@@ -19,7 +20,7 @@ and then counts as the earliest. If f + 1 have none and no median appears for 10
 - The times of the history's chunks. They are running times, which stop with the cluster, so a feed would start as much too early as the outage lasted.
 
 **Tests.** `feed_that_begins_during_an_outage_starts_before_it` and the two after it in crates/selex-client/tests/mock_cluster/feed.rs,
-`late_query_gets_the_position_at_the_start_of_its_feed` in the simulator, and `test_iterators_that_begin_during_an_outage_omit_no_change` in Python.
+`late_query_gets_the_position_at_the_start_of_its_feed` in the simulator, and `test_iterators_that_begin_during_an_outage_omit_no_change` and the one after it in Python.
 
 **Cost.** The queries `FeedClock` and `FeedStart`, a second round trip at a feed's start, and up to 1 MiB per replica. A feed starts early by 2% of its wait, which covers the clocks' slew.
 

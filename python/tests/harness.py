@@ -30,6 +30,7 @@ class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.replicas: list[subprocess.Popen[bytes]] = []
+        self.servers_by_port: dict[int, subprocess.Popen[str]] = {}
 
     def build_command(self, name: str, *arguments: object) -> list[str]:
         return [SELEX, name, "--cluster", str(self.directory), *map(str, arguments)]
@@ -74,6 +75,7 @@ class Cluster:
                 assert process.stdout is not None
                 match = re.search(r"127\.0\.0\.1:(\d+)", process.stdout.readline())
                 assert match, f"selex {name} did not start"
+                self.servers_by_port[int(match[1])] = process
                 yield int(match[1])
             finally:
                 process.kill()

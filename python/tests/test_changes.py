@@ -3,9 +3,14 @@
 import asyncio
 import dataclasses
 import itertools
+import json
+import os
 import re
+import signal
+import time
 from contextlib import closing, suppress
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
 import jsonschema
@@ -106,3 +111,21 @@ def test_iterators_that_begin_during_an_outage_omit_no_change(
         assert [change.sequence for change in changes] == [expected] * 2
 
     asyncio.run(check_first_changes())
+
+
+def test_paused_gateway_returns_the_position_at_the_arrival_of_the_request(
+    cluster: Cluster, client: selex.Client
+) -> None:
+    with cluster.start_server("gateway", "--key-file", cluster.get_key_path("firm-103")) as port:
+        gateway = cluster.servers_by_port[port]
+        with closing(HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
+            connection.request("GET", "/v1/changes")
+            connection.getresponse().read()
+            gateway.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, gateway.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            connection.request("GET", "/v1/changes")
+            time.sleep(1)
+            sequence = client.call(selex.AdjustCollateral(portfolio=3, amount=5)).sequence
+            time.sleep(3)
+            gateway.send_signal(signal.SIGCONT)
+            assert json.load(connection.getresponse())["next_sequence"] <= sequence

@@ -124,7 +124,15 @@ pub(crate) async fn get_changes(
             .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
-    let fetch = feed.fetch_changes_from(position, parse_timeout(&headers)?.min(changes.timeout));
+    let timeout = parse_timeout(&headers)?.min(changes.timeout);
+    let fetch = async {
+        if position.is_some() {
+            return feed.fetch_changes_from(position, timeout).await;
+        }
+        // The gateway may have been paused since the request arrived.
+        let through = feed.fetch_position_at(caller.received_at, timeout).await?;
+        Ok(selex_types::ChangeBatch { changes: Vec::new(), through })
+    };
     match caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)? {
         Ok(batch) => {
             let body = batch.format_json(feed.cluster_id()).into();

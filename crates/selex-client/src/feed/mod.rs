@@ -126,10 +126,18 @@ impl ChangeFeed {
     /// Returns a position from which to follow new changes. It precedes every request that is sent
     /// after this call began, however late the replicas respond. A repeated call has a later position.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
-        let started_at = Instant::now();
-        let deadline = started_at + timeout.min(MAX_TIMEOUT);
+        self.fetch_position_at(std::time::Instant::now(), timeout).await
+    }
+
+    /// Returns what [`Self::fetch_position`] would if it had been called at `started_at`.
+    pub async fn fetch_position_at(
+        &self,
+        started_at: std::time::Instant,
+        timeout: Duration,
+    ) -> Result<Sequence, WatchError> {
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         let mut poll =
-            ChangePoll::for_feed_start(self.connections.clone(), self.client, started_at);
+            ChangePoll::for_feed_start(self.connections.clone(), self.client, started_at.into());
         let mut unknown_since = None;
         while Instant::now() < deadline {
             poll.run_round(deadline, |poll| poll.find_start_position().is_some()).await?;

@@ -15,6 +15,8 @@ use crate::runtime::block_on_until_signal;
 /// How often the position advances while there are no changes.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Covers the handshakes and the two consecutive queries for the first position.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,9 +55,7 @@ pub fn run_command(
         let feed = ChangeFeed::connect(&connection.client, &identity);
         let position = match start {
             Some(position) => position,
-            None => {
-                FeedPosition::new(feed.cluster_id(), feed.fetch_position(WARNING_INTERVAL).await?)
-            }
+            None => FeedPosition::new(feed.cluster_id(), feed.fetch_position(START_TIMEOUT).await?),
         };
         let (client, first) = (identity.client_id(), position.get_next_sequence());
         write_line(stderr(), format!("Watching as client {client} from request {first}.")).await?;

@@ -6,8 +6,14 @@
 
 **Cause.** That abort existed only in the crash logs of three replicas. The administrator's command was in the order, but only relaxed the quorum.
 
-**Fix.** An abort command of an earlier revision counts as such a crash record on every replica. So each one reproduces its fingerprint, as in [archives-1](archives-1-upgrade-aborted-an-accepted-request.md), or votes.
+**Fix.** After an abort command of an earlier revision, a replica without a fingerprint waits 10 s before it executes the request. That time starts once its start is ordered and the inputs are certified.
+Meanwhile, replicas with a crash record and a fingerprint reproduce the abort, as in [archives-1](archives-1-upgrade-aborted-an-accepted-request.md), and f + 1 of their receipts certify it.
 
-**Test.** `request_that_an_earlier_release_was_told_to_abort_is_executed_only_with_a_fingerprint` fails without the fix. The tester's script passes in seven variants, including its control.
+**A failed attempt** made the command count as a crash record on every replica. It aborted accepted requests: [retirement-1](retirement-1-ineffective-abort-command.md).
 
-**Cost.** If the request returned despite that command, and 2f + 1 replicas lack its fingerprint at the upgrade, it is aborted. That is the documented risk of `selex abort --force`, which that command equals.
+**Test.** `request_that_an_earlier_release_was_told_to_abort_waits_for_receipts_without_a_vote` fails without the fix. The tester's script passes in seven variants, including its control.
+
+**Cost.** Such a request can wait 10 s after the upgrade.
+
+**What remains.** If at most f replicas reproduce the abort in that time, the request still applies. Replicas cannot tell that from retirement-1 with f liars, in which it must apply.
+`request_that_an_earlier_release_may_have_aborted_is_never_executed` is expected to fail.

@@ -12,7 +12,7 @@ use selex_types::{
 };
 
 use super::RequestTracker;
-use super::log::Purpose;
+use super::log::{Execution, Purpose};
 use super::loss_votes::LossDecision;
 use super::vote_state::halt_for_abort;
 use crate::PeerError;
@@ -22,6 +22,8 @@ use crate::coordinator::{Context, Outbox};
 /// The block time for which a first vote is valid. It lets the peers restart and vote too.
 pub(super) const VOTE_TTL: Duration = Duration::from_secs(5);
 const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
+/// How long a request that an earlier release may have aborted waits for the receipts of that abort.
+const LEGACY_ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Each of the `expired_count` earlier votes doubles the duration, in case ordering takes longer.
 pub(super) fn compute_vote_deadline(context: &Context, expired_count: u32) -> Timestamp {
@@ -91,9 +93,16 @@ pub(super) struct Aborts {
     /// Each voter's latest vote, with a verified signature.
     pool: BTreeMap<Subject, BTreeMap<ReplicaId, Signed<AbortVote>>>,
     has_new_loss_vote: bool,
+    /// The requests without a fingerprint that an earlier release was told to abort, which it did outside
+    /// the order. Each has the time since which peers can reproduce their outcomes.
+    delayed: BTreeMap<Sequence, Option<LocalTime>>,
 }
 
 impl Aborts {
+    pub fn is_delayed(&self, sequence: Sequence) -> bool {
+        self.delayed.contains_key(&sequence)
+    }
+
     pub fn is_ordered(&self, sequence: Sequence) -> bool {
         self.ordered.contains_key(&sequence)
     }
@@ -206,8 +215,11 @@ impl RequestTracker {
             }
             _ => stored.abort_rule.is_forced = true,
         }
-        if revision < Revision::R3 && !stored.assignment.executors.is_empty() {
-            self.abandon_request(sequence);
+        if revision < Revision::R3
+            && !stored.assignment.executors.is_empty()
+            && !self.fingerprints.is_recorded(sequence)
+        {
+            self.aborts.delayed.insert(sequence, None);
         }
         self.stop_retry(sequence);
     }
@@ -227,6 +239,24 @@ impl RequestTracker {
         });
         self.aborts.pool = pool;
         self.propose_quorums(context, outbox);
+        self.advance_delayed_requests(context, outbox);
+    }
+
+    fn advance_delayed_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        for (sequence, ready_at) in self.aborts.delayed.clone() {
+            self.aborts.delayed.remove(&sequence);
+            let stored = self.log.get(sequence);
+            let Some(stored) = stored.filter(|stored| stored.tally.get_trusted().is_none()) else {
+                continue;
+            };
+            let is_ready = self.is_start_ordered() && self.log.are_inputs_certified(stored);
+            let ready_at = ready_at.or(is_ready.then_some(context.now));
+            if ready_at.is_none_or(|ready_at| context.now < ready_at + LEGACY_ABORT_TIMEOUT) {
+                self.aborts.delayed.insert(sequence, ready_at);
+            } else if stored.execution == Execution::NotStarted {
+                self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+            }
+        }
     }
 
     /// Proposes a quorum for a lost input at once, since each request in a chain needs its own.
@@ -334,9 +364,11 @@ mod tests {
     use crate::coordinator::state::{Assignment, OrderedRequest};
     use crate::coordinator::testing::{create_context, create_planned_request};
 
-    /// Returns the task mode of a request without a crash record, after an abort command of `revision`.
-    fn select_mode_after_command(revision: Revision, checksum: Option<u32>) -> Option<TaskMode> {
-        let (context, mut outbox, sequence) = (create_context(1), Outbox::default(), Sequence(1));
+    /// Returns after how many seconds a request without a crash record is executed, if an abort command
+    /// of `revision` names it.
+    fn measure_delay_s(revision: Revision, checksum: Option<u32>) -> Option<u64> {
+        let (mut context, mut outbox, sequence) =
+            (create_context(1), Outbox::default(), Sequence(1));
         let fingerprint =
             checksum.map(|checksum| OutcomeFingerprint { sequence, checksum, is_success: None });
         let mut tracker = RequestTracker::new(&context, Vec::from_iter(fingerprint));
@@ -352,15 +384,25 @@ mod tests {
         tracker.store_request(&context, &mut outbox, request, ordered, Default::default(), true);
         tracker.apply_abort_command(&AdminCommand::AbortRequest { sequence }, revision);
         tracker.record_ordered_start();
-        tracker.advance_interruptions(&context, &mut outbox);
-        tracker.select_task_mode(&context, sequence)
+        (0..60).find(|_| {
+            tracker.advance_interruptions(&context, &mut outbox);
+            assert!(!tracker.vote_state.has_valid_vote(sequence));
+            context.now = context.now + Duration::from_secs(1);
+            tracker.select_task_mode(&context, sequence) == Some(TaskMode::Repeat)
+        })
     }
 
     #[test]
-    fn request_that_an_earlier_release_was_told_to_abort_is_executed_only_with_a_fingerprint() {
-        assert_eq!(select_mode_after_command(Revision::R2, None), None);
-        let expected = Some(TaskMode::Reproduce { checksum: 7 });
-        assert_eq!(select_mode_after_command(Revision::R2, Some(7)), expected);
-        assert_eq!(select_mode_after_command(Revision::R3, None), Some(TaskMode::Repeat));
+    fn request_that_an_earlier_release_was_told_to_abort_waits_for_receipts_without_a_vote() {
+        assert_eq!(measure_delay_s(Revision::R2, None), Some(LEGACY_ABORT_TIMEOUT.as_secs()));
+        assert_eq!(measure_delay_s(Revision::R2, Some(7)), Some(0));
+        assert_eq!(measure_delay_s(Revision::R3, None), Some(0));
+    }
+
+    /// Known issue archives-2.
+    #[test]
+    #[should_panic(expected = "it is executed")]
+    fn request_that_an_earlier_release_may_have_aborted_is_never_executed() {
+        assert_eq!(measure_delay_s(Revision::R2, None), None, "it is executed");
     }
 }

@@ -17,20 +17,16 @@ use super::statements::REPEAT_INTERVAL;
 use crate::coordinator::monitor::MAX_LISTED_COUNT;
 use crate::coordinator::{Context, Outbox};
 
-#[derive(Default)]
 pub(super) struct Interruption {
     histories: BTreeMap<WorkerId, AttemptHistory>,
     phase: Phase,
     /// This process has begun a retry, so `histories` may be outdated until the next vote.
     has_retried: bool,
-    /// An administrator has told an earlier release to abort the request.
-    has_legacy_abort_command: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// No execution starts, and a running one is interrupted.
-    #[default]
     Stopping,
     /// No execution starts before a block after `deadline`.
     Voting {
@@ -46,7 +42,7 @@ impl Interruption {
     }
 
     fn is_abandoned(&self) -> bool {
-        self.has_legacy_abort_command || self.histories.values().any(|history| history.is_abandoned)
+        self.histories.values().any(|history| history.is_abandoned)
     }
 
     /// Returns whether the only record is one crash.
@@ -92,7 +88,7 @@ impl RequestTracker {
             let record = history.latest_record.map(tracing::field::debug);
             tracing::error!(%sequence, %client, record, "a request crashed or hung the service");
             outbox.counters.crashed_request_count += 1;
-            Interruption::default()
+            Interruption { histories: BTreeMap::new(), phase: Phase::Stopping, has_retried: false }
         });
         if matches!(stored.execution, Execution::Running(running, _) if running == worker) {
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
@@ -100,12 +96,6 @@ impl RequestTracker {
         }
         self.end_backup(sequence, worker);
         self.record_attempts(worker, sequence, history);
-    }
-
-    /// Treats the request as one that an earlier release may have aborted, although no worker of this
-    /// replica may have a record of that.
-    pub(super) fn abandon_request(&mut self, sequence: Sequence) {
-        self.interruptions.entry(sequence).or_default().has_legacy_abort_command = true;
     }
 
     pub fn record_attempts(
@@ -157,7 +147,9 @@ impl RequestTracker {
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
-            None if stored.is_suspended(context) => return None,
+            None if stored.is_suspended(context) || self.aborts.is_delayed(sequence) => {
+                return None;
+            }
             None => None,
         };
         if imposed_mode.is_some() {

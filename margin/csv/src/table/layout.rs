@@ -9,14 +9,15 @@ use csv::ByteRecord;
 
 use super::cell::{Cell, ColumnFormat, Row, quote_value};
 use super::chunk::{Chunk, create_reader, read_record};
+use super::footer::{StatedTotal, TotalKind};
 use super::header::Header;
 use super::number::{
     BookNotation, DecimalMark, Number, parse_formatted_number, parse_plain_number,
 };
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
 use super::totals::{
-    check_totals_units, is_totals_label, is_totals_row, list_unaligned_totals,
-    starts_with_bare_label,
+    check_totals_units, is_grand_total_label, is_totals_label, is_totals_row,
+    list_unaligned_totals, starts_with_bare_label,
 };
 use super::unit::{BookCurrency, Unit};
 use crate::report::{ErrorKind, ErrorReport};
@@ -38,16 +39,8 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     notation: Arc<BookNotation>,
 }
 
-/// A number of a totals row.
-#[derive(Clone, Copy)]
-struct StatedTotal {
-    value: Number,
-    /// It is outside the `total_column`, as in `Total: 40`.
-    may_be_row_count: bool,
-}
-
-/// At most three distinct [`StatedTotal`]s are valid, so these include an invalid one if there is any.
-const MAX_STATED_TOTAL_COUNT: usize = 4;
+/// At most four distinct [`StatedTotal`]s are valid, so these include an invalid one if there is any.
+const MAX_STATED_TOTAL_COUNT: usize = 5;
 
 /// What is known of a file after some of its rows.
 #[derive(Default)]
@@ -75,8 +68,7 @@ impl TableSummary {
     fn add_total(&mut self, get_row: impl FnOnce() -> u64, total: StatedTotal) {
         let totals = &mut self.stated_totals;
         let is_same = |(_, other): &(u64, StatedTotal)| {
-            other.value.has_same_value(total.value)
-                && other.may_be_row_count == total.may_be_row_count
+            other.value.has_same_value(total.value) && other.kind == total.kind
         };
         if totals.len() < MAX_STATED_TOTAL_COUNT && !totals.iter().any(is_same) {
             totals.push((get_row(), total));
@@ -211,17 +203,17 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 summary.add_value(None);
             } else if let Some(column) = self.schema.total_column.filter(is_total) {
                 check_totals_units(&row, &self.shape.columns);
-                let may_be_row_count = cells[column].is_empty();
-                let values = if may_be_row_count {
-                    list_unaligned_totals(&record, field_count, self.formats[column].mark)
-                } else {
-                    Vec::from_iter(cells[column].parse_money())
-                };
-                for value in values {
-                    summary.add_total(
-                        || chunk.get_row(start),
-                        StatedTotal { value, may_be_row_count },
-                    );
+                let (has_sum, mark) = (!cells[column].is_empty(), self.formats[column].mark);
+                let mut totals =
+                    list_unaligned_totals(&record, field_count, self.file_name(), mark);
+                if has_sum {
+                    totals.retain(|total| total.kind == TotalKind::RowCount);
+                    let sum = cells[column].parse_money();
+                    totals
+                        .splice(..0, sum.map(|value| StatedTotal { value, kind: TotalKind::Sum }));
+                }
+                for total in totals {
+                    summary.add_total(|| chunk.get_row(start), total);
                 }
             } else {
                 let is_complete = (!is_last
@@ -242,7 +234,9 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     #[inline]
     fn check_name(&self, record: &ByteRecord, name: Cell) -> bool {
         let is_label = self.refuses_totals_labels
-            && (is_totals_label(name.bytes()) || starts_with_bare_label(record));
+            && (is_totals_label(name.bytes())
+                || !self.is_export && is_grand_total_label(name.bytes())
+                || starts_with_bare_label(record));
         if is_label {
             name.reject_totals_label::<()>();
         }
@@ -320,16 +314,23 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     fn check_total(&self, summary: &mut TableSummary) {
         let (Some(column), Some(sum)) = (self.schema.total_column, summary.sum) else { return };
         let row_count = Number { mantissa: summary.row_count.into(), scale: 0 };
-        for &(row, StatedTotal { value: total, may_be_row_count }) in &summary.stated_totals {
-            if total.has_same_value(sum) || may_be_row_count && total == row_count {
-                continue;
-            }
-            let kind =
-                ErrorKind { column: self.schema.columns[column].name, cause: "total".into() };
+        let column = self.schema.columns[column].name;
+        for &(row, StatedTotal { value, kind }) in &summary.stated_totals {
+            let (is_sum, is_row_count) = (value.has_same_value(sum), value == row_count);
+            let mismatch = match kind {
+                TotalKind::Sum if !is_sum => format!("{column} {value}, but the rows sum to {sum}"),
+                TotalKind::RowCount if !is_row_count => {
+                    format!("the count {value}, but the row count is {row_count}")
+                }
+                TotalKind::SumOrRowCount if !is_sum && !is_row_count => format!(
+                    "{column} {value}, but the rows sum to {sum} and the row count is {row_count}"
+                ),
+                _ => continue,
+            };
+            let kind = ErrorKind { column, cause: "total".into() };
             let message = format!(
-                "the totals row has {} {total}, but the rows sum to {sum}; if it is not the total \
-                 of the file, remove it, or put {TEXT_PREFIX} before a name that it starts with",
-                kind.column
+                "the totals row has {mismatch}; if it is not the total of the file, remove it, or \
+                 put {TEXT_PREFIX} before a name that it starts with"
             );
             summary.errors.add_row_error(&self.path, kind, || (row, message));
         }

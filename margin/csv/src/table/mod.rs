@@ -3,6 +3,7 @@
 
 mod cell;
 mod chunk;
+mod footer;
 mod header;
 mod layout;
 mod number;

@@ -29,9 +29,11 @@ const PLAIN_WORDS: &str = "\
     a account all and are as at base book by cash ccy clearing close currency daily data date day \
     deposit end eod equity exposure file firm for from in is limit margin member of on page portfolio \
     position report reporting requirement settlement shown statement summary the time to total trade \
-    unit valuation utc gmt monday tuesday wednesday thursday friday saturday sunday jan january feb \
-    february mar march apr april may jun june jul july aug august sep september oct october nov \
-    november dec december";
+    unit valuation utc gmt monday tuesday wednesday thursday friday saturday sunday \
+    equiv equivalent gross net record row";
+const MONTHS: &str = "\
+    jan january feb february mar march apr april may jun june jul july aug august sep september \
+    oct october nov november dec december";
 /// A number beside one of these may be a count or an identifier. Each may also end with `s`.
 const METADATA_WORDS: &str = "\
     account batch client code count date day entries firm id instrument item line member month no \
@@ -155,9 +157,16 @@ pub(super) fn is_unit_note(name: &str) -> bool {
 }
 
 pub(super) fn is_metadata_word(token: &str) -> bool {
-    METADATA_WORDS
-        .split(' ')
-        .any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
+    is_listed_noun(METADATA_WORDS, token)
+}
+
+pub(super) fn is_month(token: &str) -> bool {
+    is_listed_noun(MONTHS, token)
+}
+
+/// Whether `token` is a word of `list`, with or without a final `s`, in any letter case.
+pub(super) fn is_listed_noun(list: &str, token: &str) -> bool {
+    list.split(' ').any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
 }
 
 fn is_amount_word(token: &str) -> bool {
@@ -172,6 +181,7 @@ fn ends_with_operator(text: &str) -> bool {
 fn is_plain(token: &str) -> bool {
     let mut words = PLAIN_WORDS.split(' ').chain(AMOUNT_WORDS).chain(UNIT_WORDS);
     words.any(|word| token.eq_ignore_ascii_case(word) || is_form_of(token, word))
+        || is_month(token)
         || is_currency(token)
 }
 

@@ -3,11 +3,10 @@
 use csv::ByteRecord;
 
 use super::cell::{Row, quote_value};
+use super::footer::{StatedTotal, list_label_totals};
 use super::header::{Field, MAX_TITLE_BYTES};
-use super::number::{DecimalMark, Number, is_number, parse_formatted_number};
-use super::title::{
-    find_scale_word, find_unknown_word, is_metadata_word, list_currencies, split_around,
-};
+use super::number::{DecimalMark, is_number};
+use super::title::{find_scale_word, find_unknown_word, list_currencies};
 use crate::schema::{CURRENCY, Column, MULTIPLIER};
 
 const LABEL_WORDS: [&[u8]; 6] =
@@ -19,6 +18,20 @@ pub(crate) fn is_totals_label(field: &[u8]) -> bool {
     let words = field.split(|byte| matches!(byte, b' ' | b':' | b'(' | b')'));
     let mut words = words.filter(|word| !word.is_empty());
     !field.starts_with(b"'") && words.next().into_iter().chain(words.next_back()).any(is_label_word)
+}
+
+/// Whether `field` starts with `Grand total` or the like. Exports write such a name without a prefix,
+/// unless [`is_totals_label`] matches it.
+#[inline]
+pub(super) fn is_grand_total_label(field: &[u8]) -> bool {
+    field.split_at_checked(b"grand ".len()).is_some_and(|(prefix, rest)| {
+        prefix.eq_ignore_ascii_case(b"grand ") && is_totals_label(rest)
+    })
+}
+
+#[inline]
+fn is_row_label(field: &[u8]) -> bool {
+    is_totals_label(field) || is_grand_total_label(field.trim_ascii_start())
 }
 
 #[inline]
@@ -50,13 +63,13 @@ pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -
             || column.name == CURRENCY.name
         {
             continue;
-        } else if is_totals_label(cell) {
+        } else if is_row_label(cell) {
             label_count += 1;
         } else if !denotes_all_values(cell, column) {
             return false;
         }
     }
-    label_count <= 1 && record.iter().any(is_totals_label)
+    label_count <= 1 && record.iter().any(is_row_label)
 }
 
 /// Refuses a totals row whose text states a scale, or a currency other than the book's, as a title may.
@@ -104,32 +117,16 @@ pub(super) fn check_totals_units(row: &Row, columns: &[(&Column, Field)]) {
 pub(super) fn list_unaligned_totals(
     record: &ByteRecord,
     field_count: usize,
+    file_name: &str,
     mark: DecimalMark,
-) -> Vec<Number> {
+) -> Vec<StatedTotal> {
     let cells = record.iter().enumerate();
     let cells = cells.filter(|&(index, cell)| {
-        cell.len() <= MAX_TITLE_BYTES && (index >= field_count || is_totals_label(cell))
+        cell.len() <= MAX_TITLE_BYTES && (index >= field_count || is_row_label(cell))
     });
-    cells.flat_map(|(_, cell)| list_amounts(&String::from_utf8_lossy(cell), mark)).collect()
-}
-
-/// Returns the numbers in `label`, except a count (`2 firms`) and a part of a name (`HOUSE-01`).
-fn list_amounts(label: &str, mark: DecimalMark) -> Vec<Number> {
-    const SEPARATORS: [char; 5] = [' ', ':', '=', '(', ')'];
-    let parse_amount = |part: &str| {
-        let parse_part = |mark| parse_formatted_number(part.trim().as_bytes(), mark).ok();
-        let (number, _) =
-            [mark, DecimalMark::Point, DecimalMark::Comma].into_iter().find_map(parse_part)?;
-        let (before, after) = split_around(label, part);
-        let previous = before.rsplit(SEPARATORS).find(|word| !word.is_empty());
-        let is_count = number.scale == 0
-            && previous.into_iter().chain(after.split(SEPARATORS).next()).any(is_metadata_word);
-        let is_in_name = before.ends_with(char::is_alphabetic) && !part.starts_with(' ');
-        (!is_count && !is_in_name).then_some(number)
-    };
-    let parts =
-        label.split(|character: char| character.is_alphabetic() || ":=()".contains(character));
-    parts.filter_map(parse_amount).collect()
+    cells
+        .flat_map(|(_, cell)| list_label_totals(&String::from_utf8_lossy(cell), file_name, mark))
+        .collect()
 }
 
 /// Matches `All firms` in the column of the firms.

@@ -25,3 +25,6 @@ A name that starts with `Grand Total` needs a `'`, except in an export.
 - An unknown key, as in `Filiale,100`, has the form of a price and is refused: `title_with_an_unknown_key_is_skipped`.
 - An unknown measure, as in `Total fees: 12.50`, is compared with the sum: `footer_with_an_unknown_measure_is_skipped`.
 - If the refused file has the only currency column, a second error asks for one: `refused_title_causes_no_currency_error`. No fix was tried.
+
+Of the tester's 417 books, 45 that imported before 00bd280c are still refused, mostly for the first two reasons. They include titles with the form of a position (`H,POS,1`),
+footers with an empty sum column (`Total 2027`, `Total Desk 7`, `Total long: 15`), and an unknown word beside a currency (`Total notional: $2470`).

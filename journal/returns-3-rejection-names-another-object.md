@@ -29,29 +29,29 @@ That is [returns-4](returns-4-return-rests-on-a-cached-copy.md). The bug did not
 
 ## Names that the deciding block does not give
 
-The name still depended on the workers in two cases:
+The name still depends on the workers in two cases:
 
 - A key table is lost, and the block names another input. The worker cannot insert the key, so it has to name the table. After the table's return it named the other input, and inserted the key.
 - No input has f + 1 votes.
 
-**Fix.** The coordinator defers such a result, and votes for its name with `LossEvidence::Rejected`. A block with f + 1 equal votes sets the name, and the result counts.
+**A failed attempt** (ccaebbd9), undone because it caused [rejections-1](rejections-1-repeat-after-name-votes.md), which is worse. The coordinator defers such a result, and votes for its name with `LossEvidence::Rejected`. A block with f + 1 equal votes sets the name, and the result counts.
 Those are the replicas whose receipts were needed anyway, so no quorum grows. After a restart, a rejection that a block can rename waits until the earlier blocks are applied.
 All of this needs a decided loss, which no block has within f faults.
 
 Reading the name from the fingerprints was not tried, since a power loss can discard them.
 
-**Tests.** Both fail without this fix, with two names for one request:
+**Tests.** Both passed with it, and are expected to fail, with two names for one request:
 
 - `rejection_of_a_suspended_request_names_an_unlisted_key_table_after_its_return`
 - `rejection_by_votes_for_different_inputs_names_the_same_object_after_its_return`
 
-A variant of the random scenario also loses and restores a key table. In seeds 0 to 149, the table and the object were both named for one request in 10 runs before the fix, and in none with it.
+A variant of the random scenario also loses and restores a key table. In seeds 0 to 149, the table and the object were both named for one request in 10 runs before the attempt, and in none with it.
 The oracle refuses some correct runs of this variant, as described below. When it accepted any lost name, but still only one outcome per request, seeds 0 to 399 gave no contradiction.
 In 14 of them, requests wait because the table is not listed and a replica is down, as they must. One more stall was [returns-5](returns-5-listed-key-table-needs-all-replicas.md).
 
 On real processes, a keyed deposit for a listed portfolio named its lost table, and was accepted when it was repeated after the return. One run without the fix did the same, probably because a checkpoint preceded the kill.
 
-**Cost.** One more block for each such rejection, also in a chain of writes, until the table is listed: in the simulator, one keyed write was answered after 2.2 s, and a chain of 100 after 4.5 s. Votes of wire 5 have a further kind of evidence.
+**Its cost.** One more block for each such rejection, also in a chain of writes, until the table is listed: in the simulator, one keyed write was answered after 2.2 s, and a chain of 100 after 4.5 s. Votes of wire 5 have a further kind of evidence.
 By reading, a lagging replica that gets a returned copy between the two blocks can still compute the other name, and halts once.
 
 ## Review of the oracle

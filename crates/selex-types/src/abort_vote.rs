@@ -38,9 +38,6 @@ pub enum LossEvidence {
     /// The input's loss is ordered, and the replica has found no copy in time. This states nothing
     /// about results, so it counts only in a block in which the request is still suspended.
     Suspended,
-    /// A block has rejected the request without determining the input that its failure names, and the
-    /// replica's worker has named this one.
-    Rejected,
 }
 
 /// What an [`crate::OutcomeFingerprint`] shows of a result.
@@ -60,7 +57,7 @@ impl LossEvidence {
 
     /// Returns whether the voter promises to count no receipt while its vote is valid.
     pub fn needs_promise(self) -> bool {
-        !matches!(self, Self::Unexecuted | Self::Answered | Self::Suspended | Self::Rejected)
+        !matches!(self, Self::Unexecuted | Self::Answered | Self::Suspended)
     }
 }
 

@@ -136,6 +136,7 @@ pub struct ObjectFetcher {
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     requests: SentRequests,
     copy_windows: BTreeMap<WorkerAddress, CopyWindow>,
+    min_copy_latency: Duration,
     /// Large deltas without an acquisition, with their expected digests, by the load of their base.
     late_deltas: HashMap<LoadId, (Digest, ObjectDelta)>,
     next_fetch_id: u64,
@@ -151,6 +152,7 @@ impl ObjectFetcher {
             deadlines: BTreeSet::new(),
             requests: SentRequests::default(),
             copy_windows: BTreeMap::new(),
+            min_copy_latency: Duration::MAX,
             late_deltas: HashMap::default(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
@@ -332,7 +334,7 @@ impl ObjectFetcher {
         self.sources.record_progress(source, fetch_id, context.now, latency);
         let byte_count = delta.as_ref().map_or(0, count_delta_bytes);
         if let Some(window) = self.copy_windows.get_mut(&source) {
-            window.record_response(fetch_id, byte_count, context.now);
+            window.record_response(fetch_id, byte_count, &mut self.min_copy_latency, context.now);
         }
         if kind == RequestKind::Marker {
             return self.send_deferred_request(context, key, source, Some(fetch_id));

@@ -15,6 +15,8 @@ const INITIAL_LIMIT: usize = 2;
 /// A slower copy halves the limit, if that many copies of its size exceed [`MIN_WINDOW_BYTES`].
 const MAX_LATENCY: Duration = Duration::from_secs(2);
 const MIN_WINDOW_BYTES: usize = 1 << 20;
+/// While all copies are small, a response raises the limit by one more for each such time in a round trip.
+const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct WaitingRequest {
     pub fetch_id: u64,
@@ -24,6 +26,7 @@ pub struct WaitingRequest {
 
 pub struct CopyWindow {
     limit: usize,
+    max_copy_bytes: usize,
     /// When each unanswered request was sent, by its identifier.
     send_times: BTreeMap<u64, LocalTime>,
     next_marker_at: LocalTime,
@@ -34,6 +37,7 @@ impl Default for CopyWindow {
     fn default() -> Self {
         Self {
             limit: INITIAL_LIMIT,
+            max_copy_bytes: 0,
             send_times: BTreeMap::new(),
             next_marker_at: LocalTime(0),
             waiting: VecDeque::new(),
@@ -71,15 +75,26 @@ impl CopyWindow {
         self.send_times.keys().next_back().copied()
     }
 
-    /// Records the response to a request of any kind, with `byte_count` bytes of pages.
-    pub fn record_response(&mut self, fetch_id: u64, byte_count: usize, now: LocalTime) {
+    /// Records the response to a request of any kind, with `byte_count` bytes of pages. `min_latency` is
+    /// that of the copies of all sources, since each one's may only show a queue on their common link.
+    pub fn record_response(
+        &mut self,
+        fetch_id: u64,
+        byte_count: usize,
+        min_latency: &mut Duration,
+        now: LocalTime,
+    ) {
         let is_lost = |_: &u64, sent_at: &mut LocalTime| now >= *sent_at + MIN_OVERDUE_AGE;
         self.send_times.extract_if(..fetch_id, is_lost).for_each(drop);
         let Some(sent_at) = self.send_times.remove(&fetch_id) else { return };
+        *min_latency = now.duration_since(sent_at).min(*min_latency);
+        self.max_copy_bytes = self.max_copy_bytes.max(byte_count);
         if now > sent_at + MAX_LATENCY && (self.limit + 1) * byte_count > MIN_WINDOW_BYTES {
             self.limit = self.limit.div_ceil(2);
         } else if !self.waiting.is_empty() {
-            self.limit += 1;
+            let interval_count = min_latency.div_duration_f64(GROWTH_INTERVAL) as usize;
+            let copy_count = MIN_WINDOW_BYTES.checked_div(self.max_copy_bytes).unwrap_or(0);
+            self.limit += 1 + interval_count.min(copy_count.saturating_sub(self.limit));
         }
     }
 }
@@ -91,13 +106,39 @@ mod tests {
     use super::*;
 
     #[test]
+    fn limit_grows_faster_only_for_small_copies_on_a_long_link() {
+        for (latency_ms, byte_count, expected_limit) in
+            [(1600, 1000, 19), (1600, 1 << 20, 3), (1600, 0, 3), (1, 1000, 3)]
+        {
+            let mut window = CopyWindow::default();
+            for fetch_id in 1..=3 {
+                window.admit_request(fetch_id, RequestKind::Copy(Digest::ZERO), LocalTime(0));
+            }
+            let mut min_latency = Duration::MAX;
+            window.record_response(
+                1,
+                byte_count,
+                &mut min_latency,
+                LocalTime(0) + Duration::from_millis(latency_ms),
+            );
+            assert_eq!(window.limit, expected_limit);
+        }
+    }
+
+    #[test]
     fn only_a_slow_and_large_copy_halves_the_limit() {
         for (latency_s, byte_count, expected_limit) in
             [(3, 1 << 20, 8), (1, 1 << 20, 16), (3, 1000, 16)]
         {
             let mut window = CopyWindow { limit: 16, ..CopyWindow::default() };
             window.admit_request(1, RequestKind::Copy(Digest::ZERO), LocalTime(0));
-            window.record_response(1, byte_count, LocalTime(0) + Duration::from_secs(latency_s));
+            let mut min_latency = Duration::MAX;
+            window.record_response(
+                1,
+                byte_count,
+                &mut min_latency,
+                LocalTime(0) + Duration::from_secs(latency_s),
+            );
             assert_eq!(window.limit, expected_limit);
         }
     }

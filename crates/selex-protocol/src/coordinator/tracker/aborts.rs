@@ -186,9 +186,7 @@ impl RequestTracker {
         let (time, membership) = (context.state.position.time, &context.state.control.membership);
         let valid = (votes.iter().filter(|vote| !vote.body.statements.is_empty()))
             .filter(|vote| vote.is_valid(context.config.cluster, membership, time));
-        let valid = Vec::from_iter(valid);
-        self.apply_name_votes(context, outbox, valid.iter().copied());
-        for (sequence, decision) in self.list_decisions(context, valid.into_iter()) {
+        for (sequence, decision) in self.list_decisions(context, valid) {
             self.aborts.ordered.insert(sequence, decision);
             match decision {
                 Decision::Abort => self.abort_request(context, outbox, sequence),
@@ -270,7 +268,6 @@ impl RequestTracker {
         let quorums = (self.aborts.pool.values())
             .filter(|votes| {
                 !self.list_decisions(context, votes.values()).is_empty()
-                    || !self.list_renamed_modes(context, votes.values()).is_empty()
                     || !context.state.control.list_loss_changes(votes.values()).is_empty()
             })
             .take(AbortVote::MAX_COUNT_PER_VOTER);

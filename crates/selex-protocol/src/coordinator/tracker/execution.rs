@@ -45,7 +45,6 @@ impl RequestTracker {
         self.discard_speculations(context, outbox, |speculation| speculation.worker == departed);
         self.remove_liveness(context, departed);
         self.vote_state.remove_worker(departed);
-        self.rejection_names.deferred_results.retain(|&(_, worker), _| worker != departed);
         for (sequence, purpose) in self.list_tasks(departed) {
             self.log[sequence].has_lost_worker = true;
             self.stop_retry(sequence);
@@ -166,10 +165,6 @@ impl RequestTracker {
         outcome: Outcome,
         usage: ExecutionUsage,
     ) {
-        if self.find_unordered_name(sequence, &outcome).is_some() {
-            self.rejection_names.deferred_results.insert((sequence, worker), (outcome, usage));
-            return;
-        }
         let stored =
             self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
         if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {

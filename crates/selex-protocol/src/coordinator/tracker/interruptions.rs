@@ -140,9 +140,9 @@ impl RequestTracker {
             {
                 Some(TaskMode::RebuildSuccess(Box::new(outcome.clone())))
             }
-            // A block that this process has not applied yet may have the rejection's name.
-            None if !self.is_start_ordered() && self.can_rename_rejection(sequence) => return None,
-            None if let Some(mode) = self.find_decided_mode(sequence) => Some(mode),
+            None if let Some(decision) = self.aborts.find_decision(sequence) => {
+                Some(self.loss_votes.get_task_mode(sequence, decision))
+            }
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.

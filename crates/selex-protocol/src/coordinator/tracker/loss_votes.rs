@@ -117,7 +117,7 @@ impl LossDecision {
 }
 
 /// Returns an input that f + 1 voters state to be lost, preferably a key table.
-pub(super) fn find_confirmed_input(
+fn find_confirmed_input(
     quorums: Quorums,
     statements: &[(ReplicaId, ObjectId, LossEvidence)],
 ) -> Option<ObjectId> {
@@ -167,7 +167,6 @@ impl RequestTracker {
         // A block that this process has not applied yet may have decided a request.
         statements
             .retain(|&sequence, _| self.is_start_ordered() && !self.aborts.is_ordered(sequence));
-        statements.extend(self.iter_name_statements());
         let votes = &mut self.loss_votes;
         if statements.is_empty() {
             (votes.deadline, votes.expired_count) = (None, 0);
@@ -247,7 +246,12 @@ impl RequestTracker {
             self.loss_votes.omitted_inputs.insert(sequence, omitted);
         }
         self.log[sequence].is_rejected_for_loss = matches!(decision, LossDecision::Reject(_));
-        self.record_named_key_table(sequence);
+        let mode = self.loss_votes.get_task_mode(sequence, Decision::Loss(decision));
+        self.log[sequence].is_key_table_lost = match mode {
+            TaskMode::FailWithout(omitted) => omitted.into_iter().any(ObjectId::is_key_table),
+            TaskMode::FailForLoss(VotedInput::Confirmed(object)) => object.is_key_table(),
+            _ => false,
+        };
         let tally = &mut self.log[sequence].tally;
         match (tally.get_trusted(), decision) {
             (Some(outcome), _) if decision.replaces_outcome(outcome) => {

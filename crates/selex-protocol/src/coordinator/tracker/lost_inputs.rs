@@ -74,7 +74,6 @@ impl RequestTracker {
         has_new_losses: bool,
     ) {
         let lost = detector.get_lost_versions();
-        self.release_rejections(context, outbox);
         let mut statements = self.list_overdue_suspensions(context, detector);
         self.record_failed_writes(outbox);
         if lost.is_empty() {

@@ -18,7 +18,6 @@ mod lost_inputs;
 mod object_votes;
 mod prefetching;
 mod receipt_queries;
-mod rejection_names;
 mod sequence_set;
 mod silent_workers;
 mod speculation;
@@ -68,7 +67,6 @@ pub(super) struct RequestTracker {
     /// The last request that [`Self::check_for_returned_inputs`] has checked.
     last_checked_for_return: Sequence,
     loss_votes: loss_votes::LossVotes,
-    rejection_names: rejection_names::RejectionNames,
     next_object_vote_at: LocalTime,
     aborts: aborts::Aborts,
     vote_state: vote_state::VoteState,
@@ -98,7 +96,6 @@ impl RequestTracker {
             lost_inputs: BTreeMap::new(),
             last_checked_for_return: Sequence(0),
             loss_votes: loss_votes::LossVotes::default(),
-            rejection_names: rejection_names::RejectionNames::default(),
             next_object_vote_at: LocalTime::default(),
             aborts: aborts::Aborts::default(),
             vote_state: vote_state::VoteState::default(),

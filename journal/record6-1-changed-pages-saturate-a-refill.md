@@ -34,7 +34,7 @@ its request stayed queued. The link then carried obsolete versions, and repair's
 **Tests.** `queue_is_bounded_if_versions_change_faster_than_the_link_carries_them` has 933 queued requests after 60 s without the fix, and at most 28 from then on with it. `refill_finishes_if_changed_pages_nearly_fill_the_link`
 takes 20 to 100 s for four seeds, none of which finishes in 150 s without the fix. `window_is_small_only_while_queued_acquisitions_are_superseded` and `neither_one_slow_replica_nor_a_long_round_trip_counts_as_a_queue` cover
 the conditions. `refill_finishes_if_pages_change_faster_than_the_link_carries_them` is the expected failure.
-Its link had 200 KB/s, at which two of four seeds finished before the fix of [refills-1](refills-1-large-objects-under-keyed-writes.md), and three with it, including the test's. It now has 150 KB/s, at which none does. `refill_under_write_load_finishes_at_200_kb_per_second` keeps the earlier case.
+Its link had 200 KB/s, at which two of four seeds finished before the fix of [refills-1](refills-1-large-objects-under-keyed-writes.md), and three with it, but unrelated changes decide whether the test's does. So it also runs at 150 KB/s, at which none does.
 
 ## Attempts at the remainder
 

@@ -421,7 +421,12 @@ impl Persister {
             _ if search.verifies_copy && is_in_memory(context, search.entry) => false,
             _ => return context.outbox.report_event(WorkerEvent::Absent(search)),
         };
-        if needs_load && self.search_loads.len() < MAX_SEARCH_LOAD_COUNT {
+        // A copy that is stored after the load would outlast the release.
+        let bucket = get_bucket(key.object, self.superseded.bucket_count);
+        if needs_load
+            && !self.store.has_pending_release(bucket)
+            && self.search_loads.len() < MAX_SEARCH_LOAD_COUNT
+        {
             let start_load = || (context.outbox.start_load(key, LoadPurpose::Repair), search);
             self.search_loads.entry(key).or_insert_with(start_load);
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_types::{DiskSpace, LocalTime, PersistJobId, PersistPriority, WorkerEvent};
+use selex_types::{BucketId, DiskSpace, LocalTime, PersistJobId, PersistPriority, WorkerEvent};
 
 use super::budget::Budget;
 use super::{Action, Context, StoreOperation, StoreResult, VersionWrite};
@@ -29,10 +29,13 @@ enum Completion<T> {
     Write { byte_counts: ByteCounts, submitted_at: LocalTime },
     Sync(Vec<PersistJobId>),
     Deletion,
+    Release,
 }
 
 pub struct StoreQueue<T> {
     completions: VecDeque<Completion<T>>,
+    /// The buckets of the releases among them.
+    pending_releases: VecDeque<BucketId>,
     /// When the running operation started.
     started_at: LocalTime,
     /// The next write operation.
@@ -53,6 +56,7 @@ impl<T> StoreQueue<T> {
     pub fn new() -> Self {
         Self {
             completions: VecDeque::new(),
+            pending_releases: VecDeque::new(),
             started_at: LocalTime(0),
             writes: Vec::new(),
             bytes_in_writes: ByteCounts::default(),
@@ -100,8 +104,18 @@ impl<T> StoreQueue<T> {
         self.submit(context, operation, Completion::Return(state));
     }
 
+    pub fn has_pending_release(&self, bucket: BucketId) -> bool {
+        self.pending_releases.contains(&bucket)
+    }
+
     pub fn delete_versions(&mut self, context: &mut Context, operation: StoreOperation) {
-        self.submit(context, operation, Completion::Deletion);
+        let completion = if let StoreOperation::Release { bucket, .. } = operation {
+            self.pending_releases.push_back(bucket);
+            Completion::Release
+        } else {
+            Completion::Deletion
+        };
+        self.submit(context, operation, completion);
         self.schedule_sync(context.now + DELETION_SYNC_DELAY);
     }
 
@@ -160,6 +174,7 @@ impl<T> StoreQueue<T> {
                 }
             }
             (Completion::Deletion, StoreResult::Done(_)) => {}
+            (Completion::Release, StoreResult::Done(_)) => _ = self.pending_releases.pop_front(),
             (_, result) => panic!("store result {result:?} does not match the oldest operation"),
         }
         None

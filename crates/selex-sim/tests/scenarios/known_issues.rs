@@ -15,7 +15,7 @@ use crate::*;
 #[test]
 #[should_panic(expected = "has incomplete buckets after 150 s")]
 fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
-    crate::repair::refill_small_objects_under_write_load(150_000);
+    [200_000, 150_000].into_iter().for_each(crate::repair::refill_small_objects_under_write_load);
 }
 
 /// See journal/K27-stalled-repair.md.

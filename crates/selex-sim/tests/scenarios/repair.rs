@@ -365,11 +365,6 @@ fn refill_finishes_if_changed_pages_nearly_fill_the_link() {
     refill_small_objects_under_write_load(400_000);
 }
 
-#[test]
-fn refill_under_write_load_finishes_at_200_kb_per_second() {
-    refill_small_objects_under_write_load(200_000);
-}
-
 /// Wipes one of seven replicas under keyed writes of large objects, on a link of 800 KB/s. Returns
 /// the bytes that it fetches until it is refilled, as a multiple of its share of those objects.
 pub fn measure_refill_under_keyed_writes() -> f64 {

@@ -406,3 +406,18 @@ fn queue_is_bounded_if_versions_change_faster_than_the_link_carries_them() {
         );
     }
 }
+
+#[test]
+fn search_loads_no_copy_while_its_release_is_queued() {
+    let (mut harness, key) = (Harness::new(), create_key(1, 2));
+    let entry = ObjectEntry::new(key.object, key.version, &create_object(1));
+    let search = VersionSearch { entry, accepts_older_version: true, verifies_copy: false };
+    let release =
+        WorkerCommand::Release { bucket: get_bucket(key.object, 64), sequence: Sequence(9) };
+    harness.disk.insert(create_key(1, 1), create_object(1));
+    harness.send_commands([WorkerCommand::FindVersion(search), release]);
+    assert_eq!(harness.load_count, 0);
+    harness.disk.insert(create_key(1, 1), create_object(1));
+    harness.send_command(WorkerCommand::FindVersion(search));
+    assert!(harness.disk.contains_key(&key));
+}

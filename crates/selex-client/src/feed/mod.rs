@@ -24,6 +24,8 @@ use crate::{Client, ClientOptions, Identity, QueryError};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica may queue a query for older changes behind those of other clients.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a feed waits for further replicas if fewer than f + 1 confirm its start position.
+const START_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// One per caller that follows the feed from its own position.
 const MAX_SUSPENDED_POLL_COUNT: usize = 16;
 
@@ -139,10 +141,19 @@ impl ChangeFeed {
         let mut poll =
             ChangePoll::for_feed_start(self.connections.clone(), self.client, started_at.into());
         let mut unknown_since = None;
+        let mut grace_deadline = None;
         while Instant::now() < deadline {
-            poll.run_round(deadline, |poll| poll.find_start_position().is_some()).await?;
+            poll.run_round(deadline, |poll| poll.find_confirmed_start_position().is_some()).await?;
             if let Some(position) = poll.find_start_position() {
-                return Ok(*self.state.lock().last_position.insert(position));
+                // An unconfirmed position omits nothing, but the remaining replicas may have a later one.
+                let now = Instant::now();
+                let grace_deadline = *grace_deadline.get_or_insert(now + START_GRACE_PERIOD);
+                if poll.find_confirmed_start_position().is_some()
+                    || now >= deadline.min(grace_deadline)
+                {
+                    return Ok(*self.state.lock().last_position.insert(position));
+                }
+                continue;
             }
             // A correct replica has no position, but those that have yet to respond may have one.
             let is_unknown = poll.count_discards() >= self.get_quorums().weak();

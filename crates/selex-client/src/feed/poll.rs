@@ -221,6 +221,15 @@ impl ChangePoll {
         (positions.len() >= self.quorums.strong()).then(|| positions[positions.len() / 2])?
     }
 
+    /// Returns the start position if f + 1 replicas report it or an earlier one, so that f outdated
+    /// or faulty replicas cannot have selected it.
+    pub fn find_confirmed_start_position(&self) -> Option<Sequence> {
+        self.find_start_position().filter(|&position| {
+            self.iter_batches().filter(|batch| batch.through <= position).count()
+                >= self.quorums.weak()
+        })
+    }
+
     pub fn iter_batches(&self) -> impl Iterator<Item = &ChangeBatch> {
         self.sources.iter().filter_map(|source| match &source.response {
             Some(Ok(QueryResponse::Changes(batch))) => Some(batch),

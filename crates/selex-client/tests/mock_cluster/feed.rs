@@ -84,6 +84,21 @@ async fn feed_starts_if_two_replicas_know_its_position() {
 }
 
 #[tokio::test]
+async fn outdated_start_position_applies_only_if_no_further_replica_responds() {
+    for (is_responding, expected) in [(true, Sequence(1)), (false, Sequence(0))] {
+        let (_cluster, feed) = start_feed(move |index| match index {
+            0 => respond_with_position(0),
+            1 => Response::Query(ChangesDiscarded),
+            2 => respond_with_position(1),
+            _ if is_responding => Response::DelayedQuery(SECOND / 2, Changes(create_batch("1"))),
+            _ => Response::Nothing,
+        })
+        .await;
+        assert_eq!(feed.fetch_position(Duration::MAX).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
 async fn start_position_that_only_one_replica_reports_is_an_error() {
     let (_cluster, feed) = start_feed(|index| match index {
         0 | 1 => Response::Query(ChangesDiscarded),

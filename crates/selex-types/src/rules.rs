@@ -13,7 +13,7 @@ use crate::limits::IDEMPOTENCY_KEY_RETENTION;
 use crate::{ClientRecord, LogicVersion, Revision, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
-const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
+pub const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
 /// The block clock gains or loses at most the elapsed time divided by this, to follow system clocks.
 pub const BLOCK_CLOCK_SLEW_DIVISOR: u32 = 50;
 /// How far a block's time may be behind a voter's block clock, however slow the cluster is.

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use selex_types::{Position, Sequence, Timestamp};
+use selex_types::{MAX_RUNNING_TIME_STEP, Position, Sequence, Timestamp};
 
 /// 1 MiB, or about 18 hours of checkpoints with new requests.
 const MAX_ENTRY_COUNT: usize = 1 << 16;
@@ -13,6 +13,8 @@ const MAX_ENTRY_COUNT: usize = 1 << 16;
 pub(super) struct FeedStarts {
     /// Each position with the time from which it applies. Both ascend.
     entries: VecDeque<(Timestamp, Sequence)>,
+    /// The block clock and the running time when this process's start was ordered.
+    start_times: Option<(Timestamp, Timestamp)>,
 }
 
 impl FeedStarts {
@@ -38,6 +40,20 @@ impl FeedStarts {
         if self.entries.back().is_none_or(|&(_, last)| last < position.sequence) {
             self.entries = VecDeque::from([(position.time, position.sequence)]);
         }
+    }
+
+    pub fn record_ordered_start(&mut self, block_clock: Timestamp, running_time: Timestamp) {
+        self.start_times = Some((block_clock, running_time));
+    }
+
+    /// Returns a lower bound of the running time at `time`, if that precedes this process's start.
+    ///
+    /// At a start of the whole cluster, the block clock can step forward by any amount, so earlier
+    /// block times can seem too old. The running time advances by one step at most.
+    pub fn compute_min_running_time(&self, time: Timestamp) -> Option<Timestamp> {
+        let (block_clock, running_time) = self.start_times?;
+        (time < block_clock)
+            .then(|| running_time - block_clock.duration_since(time) - MAX_RUNNING_TIME_STEP)
     }
 
     /// Returns `None` if `time` precedes all entries.

@@ -180,6 +180,30 @@ fn late_query_gets_the_position_at_the_start_of_its_feed() {
     }
 }
 
+#[test]
+fn feed_omits_no_change_if_a_restart_advances_the_block_clock() {
+    let (mut cluster, time) = start_cluster_with_old_write();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    let (replicas, step) = (cluster.get_replicas(), 60 * SECOND);
+    crash_replicas(&mut cluster, replicas, DataLoss::None);
+    replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, step));
+    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_for(5 * SECOND);
+    // A client subtracts its wait from the new block clock, so its result includes the step.
+    assert_eq!(query_feed_start(&mut cluster, time + step), Some(Sequence(1)));
+}
+
+/// Also returns the block clock of replica 0, 5 s after the write.
+pub fn start_cluster_with_old_write() -> (Cluster, Timestamp) {
+    let mut cluster = start_cluster(1);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(5 * SECOND);
+    let response = cluster.query_replica(ReplicaId(0), None, Query::FeedClock);
+    let QueryResponse::Clock(time) = response else { panic!("unexpected {response:?}") };
+    (cluster, time)
+}
+
 fn query_present(cluster: &mut Cluster) -> Option<Sequence> {
     match cluster.query_replica(ReplicaId(0), None, Query::FeedClock) {
         QueryResponse::Clock(time) => query_feed_start(cluster, time),
@@ -187,7 +211,7 @@ fn query_present(cluster: &mut Cluster) -> Option<Sequence> {
     }
 }
 
-fn query_feed_start(cluster: &mut Cluster, time: Timestamp) -> Option<Sequence> {
+pub fn query_feed_start(cluster: &mut Cluster, time: Timestamp) -> Option<Sequence> {
     let key = create_client_key(CLIENT).public_key();
     let query = Query::FeedStart { client: CLIENT, time };
     match cluster.query_replica(ReplicaId(0), Some(key), query) {

@@ -4,6 +4,7 @@ use selex_sim::{AgreementKind, Damage, Hardware, Operation};
 use selex_types::{AccessMode, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
+use crate::administration::{query_feed_start, start_cluster_with_old_write};
 use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
@@ -191,4 +192,16 @@ fn load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links() {
     let mut cluster = crate::long_links::start_loaded_cluster(1, 600 * MILLISECOND);
     let failure_count = count_errors(send_calls(&mut cluster, 8000, SECOND / 400, 10 * SECOND).0);
     assert!(failure_count == 0, "{failure_count} of 8000 calls failed with a constant delay");
+}
+
+/// See journal/starts-2-idle-feed-fails-after-restarts.md.
+#[test]
+#[should_panic(expected = "the feed has no start position")]
+fn feed_of_an_idle_cluster_starts_after_a_restart() {
+    let (mut cluster, time) = start_cluster_with_old_write();
+    for _ in 0..2 {
+        cut_power(&mut cluster);
+        cluster.run_for(10 * SECOND);
+    }
+    assert!(query_feed_start(&mut cluster, time).is_some(), "the feed has no start position");
 }

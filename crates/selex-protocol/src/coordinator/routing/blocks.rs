@@ -42,7 +42,12 @@ impl TrackingHalf {
                 outbox.respond_to_query(query.requester, QueryResponse::NotReady)
             }
             OrderingEvent::FeedStartQuery(query, time) => {
-                self.history.serve_feed_start(outbox, query, self.feed_starts.find_position(time))
+                let mut position = self.feed_starts.find_position(time);
+                if let Some(running_time) = self.feed_starts.compute_min_running_time(time) {
+                    // `None` is the minimum, so both positions must be known.
+                    position = position.min(self.history.find_position_before(running_time));
+                }
+                self.history.serve_feed_start(outbox, query, position)
             }
             OrderingEvent::ChangeQuery(query) => {
                 self.history.serve_changes(outbox, query, context.now)
@@ -95,7 +100,12 @@ impl TrackingHalf {
         self.recovery.record_block(block.position.height, &block.start_nonces);
         if !self.tracker.is_start_ordered() {
             let (time, sequence) = match self.recovery.has_own_nonce(&block.start_nonces) {
-                true => (self.context.block_clock, self.tracker.record_ordered_start()),
+                true => {
+                    let running_time =
+                        self.context.state.control.rules.get_running_time(block.position.time);
+                    self.feed_starts.record_ordered_start(self.context.block_clock, running_time);
+                    (self.context.block_clock, self.tracker.record_ordered_start())
+                }
                 // A faulty leader may have backdated the block.
                 false => (block.position.time + MAX_BLOCK_TIME_LAG, block.position.sequence),
             };

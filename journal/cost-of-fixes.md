@@ -5,6 +5,13 @@ checked without a violation. Each cell lists the runs in order.
 
 | Workload | Figure | e8ea8d9 | With the fixes |
 |---|---|---|---|
+| **Release 0.4** (637cff95), seed 9501, with 1/16 of the replies checked: `trading_day`, 30 s | p50 / p99 in ms | 34/65, 44/82, 34/66 | 56/160, 34/82, 33/168 |
+| | Network bytes per request | 9,329, 9,238, 9,343 | 9,839, 9,960, 9,962 |
+| | Disk bytes per request | 14,682, 14,560, 14,672 | 15,572, 15,753, 15,764 |
+| | Fetched bytes per request | 2,318, 2,372, 2,341 | 2,753, 2,687, 2,669 |
+| The same: `peak` | p50 / p99 in ms | 28/55, 33/111, 34/122 | 31/59, 30/80, 29/53 |
+| The same: `three_liars` | p50 / p99 in ms | 22/38, 22/35, 27/122 | 23/40, 22/38, 22/37 |
+| | Executions per request | 4.11, 4.09, 4.08 | 4.15, 4.17, 4.13 |
 | `trading_day`, 30 s, seed 9101; 7fd778b | Cores per replica | 1.86, 1.90, 1.89 | 1.99, 2.05, 2.03 |
 | | Network bytes per request | 9,205, 9,254, 9,294 | 9,886, 9,867, 9,943 |
 | | Disk bytes per request | 14,463, 14,459, 14,579 | 15,715, 15,573, 15,737 |
@@ -28,7 +35,7 @@ checked without a violation. Each cell lists the runs in order.
 With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](K1-key-reused-for-another-object.md). After 30 s its nodes
 are nearly empty. A day's nodes have up to 64 KiB, so fetching them will cost more; that is not measured.
 
-With seed 9401, the p99 of `trading_day` was higher with the fixes in all three pairs. Both builds have runs near 50 ms and near 300 ms; the cause was not profiled.
+The p99 of `trading_day` was higher with the fixes in all three pairs of seed 9401, and in two of seed 9501. Both builds have runs near 50 ms and near 300 ms; the cause was not profiled.
 
 With seed 9202 the host was quiet, and `peak` had a higher p99 with the fixes in two of three pairs. Its waits with seed 9102 are inconclusive. Only its first pair ran on a quiet host. In the others, the virtual cores waited 85 to 126 s for the host, against 5 and 9 s, and the workload runs near capacity.
 The fixes were slower in both of those pairs, so a regression under scarce CPU time is not excluded. The runs at saturation show no loss of capacity.

@@ -205,3 +205,20 @@ fn feed_of_an_idle_cluster_starts_after_a_restart() {
     }
     assert!(query_feed_start(&mut cluster, time).is_some(), "the feed has no start position");
 }
+
+/// See journal/record8-1-feed-reports-changes-before-a-stop.md.
+#[test]
+#[should_panic(expected = "the feed starts after Some(Sequence(0))")]
+fn feed_that_begins_during_a_stop_reports_no_earlier_change() {
+    let mut cluster = start_cluster(1);
+    let replicas = cluster.get_replicas();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    crash_replicas(&mut cluster, replicas, DataLoss::None);
+    cluster.run_for(30 * SECOND);
+    let time = cluster.now() - 2 * SECOND;
+    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_for(5 * SECOND);
+    let position = query_feed_start(&mut cluster, time);
+    assert!(position == Some(selex_types::Sequence(1)), "the feed starts after {position:?}");
+}

@@ -1,0 +1,11 @@
+# check-1: ten replicas with separate workers did not become healthy on starved cores
+
+**Found by** two runs of the full check on 637cff95: `recovery.py --replicas 10 --workers 2` with `rollback wipe`, and with `wipe_in_outage`.
+
+**Symptom.** After a wipe, status did not tolerate f faults within the scenario's timeout. Neither record had another violation. Their 30 processes each shared 16 cores with other checks and builds, at a load average of over 100.
+
+**Cause.** Not established. Coordinators kept dropping workers that had sent nothing for 300 ms, which may have kept one replica or another from being healthy.
+
+RERUN
+
+**Fix and test.** None.

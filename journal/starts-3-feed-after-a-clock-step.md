@@ -10,7 +10,7 @@
 It reports no position after the last history chunk that precedes the result by 1 s. So a position is never later than it was without this fix.
 An error for every such time would have failed each feed that begins during a restart.
 
-**Test.** `feed_omits_no_change_if_a_restart_advances_the_block_clock`, which was not run without the fix. The tester's script fails before it, and passes with it.
+**Test.** `feed_omits_no_change_if_a_restart_advances_the_block_clock` fails without the fix. The tester's script fails before it, and passes with it.
 
 **Cost.** Such a feed can start early by 1 s, one chunk, and the time that it waited for the stopped cluster. It fails as discarded if the last 4,096 chunks
 reach neither that time nor the history's origin, as when all earlier records have expired.

@@ -113,6 +113,7 @@ impl RequestBody {
 const R1_TAG: u8 = 0xFF;
 const R2_TAG: u8 = 0xFE;
 const R3_TAG: u8 = 0xFD;
+const R4_TAG: u8 = 0xFC;
 
 impl BorshSerialize for RequestBody {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -122,6 +123,7 @@ impl BorshSerialize for RequestBody {
                 Revision::R0 | Revision::R1 => R1_TAG,
                 Revision::R2 => R2_TAG,
                 Revision::R3 => R3_TAG,
+                Revision::R4 => R4_TAG,
             };
             (tag, deadline, options).serialize(writer)?;
         }
@@ -133,11 +135,12 @@ impl BorshDeserialize for RequestBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, key, acknowledged, tag) = BorshDeserialize::deserialize_reader(reader)?;
         let (terms, command) = match tag {
-            R1_TAG | R2_TAG | R3_TAG => {
+            R1_TAG | R2_TAG | R3_TAG | R4_TAG => {
                 let revision = match tag {
                     R1_TAG => Revision::R1,
                     R2_TAG => Revision::R2,
-                    _ => Revision::R3,
+                    R3_TAG => Revision::R3,
+                    _ => Revision::R4,
                 };
                 let (deadline, options, command) = BorshDeserialize::deserialize_reader(reader)?;
                 (Some(RequestTerms { revision, deadline, options }), command)

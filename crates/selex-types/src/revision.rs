@@ -15,11 +15,13 @@ pub enum Revision {
     R2,
     /// Release 0.4.
     R3,
+    /// Release 0.5.
+    R4,
 }
 
 impl Revision {
-    pub const CURRENT: Self = Self::R3;
-    pub const ALL: [Self; 4] = [Self::R0, Self::R1, Self::R2, Self::R3];
+    pub const CURRENT: Self = Self::R4;
+    pub const ALL: [Self; 5] = [Self::R0, Self::R1, Self::R2, Self::R3, Self::R4];
 
     /// Returns the format version of a replicated state whose newest request has this revision.
     pub const fn get_state_version(self) -> u16 {

@@ -81,6 +81,37 @@ fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
     assert!(String::from_utf8_lossy(&output.stdout).contains("cancelled_trade"), "{output:?}");
 }
 
+/// Defines the tests of the fixture `$release`. The counts are those of [`check_archive`].
+macro_rules! define_tests {
+    ($release:expr, $verified_count:expr, $operation_count:expr, $executed_count:expr) => {
+        #[test]
+        fn stopped_cluster_continues_with_everything_that_it_accepted_and_exports_it() {
+            $crate::rounds::check_stopped_cluster($release);
+        }
+
+        #[test]
+        fn archive_is_audited_and_executed_again() {
+            $crate::rounds::check_archive(
+                $release,
+                $verified_count,
+                $operation_count,
+                $executed_count,
+            );
+        }
+
+        #[test]
+        fn backup_is_restored_alone_and_with_the_archive() {
+            $crate::rounds::check_backups($release);
+        }
+
+        #[test]
+        fn export_is_imported_under_its_margin_model() {
+            $crate::rounds::check_export($release);
+        }
+    };
+}
+pub(crate) use define_tests;
+
 pub fn check_stopped_cluster(release: &str) {
     let (workspace, _lock) = (unpack_fixture(release), lock_addresses(release));
     let output = workspace.run_command("migrate");
@@ -148,4 +179,20 @@ pub fn check_export(release: &str) {
     workspace.run_command("init --import export --replicas 4");
     let _cluster = workspace.start_cluster();
     assert_same_portfolios(&workspace, 2);
+}
+
+/// Checks the keys of portfolio G, which the fixtures have from release 0.3 on.
+pub fn check_grown_table(release: &str, other_keys: &[(&str, &str, &str)]) {
+    let workspace = unpack_without_cluster(release);
+    workspace.run_command("restore --backup last-backup --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let first_new_sequence = workspace.call_operation("get_market")["sequence"].as_u64().unwrap();
+    let keys = [("grown-1", "G", "1.00"), ("grown-7000", "G", "1.00")];
+    for (key, portfolio, amount) in keys.iter().chain(other_keys) {
+        let reply = workspace.call_operation(&format!(
+            "--idempotency-key {key} adjust_collateral {portfolio} --amount {amount}"
+        ));
+        assert!(reply["sequence"].as_u64().unwrap() < first_new_sequence, "{key}: {reply}");
+    }
+    assert_eq!(workspace.call_operation("get_margin G")["margin"]["collateral"], "7000.00");
 }

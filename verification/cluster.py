@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import re
+import secrets
 import shutil
 import signal
 import socket
@@ -92,6 +93,7 @@ class Cluster:
         self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.port_reservation.bind(("127.0.0.1", 0))
         self.gateway_port: int = self.port_reservation.getsockname()[1]
+        self.gateway_token = secrets.token_hex(32)
 
     def get_key_path(self, name: str) -> Path:
         return self.directory / "clients" / f"{name}.key"
@@ -156,9 +158,18 @@ class Cluster:
 
     def restart_gateway(self) -> None:
         self.kill_processes({"gateway"} & self.processes.keys())
+        token_path = self.work_directory / "gateway.token"
+        token_path.touch(0o600)
+        token_path.write_text(self.gateway_token)
         arguments = ["--cluster", self.directory, "--listen", f"127.0.0.1:{self.gateway_port}"]
         arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 5]
-        self.start_process("gateway", "gateway", *arguments)
+        self.start_process("gateway", "gateway", "--token-file", token_path, *arguments)
+
+    async def send_gateway_request(
+        self, method_and_path: str, body: Json | str, headers: dict[str, str]
+    ) -> tuple[int, bytes]:
+        headers = headers | {"Authorization": f"Bearer {self.gateway_token}"}
+        return await send_http_request(self.gateway_port, method_and_path, body, headers)
 
     def kill_processes(self, names: Iterable[str]) -> None:
         processes = [self.processes.pop(name) for name in names]

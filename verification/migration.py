@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
-from cluster import FAULT_LIMIT, REPLICAS, Cluster, send_http_request
+from cluster import FAULT_LIMIT, REPLICAS, Cluster
 from risk import Json
 from run import add_local_arguments
 from scenarios import LIES
@@ -35,9 +35,7 @@ class Withdrawal:
 
 async def call_gateway(cluster: Cluster, body: Json, headers: dict[str, str]) -> Json | None:
     with suppress(OSError):
-        status, reply = await send_http_request(
-            cluster.gateway_port, "POST /v1/call", body, headers
-        )
+        status, reply = await cluster.send_gateway_request("POST /v1/call", body, headers)
         if status not in (429, 503, 504):
             return dict(json.loads(reply))
     return None

@@ -11,7 +11,7 @@ import selex
 
 from book import FIRM
 from checker import StatusSample
-from cluster import Cluster, send_http_request
+from cluster import Cluster
 from risk import Json
 
 FETCH_TIMEOUT_S = 2
@@ -63,7 +63,7 @@ class Monitors:
     async def _fetch_with_http(self) -> Json:
         request = f"GET /v1/changes?from_position={self.next_position}"
         headers = {"Request-Timeout": str(FETCH_TIMEOUT_S)}
-        status, body = await send_http_request(self.cluster.gateway_port, request, {}, headers)
+        status, body = await self.cluster.send_gateway_request(request, {}, headers)
         if status in (429, 503, 504):
             raise TimeoutError
         assert status == 200, f"{request} has status {status}: {body!r}"

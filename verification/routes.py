@@ -11,7 +11,7 @@ from typing import Any
 import selex
 
 from book import FIRM, FIRM_IDS, HOUSE, OTHER_OWNERS
-from cluster import Cluster, send_http_request
+from cluster import Cluster
 from model import has_required_role, list_portfolio_names
 from risk import Json
 
@@ -81,9 +81,10 @@ class Routes:
         self, operation: Json | str, key: str | None, timeout_s: float
     ) -> Json | str:
         headers = {"Request-Timeout": str(timeout_s)} | ({"Idempotency-Key": key} if key else {})
-        port = self.cluster.gateway_port
         try:
-            status, body = await send_http_request(port, "POST /v1/call", operation, headers)
+            status, body = await self.cluster.send_gateway_request(
+                "POST /v1/call", operation, headers
+            )
         except OSError:
             return "disconnected"
         outcome = dict(json.loads(body))

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import secrets
 import signal
 import subprocess
 import time
@@ -15,6 +16,8 @@ import tomllib
 
 SELEX = os.environ["SELEX"]
 STARTUP_TIMEOUT_S = 60
+TOKEN = secrets.token_hex(32)
+AUTHORIZATION = {"Authorization": f"Bearer {TOKEN}"}
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -69,8 +72,14 @@ class Cluster:
     @contextmanager
     def start_server(self, name: str, *arguments: object) -> Iterator[int]:
         """Yields the port of a gateway or dashboard, and ends it with SIGKILL."""
+        token_path = self.directory / "gateway.token"
+        token_path.touch(0o600)
+        token_path.write_text(TOKEN)
+        environment = os.environ | {"SELEX_TOKEN_FILE": str(token_path)}
         command = self.build_command(name, "--listen", "127.0.0.1:0", *arguments)
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, text=True, env=environment
+        ) as process:
             try:
                 assert process.stdout is not None
                 match = re.search(r"127\.0\.0\.1:(\d+)", process.stdout.readline())

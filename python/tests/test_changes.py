@@ -15,7 +15,7 @@ from pathlib import Path
 
 import jsonschema
 import pytest
-from harness import Cluster
+from harness import AUTHORIZATION, Cluster
 from test_gateway import send_request
 
 import selex
@@ -119,11 +119,11 @@ def test_paused_gateway_returns_the_position_at_the_arrival_of_the_request(
     with cluster.start_server("gateway", "--key-file", cluster.get_key_path("firm-103")) as port:
         gateway = cluster.servers_by_port[port]
         with closing(HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
-            connection.request("GET", "/v1/changes")
+            connection.request("GET", "/v1/changes", headers=AUTHORIZATION)
             connection.getresponse().read()
             gateway.send_signal(signal.SIGSTOP)
             os.waitid(os.P_PID, gateway.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-            connection.request("GET", "/v1/changes")
+            connection.request("GET", "/v1/changes", headers=AUTHORIZATION)
             time.sleep(1)
             sequence = client.call(selex.AdjustCollateral(portfolio=3, amount=5)).sequence
             time.sleep(3)

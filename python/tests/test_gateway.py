@@ -1,7 +1,6 @@
 """`selex gateway`, through an HTTP client, against a running cluster."""
 
 import json
-import secrets
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, closing
@@ -12,7 +11,7 @@ from typing import Any
 import jsonschema
 import openapi_spec_validator
 import pytest
-from harness import Cluster
+from harness import AUTHORIZATION, TOKEN, Cluster
 
 READ = {"operation": "get_margin", "portfolio": 0}
 DEPOSIT = {"operation": "adjust_collateral", "portfolio": 0, "amount": 1}
@@ -32,14 +31,14 @@ def port(cluster: Cluster) -> Iterator[int]:
 
 def send_request(port: int, path: str, body: str | None, headers: dict[str, str]) -> Response:
     with closing(HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
-        connection.request("GET" if body is None else "POST", path, body, headers)
+        connection.request("GET" if body is None else "POST", path, body, AUTHORIZATION | headers)
         response = connection.getresponse()
         return response.status, json.load(response)
 
 
 def post_operation(port: int, operation: object, **headers: str) -> Response:
     headers = {"content_type": "application/json", **headers}
-    headers = {name.replace("_", "-"): value for name, value in headers.items()}
+    headers = {name.replace("_", "-").title(): value for name, value in headers.items()}
     return send_request(port, "/v1/call", json.dumps(operation), headers)
 
 
@@ -59,8 +58,8 @@ def test_responses_match_the_openapi_document(port: int) -> None:
         ({**READ, "unknown": 1}, {}, 400),
         (READ, {"idempotency_key": "k" * 256}, 400),
         (READ, {"request_timeout": "-1"}, 400),
-        (READ, {"origin": "https://example.invalid"}, 403),
-        (READ, {"host": "rebound.example.invalid"}, 403),
+        (READ, {"authorization": ""}, 401),
+        (READ, {"authorization": f"Bearer {TOKEN[::-1]}"}, 401),
         ("x" * (512 << 10), {}, 413),
         (READ, {"content_type": "text/plain"}, 415),
         ({**READ, "portfolio": 100}, {}, 422),
@@ -72,20 +71,13 @@ def test_responses_match_the_openapi_document(port: int) -> None:
         jsonschema.validate(body, {**schema, "components": document["components"]})
 
 
-def test_token_is_required_once_configured(cluster: Cluster, tmp_path: Path) -> None:
-    token, token_path = secrets.token_hex(32), tmp_path / "token"
-    token_path.write_text(f"{token}\n")
-    with start_gateway(cluster, "--token-file", token_path) as port:
-        assert post_operation(port, READ)[0] == 401
-        assert post_operation(port, READ, authorization=f"Bearer {token[::-1]}")[0] == 401
-        assert post_operation(port, READ, authorization=f"Bearer {token}")[0] == 200
-
-
 def test_unsafe_starts_are_refused(cluster: Cluster, port: int, tmp_path: Path) -> None:
-    (tmp_path / "token").write_text("short")
+    for name, token, mode in [("short", "short", 0o600), ("public", TOKEN, 0o644)]:
+        (tmp_path / name).write_text(token)
+        (tmp_path / name).chmod(mode)
     cases: list[tuple[list[object], str]] = [
-        (["--listen", "0.0.0.0:0"], "pass --token-file"),
-        (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "token"], "at least 32"),
+        (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "public"], "chmod it 600"),
+        (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "short"], "at least 32"),
         (["--listen", f"127.0.0.1:{port}"], "cannot listen"),
     ]
     for arguments, expected in cases:

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::{NamedTempFile, PersistError};
 use toml::de::{DeTable, Deserializer};
 
 /// The `version` of every file in a cluster directory.
@@ -47,7 +48,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     toml::from_str(&text).map_err(|error| describe_parse_error(path, &text, &error))
 }
 
-fn read_text(path: &Path) -> Result<String, ConfigError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
     std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
 }
 
@@ -110,6 +111,21 @@ pub(crate) enum Durability {
 }
 
 fn replace_file(path: &Path, text: &str, mode: u32, durability: Durability) -> io::Result<()> {
+    write_atomically(path, text, mode, durability, |file| file.persist(path))
+}
+
+/// Fails with `AlreadyExists` if `path` exists. No reader sees a partial file.
+pub(crate) fn create_new_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    write_atomically(path, text, mode, Durability::Synced, |file| file.persist_noclobber(path))
+}
+
+fn write_atomically(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    durability: Durability,
+    persist: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let parent = parent.unwrap_or(Path::new("."));
     std::fs::create_dir_all(parent)?;
@@ -119,7 +135,7 @@ fn replace_file(path: &Path, text: &str, mode: u32, durability: Durability) -> i
     if durability == Durability::Synced {
         file.as_file().sync_all()?;
     }
-    file.persist(path)?;
+    persist(file)?;
     if durability == Durability::Synced {
         File::open(parent)?.sync_all()?;
     }

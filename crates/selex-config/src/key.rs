@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::ConfigError;
 use crate::file::{ConfigFile, Durability};
 
+pub(crate) const PRIVATE_MODE: u32 = 0o600;
+
 /// What a client signs its requests with.
 #[derive(Clone, Debug)]
 pub struct ClientKey {
@@ -26,7 +28,7 @@ struct KeyFile {
 }
 
 impl ConfigFile for KeyFile {
-    const MODE: u32 = 0o600;
+    const MODE: u32 = PRIVATE_MODE;
     const REDACTED_ERROR: Option<&str> = Some(
         "expected a `seed` of 64 hexadecimal digits in quotes, and optionally a `client` number",
     );
@@ -34,15 +36,19 @@ impl ConfigFile for KeyFile {
 
 impl KeyFile {
     fn read_private(path: &Path) -> Result<Self, ConfigError> {
-        let metadata = path.metadata().map_err(ConfigError::from_io("read", path))?;
-        let mode = metadata.permissions().mode() & 0o777;
-        if mode & 0o037 != 0 {
-            let cause =
-                format!("its mode {mode:o} lets other users access the key; chmod it 600 or 440");
-            return Err(ConfigError::invalid(path, cause));
-        }
+        check_private_mode(path)?;
         Self::read_file(path)
     }
+}
+
+pub(crate) fn check_private_mode(path: &Path) -> Result<(), ConfigError> {
+    let metadata = path.metadata().map_err(ConfigError::from_io("read", path))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o037 != 0 {
+        let cause = format!("its mode {mode:o} lets other users access it; chmod it 600 or 440");
+        return Err(ConfigError::invalid(path, cause));
+    }
+    Ok(())
 }
 
 impl ClientKey {

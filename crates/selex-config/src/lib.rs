@@ -5,6 +5,7 @@
 //! genesis.toml               public: lets a machine load its share of the initial state
 //! membership.toml            the newest membership that a client has learned
 //! clients/NAME.key           one client's identifier and private key
+//! clients/NAME.token         the bearer token of that client's gateway
 //! replica-R/replica.toml     settings of replica R's coordinator and embedded worker
 //! replica-R/private.key
 //! replica-R/membership.toml  the newest membership that the replica has learned
@@ -22,6 +23,7 @@ mod genesis;
 mod host;
 mod key;
 mod settings;
+mod token;
 
 pub use cluster::*;
 pub use directory::*;
@@ -31,3 +33,4 @@ pub use host::check_host;
 pub use key::*;
 pub use selex_types::ADMINISTRATOR_NAME;
 pub use settings::*;
+pub use token::provide_token;

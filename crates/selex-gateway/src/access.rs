@@ -4,7 +4,6 @@
 //! the page in `Origin`. After DNS rebinding the page is same-origin, but `Host` has its name.
 
 use std::net::IpAddr;
-use std::path::Path;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -13,33 +12,22 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use selex_types::Digest;
 
-use crate::StartError;
 use crate::response::{ErrorBody, ErrorCode};
-
-const MIN_TOKEN_LENGTH: usize = 32;
 
 /// A bearer token. Only its digest is compared, so the time of a comparison reveals nothing usable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Token(Digest);
 
 impl Token {
-    pub fn load(path: &Path) -> Result<Self, StartError> {
-        let text = std::fs::read_to_string(path).map_err(StartError::from_io(path))?;
-        let token = text.trim();
-        if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(StartError::WeakToken { path: path.into(), minimum: MIN_TOKEN_LENGTH });
-        }
-        Ok(Self::from_text(token))
-    }
-
-    fn from_text(token: &str) -> Self {
+    /// Returns the token that callers send as the text `token`.
+    pub fn from_text(token: &str) -> Self {
         Self(Digest::of_bytes(token.as_bytes()))
     }
 }
 
 #[derive(Clone, Copy)]
 pub(crate) enum Access {
-    /// Programs on this machine, and no web page.
+    /// Programs on this machine, and no web page. It suits only public data.
     Local,
     Bearer(Token),
 }
@@ -50,8 +38,9 @@ impl Access {
         match self {
             Self::Bearer(token) => match get_text(header::AUTHORIZATION).and_then(parse_bearer) {
                 Some(presented) if presented == token => Ok(()),
-                _ => Err(ErrorCode::Unauthenticated
-                    .with_message("send `Authorization: Bearer TOKEN` with the gateway's token")),
+                _ => Err(ErrorCode::Unauthenticated.with_message(
+                    "send `Authorization: Bearer TOKEN` with the text of the gateway's token file",
+                )),
             },
             Self::Local if headers.contains_key(header::ORIGIN) => {
                 Err(ErrorCode::Forbidden.with_message("requests from web pages are not accepted"))

@@ -9,17 +9,6 @@ pub enum StartError {
     InvalidExamples(serde_json::Error),
     #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
     Bind { address: SocketAddr, cause: io::Error },
-    #[error(
-        "{0} is not a loopback address, and anyone who reaches it could act with this key; \
-         pass --token-file"
-    )]
-    TokenRequired(SocketAddr),
-    #[error(
-        "{} must hold a token of at least {minimum} visible ASCII characters; \
-         create one with `openssl rand -hex 32`",
-        path.display()
-    )]
-    WeakToken { path: PathBuf, minimum: usize },
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
     #[error(

@@ -30,9 +30,9 @@ const CLUSTER_TIME_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct GatewayOptions {
     pub address: SocketAddr,
-    /// Required unless `address` is a loopback address.
-    pub token: Option<Token>,
-    /// How long an HTTP request waits for its outcome. It never takes effect later.
+    /// Whoever presents it acts as the gateway's client.
+    pub token: Token,
+    /// How long an HTTP request waits for its outcome. Its deadline in the cluster's time is no later.
     pub timeout: Duration,
     /// Its key files resolve the client names in operations.
     pub directory: ClusterDirectory,
@@ -58,11 +58,7 @@ impl Gateway {
         identity: Identity,
         options: GatewayOptions,
     ) -> Result<Server, StartError> {
-        let access = match options.token {
-            Some(token) => Access::Bearer(token),
-            None if options.address.ip().is_loopback() => Access::Local,
-            None => return Err(StartError::TokenRequired(options.address)),
-        };
+        let access = Access::Bearer(options.token);
         let GatewayOptions { timeout, directory, stored_key_retention, .. } = options;
         let scope = (client.cluster_id(), identity.client_id());
         let stored_keys = StoredKeys::load(
@@ -203,14 +199,14 @@ impl Gateway {
         ),
         (
             "Request-Timeout" = Option<f64>, Header, nullable = false,
-            description = "Seconds after which the request never takes effect. It can only shorten the gateway's timeout."
+            description = "Seconds to wait for the outcome. It can only shorten the gateway's timeout. No block with a later time orders the request. With a faulty leader, that can be up to 2 s later in real time, or a view timeout if that is longer."
         ),
     ),
     responses(
         (status = 200, body = ref("#/components/schemas/Reply"), content_type = "application/json", description = "Executed. The reply says whether a write took effect."),
         (status = 400, body = ErrorBody, description = "Malformed or out of range. Not executed."),
         (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed, and the key was not looked up."),
-        (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted. An idempotency key was not looked up."),
+        (status = 403, body = ErrorBody, description = "The gateway's key is not accepted. An idempotency key was not looked up."),
         (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s. Not executed."),
         (status = 409, body = ErrorBody, description = "The key was used for another operation. Not executed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB. Not executed."),

@@ -98,12 +98,14 @@ fn request_through_the_gateway_is_archived_and_audited() {
     run_command(path, "backup --output backup").unwrap();
     let (_gateway, line) =
         ChildGuard::start(path, "gateway --key-file cluster/clients/bank.key --listen 127.0.0.1:0");
+    let token = std::fs::read_to_string(path.join("cluster/clients/bank.token")).unwrap();
     let send_request = |target: &str, body: &str| {
         let mut socket = TcpStream::connect(line.split('/').nth(2).unwrap()).unwrap();
         let headers = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
         write!(
             socket,
-            "{target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+            "{target} HTTP/1.1\r\n{headers}\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
+            token.trim(),
             body.len()
         )
         .unwrap();

@@ -1,6 +1,6 @@
 //! Compares direct calls with calls through a running gateway, on the sample state of `selex init`.
 //!
-//! Usage: `measure_overhead CLUSTER_DIRECTORY GATEWAY_ADDRESS`
+//! Usage: `measure_overhead CLUSTER_DIRECTORY GATEWAY_ADDRESS`. The gateway serves `clearing-house-0`.
 //!
 //! For latency, all routes are used at the same time and at random moments, so that they see the
 //! same blocks. For throughput, each route runs alone in a closed loop.
@@ -30,6 +30,7 @@ struct Target {
     client: Client,
     identity: Identity,
     address: String,
+    token: String,
 }
 
 impl Target {
@@ -58,7 +59,13 @@ impl Target {
             match route {
                 Route::Direct => drop(self.client.call(&self.identity, operation.encode()).await?),
                 _ => {
-                    post_operation(&mut socket, &operation, route == Route::GatewayWithKey).await?
+                    post_operation(
+                        &mut socket,
+                        &self.token,
+                        &operation,
+                        route == Route::GatewayWithKey,
+                    )
+                    .await?
                 }
             }
             latencies.push(start.elapsed());
@@ -69,6 +76,7 @@ impl Target {
 
 async fn post_operation(
     socket: &mut TcpStream,
+    token: &str,
     operation: &Operation,
     has_key: bool,
 ) -> anyhow::Result<()> {
@@ -76,7 +84,7 @@ async fn post_operation(
     let key_header = if has_key { "Idempotency-Key" } else { "Unused-Key" };
     let request = format!(
         "POST /v1/call HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n\
-         {key_header}: {}\r\nContent-Length: {}\r\n\r\n{body}",
+         Authorization: Bearer {token}\r\n{key_header}: {}\r\nContent-Length: {}\r\n\r\n{body}",
         rand::random::<u128>(),
         body.len()
     );
@@ -100,7 +108,8 @@ async fn main() -> anyhow::Result<()> {
     let directory = PathBuf::from(get_argument(1)?);
     let client = Client::open(&directory, ClientOptions::default())?;
     let identity = client.load_identity(&directory.join("clients/clearing-house-1.key"))?;
-    let target = Target { client, identity, address: get_argument(2)? };
+    let token = std::fs::read_to_string(directory.join("clients/clearing-house-0.token"))?;
+    let target = Target { client, identity, address: get_argument(2)?, token: token.trim().into() };
     let runs = ROUTES.map(|route| target.run_callers(route, 20, true));
     for (route, latencies) in ROUTES.iter().zip(futures::future::try_join_all(runs).await?) {
         println!("{route:?}: {} calls, p50 {:.2?}", latencies.len(), get_median(latencies));

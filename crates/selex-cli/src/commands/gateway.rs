@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::value_parser;
 use selex_client::{Client, ClientOptions};
+use selex_config::provide_token;
 use selex_gateway::{Gateway, GatewayOptions, Token};
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 
@@ -20,13 +22,15 @@ pub struct Arguments {
     /// Sign with this client key file
     #[arg(long, env = "SELEX_KEY_FILE", value_name = "FILE")]
     key_file: PathBuf,
-    /// An address other than loopback needs --token-file
+    /// Serve plain HTTP here. Across a network, put a TLS proxy in front
     #[arg(long, default_value = "127.0.0.1:8470", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Require the bearer token in this file
+    /// Callers must send the bearer token in this file, which is generated if it does not exist
+    /// [default: the key file's path with the extension .token]
     #[arg(long, env = "SELEX_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Answer 503 or 504 after this many seconds. The request never takes effect later
+    /// Answer 503 or 504 after this many seconds. No block with a later time orders the request.
+    /// With a faulty leader, that can be up to 2 s later in real time, or a view timeout if that is longer
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), value_name = "SECONDS")]
     timeout: u32,
     /// Honor the idempotency keys that release 0.1 stored here [default: gateway-CLIENT_ID in the
@@ -45,9 +49,14 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         let identity = client.load_identity(&arguments.key_file)?;
         let client_id = identity.client_id();
         let default_state_directory = directory.path().join(format!("gateway-{client_id}"));
+        let token_path =
+            arguments.token_file.unwrap_or_else(|| arguments.key_file.with_extension("token"));
+        let token = provide_token(&token_path).context(
+            "the gateway has no token; correct its file, or choose another with --token-file",
+        )?;
         let options = GatewayOptions {
             address: arguments.listen,
-            token: arguments.token_file.as_deref().map(Token::load).transpose()?,
+            token: Token::from_text(&token),
             timeout: Duration::from_secs(arguments.timeout.into()),
             directory,
             stored_key_directory: arguments.state_directory.unwrap_or(default_state_directory),
@@ -55,7 +64,10 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         };
         let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();
-        println!("Serving client {client_id} at http://{address}/v1/call (see / for the manual).");
+        println!(
+            "Serving client {client_id} at http://{address}/v1/call (see / for the manual). The token is in {}",
+            token_path.display()
+        );
         Ok(server.serve_until_signal().await?)
     })
 }

@@ -44,7 +44,7 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
 #[derive(OpenApi)]
 #[openapi(
     paths(gateway::call_operation, changes::get_changes),
-    security((), ("token" = []))
+    security(("token" = []))
 )]
 struct Document;
 

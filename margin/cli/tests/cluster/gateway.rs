@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ fn write_deposit(gateway: &Gateway, headers: &str, suffix: &str) -> TcpStream {
 
 fn write_request(gateway: &Gateway, request: &str) -> TcpStream {
     let mut socket = TcpStream::connect(&gateway.address).unwrap();
-    socket.write_all(request.as_bytes()).unwrap();
+    socket.write_all(gateway.authorize_request(request).as_bytes()).unwrap();
     socket
 }
 
@@ -98,6 +99,29 @@ fn read_status(mut socket: TcpStream) -> u16 {
 fn get_collateral(gateway: &Gateway) -> i64 {
     let read = json!({"operation": "get_margin", "portfolio": 0});
     gateway.post_operation(&read, &[]).1["margin"]["collateral"].as_i64().unwrap()
+}
+
+#[test]
+fn default_gateway_refuses_callers_without_its_generated_token() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let other_gateway = Gateway::start(&workspace, "firm-100", "");
+    let collateral = get_collateral(&gateway);
+    let reads = ["/v1/changes", "/metrics"]
+        .map(|path| format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+    for request in reads.into_iter().chain([encode_deposit("", "1")]) {
+        for request in [other_gateway.authorize_request(&request), request] {
+            let mut socket = TcpStream::connect(&gateway.address).unwrap();
+            socket.write_all(request.as_bytes()).unwrap();
+            assert_eq!(read_status(socket), 401, "{request}");
+        }
+    }
+    let token_path = workspace.get_path("cluster/clients/clearing-house-0.token");
+    assert_eq!(token_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let restarted = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    assert_eq!(restarted.authorize_request("\r\n"), gateway.authorize_request("\r\n"));
+    assert_eq!(get_collateral(&restarted), collateral);
 }
 
 #[test]
@@ -160,10 +184,9 @@ fn keyed_repeat_with_a_name_that_only_this_machine_lacks_has_an_unknown_outcome(
 fn request_timeout_shortens_a_poll_for_changes() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let gateway = Gateway::start(&workspace, "firm-100", "--timeout 600");
-    let mut socket = TcpStream::connect(&gateway.address).unwrap();
+    let request = "GET /v1/changes HTTP/1.1\r\nHost: localhost\r\nRequest-Timeout: 0.1\r\n\r\n";
+    let socket = write_request(&gateway, request);
     socket.set_read_timeout(Some(crate::common::TIMEOUT / 3)).unwrap();
-    write!(socket, "GET /v1/changes HTTP/1.1\r\nHost: localhost\r\nRequest-Timeout: 0.1\r\n\r\n")
-        .unwrap();
     assert_eq!(read_status(socket), 504);
 }
 

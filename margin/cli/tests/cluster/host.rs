@@ -224,7 +224,7 @@ fn idle_http_connections_leave_file_descriptors_for_the_replicas() {
     let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
     let request =
         format!("POST /v1/call HTTP/1.1\r\nHost: {}\r\n{headers}\r\n\r\n{body}", gateway.address);
-    connections[0].write_all(request.as_bytes()).unwrap();
+    connections[0].write_all(gateway.authorize_request(&request).as_bytes()).unwrap();
     let status_line = BufReader::new(&connections[0]).lines().next().unwrap().unwrap();
     assert_eq!(status_line, "HTTP/1.1 200 OK");
     assert!(gateway.count_open_files() < 112, "{} open files", gateway.count_open_files());

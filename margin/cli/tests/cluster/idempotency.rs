@@ -266,12 +266,11 @@ fn request_of_a_caller_that_timed_out_or_disconnected_never_takes_effect() {
         let mut socket = TcpStream::connect(&gateway.address).unwrap();
         let body = create_deposit(100).to_string();
         let headers = "Host: localhost\r\nContent-Type: application/json\r\nIdempotency-Key: gone";
-        write!(
-            socket,
+        let request = format!(
             "POST /v1/call HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
             body.len()
-        )
-        .unwrap();
+        );
+        socket.write_all(gateway.authorize_request(&request).as_bytes()).unwrap();
         wait_until("the call", || has_metric("selex_gateway_active_calls 1"));
         drop(socket);
         wait_until("the disconnect", || has_metric("selex_gateway_abandoned_calls_total 1"));

@@ -9,6 +9,8 @@ use super::{ChildGuard, Workspace};
 
 pub struct Gateway {
     pub address: String,
+    /// The value of the `Authorization` header.
+    authorization: String,
     process: ChildGuard,
 }
 
@@ -25,8 +27,16 @@ impl Gateway {
     pub fn from_command(mut command: Command) -> Self {
         let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next();
-        let address = line.unwrap().unwrap().split('/').nth(2).unwrap().into();
-        Self { address, process }
+        let line = line.unwrap().unwrap();
+        let token_path = command.get_current_dir().unwrap().join(line.rsplit(' ').next().unwrap());
+        let authorization =
+            format!("Bearer {}", std::fs::read_to_string(token_path).unwrap().trim());
+        Self { address: line.split('/').nth(2).unwrap().into(), authorization, process }
+    }
+
+    /// Returns the text of an HTTP `request` with the token as its first header.
+    pub fn authorize_request(&self, request: &str) -> String {
+        request.replacen("\r\n", &format!("\r\nAuthorization: {}\r\n", self.authorization), 1)
     }
 
     /// Returns the status and the body of the response.
@@ -36,6 +46,7 @@ impl Gateway {
         headers: &[(&str, &str)],
     ) -> (u16, Value) {
         let request = create_agent().post(format!("http://{}/v1/call", self.address));
+        let request = request.header("Authorization", &self.authorization);
         let request =
             headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
         let response = request.content_type("application/json").send(operation.to_string());
@@ -59,7 +70,8 @@ impl Gateway {
     }
 
     pub fn get_page(&self, path: &str) -> (u16, String) {
-        read_response(create_agent().get(format!("http://{}{path}", self.address)).call().unwrap())
+        let request = create_agent().get(format!("http://{}{path}", self.address));
+        read_response(request.header("Authorization", &self.authorization).call().unwrap())
     }
 }
 

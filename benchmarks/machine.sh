@@ -16,7 +16,7 @@ export SELEX_CLUSTER=${SELEX_CLUSTER:-cluster}
 workers_per_replica=$(($(head -1 "$hosts" | wc -w) - 1))
 
 write_host_list() {
-  printf '[defaults]\nlisten_host = "0.0.0.0"\ncache_bytes = %s\n' "${CACHE_BYTES:-8000000000}"
+  printf '[defaults]\nlisten_host = "0.0.0.0"\nmetrics_listen_host = "0.0.0.0"\ncache_bytes = %s\n' "${CACHE_BYTES:-8000000000}"
   printf 'data_directory = "%s"\nfirst_port = %s\n' "${DATA_DIRECTORY:-/var/lib/selex}" "${FIRST_PORT:-7400}"
   while read -r coordinator workers; do
     printf '[[replicas]]\ncoordinator = "%s"\nworkers = [%s]\n' "$coordinator" "$(sed -E 's/[^ ]+/"&",/g' <<<"$workers")"

@@ -199,6 +199,21 @@ impl ClusterDirectory {
         })
     }
 
+    /// Returns where the machine of `process` itself reaches its monitoring endpoints.
+    pub fn load_metrics_listen_address(
+        &self,
+        process: ProcessId,
+    ) -> Result<Option<String>, ConfigError> {
+        let listen_address = match process.worker {
+            Some(worker) => self.load_worker(process.replica, worker)?.metrics_listen_address,
+            None => self.load_replica(process.replica)?.metrics_listen_address,
+        };
+        Ok(crate::select_metrics_listen_address(
+            &listen_address,
+            &self.load_metrics_address(process)?,
+        ))
+    }
+
     /// Lists the distinct data directories of `process`.
     pub fn list_data_directories(&self, process: ProcessId) -> Result<Vec<PathBuf>, ConfigError> {
         let mut paths = match process.worker {

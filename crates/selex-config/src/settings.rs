@@ -27,7 +27,7 @@ pub struct ReplicaSettings {
     pub client_listen_address: Option<String>,
     /// Serves `/metrics`, `/livez` and `/readyz`.
     pub metrics_address: Option<String>,
-    /// Defaults to `metrics_address`.
+    /// Defaults to loopback, with the port of `metrics_address`.
     pub metrics_listen_address: Option<String>,
     /// Threads for agreement, networking and signature checks. Defaults to 1 per 16 cores with an
     /// embedded worker, and to the core count without one.
@@ -95,7 +95,7 @@ pub struct WorkerSettings {
     pub listen_address: Option<String>,
     /// Serves `/metrics`, `/livez` and `/readyz`. An embedded worker uses its coordinator's.
     pub metrics_address: Option<String>,
-    /// Defaults to `metrics_address`.
+    /// Defaults to loopback, with the port of `metrics_address`.
     pub metrics_listen_address: Option<String>,
     pub data_directory: PathBuf,
     /// Defaults to the number of cores that the process may use.
@@ -131,6 +131,21 @@ impl WorkerSettings {
     pub fn check_overrides(&self) -> Result<(), ConfigError> {
         self.validate().map_err(ConfigError::InvalidOverride)
     }
+}
+
+/// Returns where a process serves its monitoring endpoints. They have no authentication and show each
+/// client's request rate, so only an explicit `listen_address` opens them to other machines.
+pub fn select_metrics_listen_address(
+    listen_address: &Option<String>,
+    address: &Option<String>,
+) -> Option<String> {
+    listen_address.clone().or_else(|| {
+        let address = address.as_ref()?;
+        if address.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback()) {
+            return Some(address.clone());
+        }
+        Some(format!("127.0.0.1:{}", address.rsplit_once(':')?.1))
+    })
 }
 
 fn check_optional_address(key: &str, address: &Option<String>) -> Result<(), String> {
@@ -179,5 +194,24 @@ impl ConfigFile for WorkerSettings {
         check_thread_count("execution_thread_count", self.execution_thread_count)?;
         check_range("repair_bytes_per_second", self.repair_bytes_per_second, 1 << 10, 1 << 40)?;
         check_range("cache_bytes", self.cache_bytes, 1 << 20, 1 << 50)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn metrics_address_alone_opens_only_loopback() {
+        for (address, expected) in [
+            ("replica-a.example.com:7403", "127.0.0.1:7403"),
+            ("0.0.0.0:7403", "127.0.0.1:7403"),
+            ("[2001:db8::1]:7403", "127.0.0.1:7403"),
+            ("127.0.0.2:7403", "127.0.0.2:7403"),
+            ("[::1]:7403", "[::1]:7403"),
+        ] {
+            let actual = select_metrics_listen_address(&None, &Some(address.into()));
+            assert_eq!(actual.as_deref(), Some(expected));
+        }
     }
 }

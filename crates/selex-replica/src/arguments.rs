@@ -45,7 +45,7 @@ pub(crate) struct ProcessArguments {
     /// Store all data of this process here
     #[arg(long, env = "SELEX_DATA_DIRECTORY", value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    /// Serve /metrics, /livez and /readyz here, instead of at the metrics_address
+    /// Serve /metrics, /livez and /readyz here, instead of on loopback with the port of the metrics_address
     #[arg(long, env = "SELEX_METRICS_LISTEN_ADDRESS", value_name = "HOST:PORT")]
     metrics_listen_address: Option<String>,
     /// Listen for object fetches here, instead of at the worker's address

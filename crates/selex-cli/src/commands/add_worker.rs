@@ -22,7 +22,8 @@ pub struct Arguments {
     /// Where other workers reach the new one [default: a free port of this machine's loopback]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
-    /// Where the worker serves /metrics, /livez and /readyz
+    /// Where the worker's /metrics, /livez and /readyz are reached. It listens on loopback unless it
+    /// is started with --metrics-listen-address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
     /// The public key from `selex keygen` on the worker's machine [default: generate a key]

@@ -65,6 +65,8 @@ struct HostDefaults {
     first_port: Option<u16>,
     /// Listen on this address instead of the one that the host's name resolves to.
     listen_host: Option<String>,
+    /// Serve the monitoring endpoints on this address instead of on loopback.
+    metrics_listen_host: Option<String>,
     /// Each process stores its data in a subdirectory of this one.
     data_directory: Option<PathBuf>,
     cache_bytes: Option<u64>,
@@ -238,9 +240,11 @@ impl AddressAllocator {
         let port = *next_port;
         *next_port = (port.checked_add(PORT_COUNT_PER_PROCESS))
             .with_context(|| format!("the ports of {host} from {first_port} on exceed 65535"))?;
+        let HostDefaults { listen_host, metrics_listen_host, .. } = &self.defaults;
+        let listen_hosts = [listen_host, listen_host, listen_host, metrics_listen_host];
         Ok(std::array::from_fn(|offset| {
             let format_address = |host: &str| format!("{host}:{}", port + offset as u16);
-            let listen_address = self.defaults.listen_host.as_deref().map(format_address);
+            let listen_address = listen_hosts[offset].as_deref().map(format_address);
             Endpoint { address: format_address(host), listen_address }
         }))
     }

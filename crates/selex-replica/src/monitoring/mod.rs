@@ -28,7 +28,6 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 
-use crate::listening::select_listen_address;
 pub(crate) use report::Report;
 
 /// A further connection evicts the oldest that has sent no request.
@@ -72,8 +71,10 @@ impl MonitoringServer {
         listen_address: &Option<String>,
         address: &Option<String>,
     ) -> anyhow::Result<Option<Self>> {
-        let Some(address) = listen_address.as_ref().or(address.as_ref()) else { return Ok(None) };
-        let address = select_listen_address(listen_address.as_deref(), address).await;
+        let Some(address) = selex_config::select_metrics_listen_address(listen_address, address)
+        else {
+            return Ok(None);
+        };
         let listener = TcpListener::bind(&address).await.with_context(|| {
             format!("cannot listen on the metrics_address {address}; free it, or choose another")
         })?;

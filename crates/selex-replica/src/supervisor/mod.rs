@@ -224,7 +224,7 @@ impl LocalCluster {
     /// Fails unless `/readyz` succeeds on every running process that has a metrics address.
     pub fn check_readiness(&self) -> anyhow::Result<()> {
         for process in self.list_running_processes() {
-            if let Some(address) = self.directory.load_metrics_address(process)? {
+            if let Some(address) = self.directory.load_metrics_listen_address(process)? {
                 // Another program may be a wrapper, or a release that reports no process identifier.
                 let process_id =
                     self.get_process_id(process).filter(|_| self.options.program.is_none());

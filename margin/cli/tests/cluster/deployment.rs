@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use selex_replica::allocate_ports;
+use selex_replica::{allocate_ports, get_metrics};
 
-use crate::common::Workspace;
 use crate::common::deposits::Deposits;
+use crate::common::{Workspace, wait_until};
 
 /// Gives the process a directory with only its own files and the public ones. Returns the
 /// arguments that select it.
@@ -54,4 +54,26 @@ fn each_machine_loads_only_its_own_share() {
         processes.iter().map(|command| workspace.start_process(command)).collect();
     workspace.wait_until_healthy();
     Deposits::start(&workspace).finish();
+}
+
+#[test]
+fn monitoring_listens_on_loopback_unless_it_has_its_own_listen_host() {
+    // 127.0.0.2 stands for an address that other machines reach.
+    for (setting, expected_host, closed_host) in [
+        ("", "127.0.0.1", "127.0.0.2"),
+        ("metrics_listen_host = '127.0.0.2'", "127.0.0.2", "127.0.0.1"),
+    ] {
+        let (workspace, first_port) = (Workspace::new(), allocate_ports(16).unwrap());
+        let host_list = format!(
+            "[defaults]\nfirst_port = {first_port}\nlisten_host = '127.0.0.2'\n{setting}\n{}",
+            "[[replicas]]\ncoordinator = 'localhost'\n".repeat(4)
+        );
+        fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
+        workspace.run_command("init --hosts hosts.toml");
+        workspace.run_command("load --replica 0");
+        let _replica = workspace.start_process("replica --replica 0");
+        let has_metrics = |host| get_metrics(&format!("{host}:{}", first_port + 3)).is_ok();
+        wait_until("the metrics", || has_metrics(expected_host) || has_metrics(closed_host));
+        assert!(!has_metrics(closed_host), "{setting}");
+    }
 }

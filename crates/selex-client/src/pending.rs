@@ -324,9 +324,10 @@ impl<S: ResultSender> Pending<S> {
             Answer::Ordered {
                 result: Err(Failure::IdempotencyKeyUnresolved { sequence }), ..
             } => Err(Uncertainty::KeyUnresolved { sequence }.into()),
-            Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) } => {
-                Err(Uncertainty::OutcomeLost { sequence }.into())
-            }
+            Answer::Ordered {
+                sequence,
+                result: Err(Failure::OutcomeLost | Failure::InputLost),
+            } => Err(Uncertainty::OutcomeLost { sequence }.into()),
             Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. } => {
                 self.request.renumber_with_unused_key(now);
                 Err(self.create_expiry_error("a table that it writes had no space"))

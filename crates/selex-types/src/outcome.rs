@@ -36,7 +36,8 @@ pub enum Failure {
     /// The request crashed or hung the service, so no replica executes it again.
     #[error("the request crashed the service or never returned, and was aborted")]
     Aborted,
-    /// No replica has the object any more, which takes more than f faults.
+    /// No replica has the object any more, which takes more than f faults. From [`Revision::R4`] on,
+    /// a block has listed that loss before the request.
     #[error("every copy of object {0} is lost; restore the cluster from a backup and its archive")]
     ObjectLost(ObjectId),
     /// The object was not created, because it would have the companions of an existing one.
@@ -47,7 +48,7 @@ pub enum Failure {
     /// Not a rejection: the request may have been accepted, but an input was lost before a checkpoint
     /// covered it. The objects that it writes are lost too.
     #[error(
-        "the request may have taken effect, but its outcome and its objects are lost; restore the cluster from a backup and its archive"
+        "the request's outcome is unknown, and it may have taken effect, because an object that it needs is lost; restore the cluster from a backup and its archive"
     )]
     OutcomeLost,
     /// Not a rejection: a request up to `sequence` may have used the idempotency key for the same
@@ -60,12 +61,16 @@ pub enum Failure {
     /// idempotency key stays unused, and a client sends its command again as a new request.
     #[error("table node {0} has no space until it gets a child; send the request again")]
     TableNodeFull(ObjectId),
+    /// Not a rejection: an input is lost that no block had listed before the request. The request has
+    /// changed no object of the service, but an earlier one with its idempotency key may have.
+    #[error("the request was not executed, because an object that it needs is lost")]
+    InputLost,
 }
 
 impl Failure {
     /// Returns whether the replicas gave the failure in place of a call of the service.
     pub fn is_imposed(&self) -> bool {
-        matches!(self, Self::Aborted | Self::ObjectLost(_) | Self::OutcomeLost)
+        matches!(self, Self::Aborted | Self::ObjectLost(_) | Self::OutcomeLost | Self::InputLost)
     }
 
     /// Returns whether executors produced the failure. The order decides all others, and executors

@@ -185,10 +185,8 @@ pub enum QueryResponse {
     Changes(ChangeBatch),
     /// The replica has released the next request or never had it, or has no position for a feed's start time.
     ChangesDiscarded,
-    /// The position names no cluster, and follows the last request that a restore kept.
-    ChangesAmbiguous {
-        restored_sequence: Sequence,
-    },
+    /// The position names no cluster, and the replica cannot rule out that this one was restored.
+    ChangesAmbiguous,
     Unauthorized,
     Clock(Timestamp),
     /// The scrub has ended when [`crate::ScrubStatus::finished_request_number`] reaches this number.

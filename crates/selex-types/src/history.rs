@@ -198,8 +198,9 @@ pub enum HistoryItem {
 /// What a replica has learned about its history, and could not derive from the retained items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryMetadata {
-    /// The last request that the restore kept which created the cluster, if that is known.
-    pub restored_sequence: Option<Sequence>,
+    /// The request that precedes the cluster's first record, if that is known: the last one that a
+    /// restore kept, or else 0.
+    pub origin_sequence: Option<Sequence>,
     /// What the store had when it last lacked no epoch's certificate.
     pub certificates: Option<CertificateCount>,
 }
@@ -337,8 +338,8 @@ pub struct HistoryInventory {
     pub dominant_client: Option<ClientId>,
     /// It has lost none of its certificates since it last had all of them.
     pub has_kept_certificates: bool,
-    /// See [`HistoryMetadata::restored_sequence`].
-    pub restored_sequence: Option<Sequence>,
+    /// See [`HistoryMetadata::origin_sequence`].
+    pub origin_sequence: Option<Sequence>,
 }
 
 fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {

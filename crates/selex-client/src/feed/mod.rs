@@ -57,16 +57,14 @@ pub enum WatchError {
          printed"
     )]
     UnknownSequence(Sequence),
-    /// The position names no cluster, and both this cluster and the one from which it was restored
-    /// may have numbered the request before it.
+    /// The position names no cluster, and one from which this cluster was restored may have numbered
+    /// the request before it.
     #[error(
-        "this cluster was restored, so a number after {restored_sequence} may denote several \
-         requests; if yours is from this cluster, resume at position {position}; otherwise undo the \
-         changes after the position that the next restore printed, and resume there"
+        "this cluster was restored, or cannot rule that out, so a sequence number may denote \
+         several requests; if yours is from this cluster, resume at position {position}; otherwise \
+         undo the changes after the position that the next restore printed, and resume there"
     )]
     AmbiguousSequence {
-        /// The last request that a restore kept. After several, it need not be that of the latest.
-        restored_sequence: Sequence,
         /// The requested position, if it is from this cluster.
         position: FeedPosition,
     },
@@ -95,8 +93,8 @@ pub enum WatchError {
 pub struct ChangeFeed {
     connections: Client,
     client: ClientId,
-    /// Another cluster may have used the numbers after it.
-    restored_sequence: Option<Sequence>,
+    /// Replicas cannot tell a restore that kept no request from a new cluster.
+    is_restored: bool,
     state: Arc<Mutex<FeedState>>,
 }
 
@@ -115,9 +113,8 @@ impl ChangeFeed {
         let options =
             ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
         let connections = Client::with_options(client.cluster_id(), membership, options);
-        let restored_sequence =
-            client.get_source_clusters().iter().map(|source| source.sequence).min();
-        Self { connections, client: identity.client_id(), restored_sequence, state: Arc::default() }
+        let is_restored = !client.get_source_clusters().is_empty();
+        Self { connections, client: identity.client_id(), is_restored, state: Arc::default() }
     }
 
     /// Returns the cluster to name in the [`FeedPosition`] of a change or a batch.
@@ -243,13 +240,13 @@ impl ChangeFeed {
     /// Fails if `position` is from another cluster, or may be from one that this one was restored from.
     pub fn check_cluster(&self, position: FeedPosition) -> Result<(), WatchError> {
         let cluster = self.cluster_id();
-        match (position.cluster, self.restored_sequence) {
-            (Some(named), _) if named != cluster => {
+        match position.cluster {
+            Some(named) if named != cluster => {
                 Err(WatchError::ClusterMismatch { position, cluster })
             }
-            (None, Some(restored_sequence)) if position.after > restored_sequence => {
+            None if self.is_restored && position.after > Sequence(0) => {
                 let position = FeedPosition::new(cluster, position.after);
-                Err(WatchError::AmbiguousSequence { restored_sequence, position })
+                Err(WatchError::AmbiguousSequence { position })
             }
             _ => Ok(()),
         }

@@ -164,15 +164,11 @@ impl ChangePoll {
         if self.count_responses(is_refusal) >= self.quorums.strong() {
             return Err(WatchError::Unauthorized(self.client));
         }
-        if let Some(Ok(refusal @ QueryResponse::ChangesAmbiguous { restored_sequence })) =
-            &self.sources[replica.index()].response
-            && self.count_responses(|other| other.as_ref() == Ok(refusal)) >= self.quorums.weak()
-        {
+        // A correct replica also refuses until it has learned the cluster's origin from its peers.
+        let is_ambiguous = |response: &Response| *response == Ok(QueryResponse::ChangesAmbiguous);
+        if self.count_responses(is_ambiguous) >= self.quorums.strong() {
             let position = FeedPosition::new(self.connections.cluster_id(), self.after);
-            return Err(WatchError::AmbiguousSequence {
-                restored_sequence: *restored_sequence,
-                position,
-            });
+            return Err(WatchError::AmbiguousSequence { position });
         }
         if self.feed_started_at.is_none() && self.is_discarded() {
             return Err(WatchError::Discarded {

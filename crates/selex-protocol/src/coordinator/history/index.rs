@@ -250,10 +250,10 @@ impl HistoryIndex {
         self.epoch_checkpoints.range(epoch..).next().map(|(_, &(_, entry))| entry)
     }
 
-    /// Returns the last request that a restore kept, while the first record after it is stored.
-    pub fn find_restored_sequence(&self) -> Option<Sequence> {
+    /// Returns the request that precedes the cluster's first record, while that record is stored.
+    pub fn find_origin_sequence(&self) -> Option<Sequence> {
         let base = self.chunks.values().next()?.range.base;
-        (base.is_origin() && base.sequence > Sequence(0)).then_some(base.sequence)
+        base.is_origin().then_some(base.sequence)
     }
 
     /// Returns whether `epoch` has its checkpoint. The first epoch needs none.

@@ -68,9 +68,9 @@ impl PeerInventories {
         self.find_confirmed_value(|inventory| inventory.dominant_client)
     }
 
-    /// Returns the sequence number of a restore that f + 1 peers know.
-    pub fn find_restored_sequence(&self) -> Option<Sequence> {
-        self.find_confirmed_value(|inventory| inventory.restored_sequence)
+    /// Returns the origin of the cluster's history, if f + 1 peers know it.
+    pub fn find_origin_sequence(&self) -> Option<Sequence> {
+        self.find_confirmed_value(|inventory| inventory.origin_sequence)
     }
 
     fn find_confirmed_value<T: Copy + Eq>(

@@ -1,6 +1,6 @@
 //! Keeps what the history shows about its own past, after the items that showed it are gone.
 
-use selex_types::{CertificateCount, HistoryItem, HistoryMetadata, Revision};
+use selex_types::{CertificateCount, HistoryItem, HistoryMetadata, HistoryPosition, Revision};
 
 use super::History;
 
@@ -23,10 +23,12 @@ impl History {
             // An earlier release wrote no metadata.
             self.metadata.certificates.get_or_insert_default();
         }
-        self.metadata.restored_sequence = (self.metadata.restored_sequence)
-            .or_else(|| self.index.find_restored_sequence())
-            .or_else(|| self.inventories.find_restored_sequence());
-        let is_needed = epoch > 0 || self.metadata.restored_sequence.is_some();
+        let position = HistoryPosition::from_manifest(&certified.manifest);
+        self.metadata.origin_sequence = (self.metadata.origin_sequence)
+            .or(position.is_origin().then_some(position.sequence))
+            .or_else(|| self.index.find_origin_sequence())
+            .or_else(|| self.inventories.find_origin_sequence());
+        let is_needed = epoch > 0 || self.metadata.origin_sequence.is_some();
         if is_needed && self.queued_metadata != self.metadata {
             self.queued_metadata = self.metadata;
             self.next_write.permanent_items.push(HistoryItem::Metadata(self.metadata));

@@ -114,7 +114,7 @@ impl History {
                 has_seen_detachment: self.has_seen_detachment(),
                 dominant_client: self.dominant_client,
                 has_kept_certificates: self.has_kept_certificates(),
-                restored_sequence: self.metadata.restored_sequence,
+                origin_sequence: self.metadata.origin_sequence,
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);
         }

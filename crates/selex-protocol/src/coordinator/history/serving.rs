@@ -110,12 +110,10 @@ impl History {
 
     /// Answers an authenticated client's query for its changes, now or after a read.
     pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
-        if !query.is_cluster_known
-            && let Some(restored_sequence) = self.metadata.restored_sequence
-            && query.after > restored_sequence
-        {
-            return query
-                .send_refusal(outbox, QueryResponse::ChangesAmbiguous { restored_sequence });
+        // A restore reuses sequence numbers. Without the origin, one cannot be ruled out.
+        let is_original = self.metadata.origin_sequence == Some(Sequence(0));
+        if !query.is_cluster_known && query.after > Sequence(0) && !is_original {
+            return query.send_refusal(outbox, QueryResponse::ChangesAmbiguous);
         }
         let first = Sequence(query.after.0.saturating_add(1));
         match &self.certified {

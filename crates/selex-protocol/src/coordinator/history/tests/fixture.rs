@@ -79,7 +79,7 @@ impl Fixture {
             has_seen_detachment: false,
             dominant_client: None,
             has_kept_certificates: true,
-            restored_sequence: None,
+            origin_sequence: None,
         };
         let service = Arc::new(IncrementService { object_bytes: 1 });
         let mut history = History::new(service, &context.config, Vec::new(), 1 << 40);

@@ -172,12 +172,11 @@ fn client_is_limited_on_the_reports_of_four_peers_but_not_of_three_liars() {
 }
 
 const RESTORED_SEQUENCE: Sequence = Sequence(100);
-const AMBIGUOUS: QueryResponse =
-    QueryResponse::ChangesAmbiguous { restored_sequence: RESTORED_SEQUENCE };
+const AMBIGUOUS: Option<QueryResponse> = Some(QueryResponse::ChangesAmbiguous);
 
-/// The peers of a restored cluster retain the records from `first` on.
-fn create_restored_fixture(first: u64) -> Fixture {
-    let origin = HistoryPosition { sequence: RESTORED_SEQUENCE, ..ORIGIN };
+/// The cluster's first record follows `origin_sequence`, and the peers retain those from `first` on.
+fn create_fixture_with_origin(origin_sequence: Sequence, first: u64) -> Fixture {
+    let origin = HistoryPosition { sequence: origin_sequence, ..ORIGIN };
     let mut fixture = Fixture::with_origin(origin, 5, 1, 0);
     fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(first));
     fixture.run_until_complete();
@@ -185,34 +184,42 @@ fn create_restored_fixture(first: u64) -> Fixture {
 }
 
 #[test]
-fn bare_sequence_is_refused_after_the_first_record_of_a_restore_is_released() {
-    let mut fixture = create_restored_fixture(101);
-    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count / 2);
-    fixture.certify_checkpoint(SECOND, SECOND);
-    fixture.run_for(SECOND);
-    for _ in 0..2 {
-        assert_eq!(fixture.history.index.find_restored_sequence(), None);
-        assert_eq!(fixture.query_bare_sequence(Sequence(145)), Some(AMBIGUOUS));
-        fixture.restart_history();
+fn origin_decides_on_a_bare_sequence_after_the_first_record_is_released() {
+    for (origin, expected) in [(Sequence(0), None), (RESTORED_SEQUENCE, AMBIGUOUS)] {
+        let mut fixture = create_fixture_with_origin(origin, origin.0 + 1);
+        fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count / 2);
+        fixture.certify_checkpoint(SECOND, SECOND);
+        fixture.run_for(SECOND);
+        for _ in 0..2 {
+            assert_eq!(fixture.history.index.find_origin_sequence(), None);
+            assert_eq!(fixture.query_bare_sequence(Sequence(origin.0 + 45)), expected);
+            fixture.restart_history();
+        }
     }
 }
 
 #[test]
-fn wiped_replica_learns_of_a_restore_from_four_peers_but_not_from_three_liars() {
-    for (report_count, expected) in [(3, None), (4, Some(AMBIGUOUS))] {
-        let mut fixture = create_restored_fixture(121);
+fn wiped_replica_learns_the_origin_from_four_peers_but_not_from_three_liars() {
+    for (report_count, expected) in [(3, AMBIGUOUS), (4, None)] {
+        let mut fixture = create_fixture_with_origin(Sequence(0), 21);
         for peer in &mut fixture.peers[..report_count] {
-            peer.inventory.restored_sequence = Some(RESTORED_SEQUENCE);
+            peer.inventory.origin_sequence = Some(Sequence(0));
         }
         fixture.run_for(SECOND);
-        assert_eq!(fixture.query_bare_sequence(Sequence(145)), expected);
+        assert_eq!(fixture.query_bare_sequence(Sequence(45)), expected);
     }
 }
 
-/// What remains of callers-5: an earlier release has released the only record that showed its restore.
+/// An earlier release has released the only record that showed its restore.
 #[test]
-#[should_panic(expected = "the ambiguous sequence number is accepted")]
 fn bare_sequence_is_refused_if_no_replica_has_seen_the_restore() {
-    let refusal = create_restored_fixture(121).query_bare_sequence(Sequence(145));
-    assert!(refusal.is_some(), "the ambiguous sequence number is accepted");
+    let mut fixture = create_fixture_with_origin(RESTORED_SEQUENCE, 121);
+    assert_eq!(fixture.query_bare_sequence(Sequence(145)), AMBIGUOUS);
+}
+
+/// The source may itself have been restored, and then two clusters have used that number.
+#[test]
+fn bare_sequence_of_the_last_restored_request_is_refused() {
+    let mut fixture = create_fixture_with_origin(RESTORED_SEQUENCE, 101);
+    assert_eq!(fixture.query_bare_sequence(RESTORED_SEQUENCE), AMBIGUOUS);
 }

@@ -11,7 +11,6 @@ use std::sync::Mutex;
 
 use pyo3::PyErr;
 use pyo3::exceptions::{PyLookupError, PyOSError, PyValueError};
-use selex_config::ClusterDirectory;
 use selex_margin::{Operation, Reply, normalize_json_numbers};
 use selex_types::Failure;
 use serde_json::json;
@@ -25,8 +24,8 @@ pub struct CodecError {
 enum CodecErrorKind {
     /// Every client fails to convert the input.
     Invalid,
-    /// Another client may convert it: one with the key file of a client name, or of an earlier release.
-    Unresolved,
+    /// A client of an earlier release converts it.
+    Outdated,
     ProgramFailed,
 }
 
@@ -40,14 +39,14 @@ impl From<CodecError> for PyErr {
     fn from(CodecError { kind, message }: CodecError) -> Self {
         match kind {
             CodecErrorKind::Invalid => PyValueError::new_err(message),
-            CodecErrorKind::Unresolved => PyLookupError::new_err(message),
+            CodecErrorKind::Outdated => PyLookupError::new_err(message),
             CodecErrorKind::ProgramFailed => PyOSError::new_err(message),
         }
     }
 }
 
 pub enum Codec {
-    Margin(ClusterDirectory),
+    Margin,
     /// The `codec` command of any service's program.
     Program(Box<Mutex<CodecProgram>>),
 }
@@ -55,7 +54,7 @@ pub enum Codec {
 impl Codec {
     pub fn open(cluster_directory: &Path, program: Option<&Path>) -> Result<Self, String> {
         let Some(program) = program else {
-            return Ok(Self::Margin(ClusterDirectory::new(cluster_directory)));
+            return Ok(Self::Margin);
         };
         let program = CodecProgram::start(program, cluster_directory)
             .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
@@ -64,19 +63,13 @@ impl Codec {
 
     /// Returns whether `payload` is certainly a write.
     pub fn is_write(&self, payload: &[u8]) -> bool {
-        matches!(self, Self::Margin(_))
+        matches!(self, Self::Margin)
             && Operation::decode(payload).is_ok_and(|operation| !operation.is_read())
     }
 
     pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, CodecError> {
         match self {
-            Self::Margin(directory) => {
-                let mut operation = parse_operation(json)?;
-                operation
-                    .resolve_owner(|name| directory.find_client_id(name))
-                    .map_err(|error| CodecErrorKind::Unresolved.with_message(error))?;
-                Ok(operation.encode().into())
-            }
+            Self::Margin => Ok(parse_operation(json)?.encode().into()),
             Self::Program(process) => {
                 let payload = run_conversion(process, &format!(r#"{{"encode":{json}}}"#))?;
                 hex::decode(payload.trim_matches('"')).map_err(describe_error)
@@ -87,7 +80,7 @@ impl Codec {
     /// Returns JSON.
     pub fn decode_reply(&self, payload: &[u8], reply: &[u8]) -> Result<String, CodecError> {
         match self {
-            Self::Margin(_) => {
+            Self::Margin => {
                 let reply = Reply::decode(reply).map_err(describe_error)?;
                 serde_json::to_string(&reply).map_err(describe_error)
             }
@@ -100,7 +93,7 @@ impl Codec {
 
     pub fn describe_failure(&self, payload: &[u8], failure: &Failure) -> String {
         match (self, Operation::decode(payload)) {
-            (Self::Margin(_), Ok(operation)) => operation.describe_failure(failure),
+            (Self::Margin, Ok(operation)) => operation.describe_failure(failure),
             _ => failure.to_string(),
         }
     }
@@ -111,7 +104,7 @@ fn parse_operation(json: &str) -> Result<Operation, CodecError> {
     let normalized = normalize_json_numbers(json).map_err(|error| error.to_string());
     // Earlier releases parsed the numbers without that step.
     normalized.and_then(|text| parse_text(&text)).map_err(|message| match parse_text(json) {
-        Ok(_) => CodecErrorKind::Unresolved.with_message(message),
+        Ok(_) => CodecErrorKind::Outdated.with_message(message),
         Err(_) => describe_error(message),
     })
 }
@@ -130,7 +123,7 @@ fn run_conversion(program: &Mutex<CodecProgram>, conversion: &str) -> Result<Str
     let kind = match variant.as_str() {
         "Ok" => return Ok(value.get().into()),
         "Err" => CodecErrorKind::Invalid,
-        "UnresolvedName" | "OutdatedNotation" => CodecErrorKind::Unresolved,
+        "OutdatedNotation" => CodecErrorKind::Outdated,
         _ => CodecErrorKind::ProgramFailed,
     };
     Err(kind.with_message(serde_json::from_str(value.get()).unwrap_or(value.to_string())))

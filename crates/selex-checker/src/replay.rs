@@ -5,12 +5,13 @@
 //! inputs; consecutive writes run in parallel until one depends on another. The second runs the
 //! shard's requests in full and in parallel, whatever their conflicts.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use selex_service::{Context, Service, call_service, run_request};
+use selex_service::{Context, Service, call_service, resolve_clients, run_request};
 use selex_types::{AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence};
 
 use crate::history::History;
@@ -94,6 +95,19 @@ impl Step<'_> {
             idempotency_key: request.action.get_idempotency_key().map(|key| key.0),
             ..Context::new(self.ordered.sequence, self.ordered.time, request.caller)
         }
+    }
+
+    /// Returns whether the outcome depends on the registry, which a history does not have.
+    fn names_client(&self, service: &dyn Service) -> bool {
+        let has_lookup = Cell::new(false);
+        let find_client = |_: &str| {
+            has_lookup.set(true);
+            Err(String::new())
+        };
+        let Context { caller, revision, .. } = self.create_context();
+        let result =
+            resolve_clients(service, caller, self.payload, &self.plan, revision, &find_client);
+        has_lookup.get() || result != Ok(None)
     }
 
     fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
@@ -244,7 +258,9 @@ impl<'a> Replay<'a> {
         pending: &mut PendingWrites<'s>,
     ) -> Option<Inputs> {
         self.pass_gap(step.ordered.sequence);
-        if step.iter_object_ids().any(|id| self.unknown_objects.contains(&id)) {
+        if step.iter_object_ids().any(|id| self.unknown_objects.contains(&id))
+            || step.names_client(&*self.service)
+        {
             self.unknown_objects.extend(step.plan.iter_writes());
             return None;
         }

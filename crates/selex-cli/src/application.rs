@@ -6,7 +6,10 @@ use selex_bench::{GeneratorFactory, Workload};
 use selex_gateway::Api;
 use selex_replica::{StateLoader, Topology};
 use selex_service::ServiceFactory;
-use selex_types::{Digest, ExecutionMode, LogicVersion, ObjectId};
+use selex_types::{ClientId, Digest, ExecutionMode, LogicVersion, Object, ObjectId};
+
+/// The type of [`Application::READ_OWNER`]. It gets the service's ordinary objects that are not empty.
+pub type ReadOwner = fn(ObjectId, Object) -> Result<ClientId, String>;
 
 /// A service with the parts of the command line that are particular to it.
 pub trait Application: Api {
@@ -26,6 +29,10 @@ pub trait Application: Api {
     const OBJECT_NOUN: &str = "object";
     /// The objects without which the service is unusable, and their names. No restore omits one.
     const REQUIRED_OBJECTS: &[(ObjectId, &str)] = &[];
+
+    /// Returns the client that owns an object. A service needs it if a release before 0.5 let a request
+    /// name an owner, who may then be unregistered: `client add` gives no such identifier away.
+    const READ_OWNER: Option<ReadOwner> = None;
 
     /// The subcommands of `call`. This may be the operation itself.
     type CallArguments: clap::Subcommand + Into<Self::Operation>;

@@ -48,6 +48,18 @@ impl CallerArguments {
         Duration::from_secs(self.timeout.into())
     }
 
+    /// Returns the chosen key, or that of `default_name`.
+    pub(crate) fn load_key(
+        &self,
+        directory: &ClusterDirectory,
+        default_name: &str,
+    ) -> anyhow::Result<ClientKey> {
+        Ok(match (&self.name, &self.key_file) {
+            (None, Some(path)) => ClientKey::load(path)?,
+            (name, _) => directory.load_client_key(name.as_deref().unwrap_or(default_name))?,
+        })
+    }
+
     /// Connects, and returns the chosen identity, or the one with `default_name`.
     pub fn connect(
         &self,
@@ -55,12 +67,7 @@ impl CallerArguments {
         default_name: &str,
     ) -> anyhow::Result<(Connection, Identity)> {
         let connection = Connection::open(directory, self.get_timeout())?;
-        let ClientKey { client, key } = match (&self.name, &self.key_file) {
-            (None, Some(path)) => ClientKey::load(path)?,
-            (name, _) => {
-                connection.directory.load_client_key(name.as_deref().unwrap_or(default_name))?
-            }
-        };
+        let ClientKey { client, key } = self.load_key(&connection.directory, default_name)?;
         let identity = Identity::new(connection.cluster.id, client, key);
         // Ctrl-C must not leave a request queued for the rest of the timeout.
         identity.shorten_attempts();

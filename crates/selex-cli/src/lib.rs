@@ -17,7 +17,7 @@ mod topology;
 
 use std::process::ExitCode;
 
-pub use application::{Application, Import, NoCommand, NoImport, check_determinism};
+pub use application::{Application, Import, NoCommand, NoImport, ReadOwner, check_determinism};
 use clap::{CommandFactory, FromArgMatches};
 pub use selex_bench::workload::Cost;
 pub use selex_bench::{ClientTemplate, Generator, GeneratorFactory, StateParameters};

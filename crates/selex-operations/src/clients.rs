@@ -40,6 +40,8 @@ fn select_command(record: HistoryRecord) -> Option<(Sequence, AdminCommand)> {
     let has_effect = match **command {
         AdminCommand::UpdateClient { roles: None, weight: None, object_quota: None, .. } => false,
         AdminCommand::AddClient { .. }
+        | AdminCommand::AddOwner { .. }
+        | AdminCommand::ReinstateClient { .. }
         | AdminCommand::RevokeClient { .. }
         | AdminCommand::RekeyClient { .. }
         | AdminCommand::UpdateClient { .. }
@@ -81,7 +83,8 @@ impl RestoredClients {
             AdminCommand::RevokeClient { client } => {
                 self.records.get_mut(&client)?.is_revoked = true
             }
-            AdminCommand::RekeyClient { client, key } => {
+            AdminCommand::RekeyClient { client, key }
+            | AdminCommand::ReinstateClient { client, key } => {
                 let record = self.records.get_mut(&client)?;
                 record.profile.key = key;
                 record.is_revoked = false;

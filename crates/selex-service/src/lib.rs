@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod clients;
 mod growing_table;
 mod idempotency;
 mod inputs;
@@ -13,6 +14,7 @@ mod view;
 
 use std::sync::Arc;
 
+pub use clients::{FindClient, resolve_clients};
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, restrict_to_key_tables};
@@ -72,6 +74,20 @@ pub trait Service: Send + Sync + 'static {
         _revision: Revision,
     ) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Checks the clients that `payload` names, such as an owner, against the registry at the request's
+    /// position in the order. It is called if the plan has [`AccessMode::Create`]. An error is the request's
+    /// outcome, and it creates nothing. A returned payload, which has identifiers in place of names and
+    /// the same accesses, is executed instead. Like a plan, this is the same in every build, and must not
+    /// crash or hang.
+    fn resolve_clients(
+        &self,
+        _caller: Caller,
+        _payload: &[u8],
+        _find_client: FindClient,
+    ) -> Result<Option<Vec<u8>>, String> {
+        Ok(None)
     }
 
     /// Returns whether `error` from [`Self::execute`] says that an object is not `caller`'s to read.

@@ -184,6 +184,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(tag = "command", rename_all = "snake_case")]
 pub enum AdminCommand {
+    /// Refused while [`crate::Rules::has_unchecked_owners`] holds.
     AddClient {
         client: ClientId,
         profile: ClientProfile,
@@ -191,7 +192,7 @@ pub enum AdminCommand {
     RevokeClient {
         client: ClientId,
     },
-    /// Replaces a client's key, and lifts a revocation.
+    /// Replaces the key of a client that is not revoked. Before [`Revision::R4`] it lifted a revocation.
     RekeyClient {
         client: ClientId,
         key: PublicKey,
@@ -236,7 +237,33 @@ pub enum AdminCommand {
         member: Member,
         epoch: u64,
     },
+    /// Like [`Self::AddClient`], and the client gets any object that its identifier already owns.
+    AddOwner {
+        client: ClientId,
+        profile: ClientProfile,
+    },
+    /// Clears [`crate::Rules::has_unchecked_owners`]. The sender has found every object's owner in the
+    /// registry, at a checkpoint of [`Revision::R4`] or later.
+    ConfirmOwners,
+    /// Replaces a client's key, and lifts its revocation.
+    ReinstateClient {
+        client: ClientId,
+        key: PublicKey,
+    },
+    /// Like [`Self::ReplaceReplicaInEpoch`], or without `epoch` like [`Self::ForceReplaceReplica`]. The
+    /// sender knows that the key was never a member's, which the replicas cannot check if a release
+    /// before 0.4 has replaced one.
+    #[serde(rename = "replace_replica")]
+    ReplaceReplicaWithNewKey {
+        replica: ReplicaId,
+        member: Member,
+        epoch: Option<u64>,
+    },
 }
+
+/// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.
+pub const UNCHECKED_OWNERS_ERROR: &str =
+    "an unregistered identifier may own objects; use the command `client add`, which checks that";
 
 /// The authenticated sender of a request, as the service sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

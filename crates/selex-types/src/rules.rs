@@ -34,6 +34,9 @@ pub struct Rules {
     pub unindexed_key_expiry: Timestamp,
     /// Requests with an idempotency key that a client may send per retention and unit of its weight.
     pub key_quota_per_weight: u32,
+    /// An object's owner may be an unregistered identifier, which requests before [`Revision::R4`] could
+    /// name. Only the objects show it, so an administrator's command clears this.
+    pub has_unchecked_owners: bool,
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
@@ -130,6 +133,7 @@ impl Rules {
         legacy_key_expiry: Timestamp(0),
         unindexed_key_expiry: Timestamp(0),
         key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
+        has_unchecked_owners: false,
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
         max_standby_count: u8::MAX,
@@ -217,6 +221,9 @@ impl Rules {
             self.key_quota_per_weight.serialize(writer)?;
             self.unindexed_key_expiry.serialize(writer)?;
         }
+        if self.revision >= Revision::R4 {
+            self.has_unchecked_owners.serialize(writer)?;
+        }
         Ok(())
     }
 
@@ -248,6 +255,9 @@ impl Rules {
         if revision >= Revision::R3 {
             rules.key_quota_per_weight = u32::deserialize_reader(reader)?;
             rules.unindexed_key_expiry = Timestamp::deserialize_reader(reader)?;
+        }
+        if revision >= Revision::R4 {
+            rules.has_unchecked_owners = bool::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use selex_cli::Api;
 use selex_margin::{Operation, Reply, normalize_json_numbers};
-use selex_types::{ClientId, Failure};
+use selex_types::Failure;
 
 use crate::Margin;
 
@@ -56,12 +56,5 @@ impl Api for Margin {
 
     fn describe_failure(operation: &Operation, failure: &Failure) -> String {
         operation.describe_failure(failure)
-    }
-
-    fn resolve_client_names(
-        operation: &mut Operation,
-        find_client: &dyn Fn(&str) -> Result<Option<ClientId>, String>,
-    ) -> Result<(), String> {
-        operation.resolve_owner(find_client).map_err(|error| error.to_string())
     }
 }

@@ -61,7 +61,7 @@ pub enum OperationArguments {
     /// Create an empty portfolio
     OpenPortfolio {
         portfolio: Name,
-        /// The owner's name or client identifier [default: the caller]
+        /// A registered client's name or identifier, or id:N [default: the caller]
         #[arg(long)]
         owner: Option<Name>,
     },

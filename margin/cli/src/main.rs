@@ -14,8 +14,8 @@ mod sweep;
 use std::process::ExitCode;
 
 use selex_cli::connection::CheckpointArguments;
-use selex_cli::{Application, GeneratorFactory};
-use selex_margin::{MarginError, Operation, get_portfolio_object};
+use selex_cli::{Application, GeneratorFactory, ReadOwner};
+use selex_margin::{MarginError, Operation, Portfolio, get_portfolio_object};
 use selex_service::{ObjectId, ServiceFactory};
 
 const DEFAULT_CALLER: &str = "clearing-house-0";
@@ -41,6 +41,8 @@ impl Application for Margin {
     const SAMPLE_CALL: &str = "get_market";
     const OBJECT_NOUN: &str = "portfolio";
     const REQUIRED_OBJECTS: &[(ObjectId, &str)] = &[(selex_margin::MARKET_OBJECT, "market data")];
+    const READ_OWNER: Option<ReadOwner> =
+        Some(|id, object| Portfolio::read_owner(id, object).map_err(|error| error.to_string()));
 
     type CallArguments = call::OperationArguments;
     type Import = import::ImportArguments;

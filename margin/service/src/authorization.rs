@@ -3,7 +3,7 @@
 
 use selex_service::{Caller, ClientId, Revision};
 
-use crate::operation::convert_owner;
+use crate::owner::convert_owner;
 use crate::{
     MarginError, Operation, ROLE_CLEARING_HOUSE, ROLE_FIRM, ROLE_PRICES, ROLE_REDUCE_ONLY,
     ROLE_SUSPENDED, ROLE_TRADE_SOURCE,
@@ -25,7 +25,10 @@ pub(crate) fn check_roles(
         Operation::GetInstrument { .. } | Operation::GetMarket {} => return Ok(()),
         Operation::UpdatePrices { .. } => ("prices", ROLE_PRICES),
         Operation::AdjustCollateral { .. } if operation.is_deposit() => clearing_house,
-        Operation::OpenPortfolio { owner: Some(owner), .. } if convert_owner(owner)? != client => {
+        // A name is checked again once the order has resolved it.
+        Operation::OpenPortfolio { owner: Some(owner), .. }
+            if convert_owner(owner).is_ok_and(|owner| owner != client) =>
+        {
             clearing_house
         }
         Operation::BookTrade { confirm: true, .. } => clearing_house,

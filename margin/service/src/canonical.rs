@@ -4,6 +4,7 @@ use selex_service::{ClientId, Revision};
 
 use crate::decimal::MAX_SCALE;
 use crate::market::LINEAR_TYPES;
+use crate::owner::convert_owner;
 use crate::{Decimal, Name, Operation, get_portfolio_object};
 
 impl Operation {
@@ -24,6 +25,12 @@ impl Operation {
             }
             Self::ListInstrument { instrument_type, .. } => instrument_type.make_ascii_lowercase(),
             Self::GetGroupMargin { portfolios } => portfolios.sort(),
+            // The order leaves `id:N` as it is if N is not registered.
+            Self::OpenPortfolio { owner: Some(owner), .. } => {
+                if let Ok(client) = convert_owner(owner) {
+                    *owner = Name::Number(client.0.into());
+                }
+            }
             _ => {}
         }
         if revision < Revision::R3 {

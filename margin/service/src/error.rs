@@ -160,13 +160,8 @@ pub enum MarginError {
     PortfolioExists(Name),
     #[error("owner {0} is neither the name of a client that this program knows nor an identifier")]
     UnknownOwner(Name),
-    #[error(
-        "owner {number} is both an identifier and the name of client {client}; write \
-         id:{number} or id:{client}"
-    )]
-    AmbiguousOwner { number: u64, client: ClientId },
-    #[error("cannot read the key file with the owner's name: {0}; or write the owner as id:N")]
-    UnreadableOwner(String),
+    #[error("invalid owner: {0}")]
+    UnresolvedOwner(String),
     #[error(
         "the lots of portfolio {portfolio} take {record_count} records; the limit is \
          {MAX_IMPORTED_RECORD_COUNT}"

@@ -24,6 +24,7 @@ mod openapi;
 mod operation;
 mod optional_margin;
 mod order_table;
+mod owner;
 mod payload;
 mod plan;
 mod portfolio;

@@ -1,7 +1,7 @@
 //! What a client asks of the service.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{ClientId, Failure};
+use selex_types::Failure;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
@@ -64,7 +64,7 @@ pub enum Operation {
     /// Creates an empty portfolio.
     OpenPortfolio {
         portfolio: Name,
-        /// A client's name or identifier. Defaults to the caller.
+        /// A registered client's name or identifier, or `id:N`. Defaults to the caller.
         owner: Option<Name>,
     },
     /// Lists up to `limit` lots from index `offset`, oldest first, as far as they fit in one reply.
@@ -297,24 +297,6 @@ impl Operation {
         matches!(self, Self::AdjustCollateral { amount, .. } if amount.get_mantissa() > 0)
     }
 
-    /// Replaces the name of an owner with its identifier, since the service knows no client's name.
-    /// Refuses a number that is the name of a client with another identifier.
-    pub fn resolve_owner(
-        &mut self,
-        find_client: impl FnOnce(&str) -> Result<Option<ClientId>, String>,
-    ) -> Result<(), MarginError> {
-        let Self::OpenPortfolio { owner: Some(owner), .. } = self else { return Ok(()) };
-        match (&*owner, find_client(&owner.to_string()).map_err(MarginError::UnreadableOwner)?) {
-            (&Name::Number(number), Some(client)) if number != u64::from(client.0) => {
-                return Err(MarginError::AmbiguousOwner { number, client });
-            }
-            (Name::Number(_), _) => {}
-            (Name::Text(_), Some(client)) => *owner = Name::Number(client.0.into()),
-            (Name::Text(_), None) => return Err(MarginError::UnknownOwner(owner.clone())),
-        }
-        Ok(())
-    }
-
     /// Returns the message of `failure`, with a portfolio's name where the engine has its object.
     pub fn describe_failure(&self, failure: &Failure) -> String {
         let mut portfolios = self.list_portfolios().into_iter();
@@ -360,7 +342,6 @@ impl Operation {
             Self::GetPositions { limit, .. } => {
                 check_range("limit", *limit, 1..=MAX_LISTED_LOT_COUNT)
             }
-            Self::OpenPortfolio { owner: Some(owner), .. } => convert_owner(owner).map(|_| ()),
             Self::ListInstrument { instrument_type, .. } => check_instrument_type(instrument_type),
             Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
                 let band = price_band_bp.filter(|&band| band != 0);
@@ -368,13 +349,6 @@ impl Operation {
             }
             _ => Ok(()),
         }
-    }
-}
-
-pub(crate) fn convert_owner(owner: &Name) -> Result<ClientId, MarginError> {
-    match *owner {
-        Name::Number(number) if number <= u32::MAX.into() => Ok(ClientId(number as u32)),
-        _ => Err(MarginError::UnknownOwner(owner.clone())),
     }
 }
 

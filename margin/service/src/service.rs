@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use selex_service::{Caller, ClientId, Context, LogicVersion, ObjectView, Plan, Revision, Service};
+use selex_service::{
+    Caller, ClientId, Context, FindClient, LogicVersion, ObjectView, Plan, Revision, Service,
+};
 
 use crate::authorization::{check_roles, check_suspension};
 use crate::changes::describe_changes;
 use crate::execution::execute_operation;
 use crate::legacy::{self, is_legacy_payload};
+use crate::owner::{convert_owner, resolve_owner};
 use crate::plan::create_plan;
-use crate::{MAX_LOGIC_VERSION, MarginError, Operation, Reply, Settings};
+use crate::{MAX_LOGIC_VERSION, MarginError, Name, Operation, Reply, Settings};
 
 /// The [`selex_service::ServiceFactory`] of the margin service. `settings` are encoded [`Settings`].
 pub fn create_service(settings: &[u8]) -> Result<Arc<dyn Service>, String> {
@@ -53,6 +56,12 @@ impl Service for MarginService {
         let operation =
             Operation::decode_for_revision(payload, revision).map_err(|error| error.to_string())?;
         operation.validate().map_err(|error| error.to_string())?;
+        if let Operation::OpenPortfolio { owner: Some(owner), .. } = &operation
+            && revision < Revision::R4
+            && (matches!(owner, Name::Text(_)) || convert_owner(owner).is_err())
+        {
+            return Err(MarginError::UnknownOwner(owner.clone()).to_string());
+        }
         Ok(create_plan(&operation, &self.settings, payload, revision))
     }
 
@@ -91,6 +100,23 @@ impl Service for MarginService {
                 _ => Ok(()),
             });
         result.map_err(|error| error.to_string())
+    }
+
+    fn resolve_clients(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+        find_client: FindClient,
+    ) -> Result<Option<Vec<u8>>, String> {
+        // `authorize_creation` and `execute` refuse a payload of release 0.1.
+        let operation = Operation::decode(payload).ok().filter(|_| !is_legacy_payload(payload));
+        let Some(Operation::OpenPortfolio { portfolio, owner: Some(owner) }) = operation else {
+            return Ok(None);
+        };
+        let client =
+            resolve_owner(caller, &owner, find_client).map_err(|error| error.to_string())?;
+        let owner = Some(Name::Number(client.0.into()));
+        Ok(Some(Operation::OpenPortfolio { portfolio, owner }.encode().into()))
     }
 
     fn is_access_denial(&self, caller: Caller, error: &str) -> bool {

@@ -48,6 +48,10 @@ pub struct Arguments {
     /// Also while f other replicas are faulty, which stops the cluster until the new one is ready
     #[arg(long)]
     force: bool,
+    /// State that the key in the host list was never a member's. The cluster asks for this if a release
+    /// before 0.4 has replaced a replica
+    #[arg(long, requires = "hosts")]
+    confirm_new_key: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -65,8 +69,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let activation = wait_for_member(client, replica, &member);
             if tokio::time::timeout(status_timeout, activation).await.is_err() {
                 let epoch = check_other_replicas(client, &arguments, status_timeout).await?;
-                order_replacement(client, &identity, create_command(replica, &member, epoch), true)
-                    .await?;
+                order_replacement(
+                    client,
+                    &identity,
+                    create_command(&arguments, &member, epoch),
+                    true,
+                )
+                .await?;
             }
             member
         } else {
@@ -74,7 +83,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let membership = client.watch_membership().borrow().clone();
             let member =
                 create_output(&arguments, &ClusterConfig { membership, ..cluster.clone() })?;
-            order_replacement(client, &identity, create_command(replica, &member, epoch), false)
+            order_replacement(client, &identity, create_command(&arguments, &member, epoch), false)
                 .await?;
             member
         };
@@ -239,9 +248,19 @@ fn can_confirm_epoch(reported_epochs: &[u64], known_epoch: u64, max_fault_count:
     reported_epochs.len() > if is_disputed { 2 * max_fault_count } else { max_fault_count }
 }
 
-fn create_command(replica: ReplicaId, member: &Member, checked_epoch: Option<u64>) -> AdminCommand {
-    let member = member.clone();
+fn create_command(
+    arguments: &Arguments,
+    member: &Member,
+    checked_epoch: Option<u64>,
+) -> AdminCommand {
+    let (replica, member) = (arguments.replica, member.clone());
+    // The output has a private key only if this command has generated it.
+    let key_path =
+        ClusterDirectory::new(&arguments.output).get_key_path(ProcessId::coordinator(replica));
     match checked_epoch {
+        epoch if arguments.confirm_new_key || key_path.exists() => {
+            AdminCommand::ReplaceReplicaWithNewKey { replica, member, epoch }
+        }
         Some(epoch) => AdminCommand::ReplaceReplicaInEpoch { replica, member, epoch },
         None => AdminCommand::ForceReplaceReplica { replica, member },
     }

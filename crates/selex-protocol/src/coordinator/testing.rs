@@ -79,6 +79,7 @@ pub(super) fn create_planned_request(
         plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
         byte_count: 0,
         rejection: None,
+        resolved_payload: None,
         full_node: None,
         received_at: None,
         call_progress: Default::default(),

@@ -145,7 +145,9 @@ impl Oracle {
                 let Command::Admin(command) = command else { return false };
                 matches!(
                     **command,
-                    AdminCommand::RevokeClient { .. } | AdminCommand::RekeyClient { .. }
+                    AdminCommand::RevokeClient { .. }
+                        | AdminCommand::RekeyClient { .. }
+                        | AdminCommand::ReinstateClient { .. }
                 )
             })
     }

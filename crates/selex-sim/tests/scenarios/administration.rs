@@ -40,7 +40,10 @@ fn client_is_added_revoked_and_given_a_new_key() {
     run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RevokeClient { client }).unwrap();
     assert_unauthorized(&mut cluster, client);
     let key = new_key.public_key();
-    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RekeyClient { client, key }).unwrap();
+    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RekeyClient { client, key })
+        .unwrap_err();
+    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::ReinstateClient { client, key })
+        .unwrap();
     cluster.wait_for_checkpoint();
     cut_power(&mut cluster);
     cluster.wait_until_ready(cluster.get_replicas());

@@ -23,7 +23,10 @@ fn clients_are_added_revoked_and_rekeyed() {
     workspace.run_command("client revoke 5000");
     workspace.assert_error("call --key-file first.key get_margin 700", "unauthorized");
     let public_key = workspace.run_command("keygen second.key --client 5000");
-    workspace.run_command(&format!("client rekey 5000 --public-key {public_key}"));
+    let arguments = format!("client rekey 5000 --public-key {public_key}");
+    workspace.assert_error(&arguments, "add --reinstate");
+    workspace.assert_error("call --key-file second.key get_margin 700", "unauthorized");
+    workspace.run_command(&format!("{arguments} --reinstate"));
     workspace.call_operation("--key-file second.key get_margin 700");
     workspace.assert_error("call --key-file first.key get_margin 700", "unauthorized");
 }

@@ -228,11 +228,11 @@ fn state_that_a_new_book_may_not_have_is_exported_and_imported() {
     first.call_operation("update_prices 0=1000000000000");
     first.assert_error("call get_margin 1", "too large to margin");
     first.call_operation("settle_portfolio 2");
-    first.call_operation("open_portfolio 4 --owner 50");
+    first.call_operation("open_portfolio 4 --owner 5");
     let second = copy_through_export(&first);
     drop(cluster);
     let expected = read_csv_files(&first.get_path("output"));
-    for row in ["\n1,100,2500000,0,0,,,,,0,0\n", "\n2,100,999999989750000000400000,", "\n4,50,"] {
+    for row in ["\n1,100,2500000,0,0,,,,,0,0\n", "\n2,100,999999989750000000400000,", "\n4,5,"] {
         assert!(expected["portfolios.csv"].contains(row), "{}", expected["portfolios.csv"]);
     }
 
@@ -386,20 +386,14 @@ fn number_that_is_the_name_of_another_client_is_no_identifier() {
     let _cluster = workspace.start_cluster();
     // An archive starts at the current checkpoint, which must precede the requests.
     workspace.run_command("archive --output archive --until-sequence 0");
-    workspace.assert_error("call open_portfolio A --owner 101", "id:101 or id:1");
-    assert_eq!(workspace.call_operation("open_portfolio A --owner id:101")["owner"], 101);
-    assert_eq!(workspace.call_operation("open_portfolio B --owner 100")["owner"], 100);
+    workspace.call_operation("open_portfolio A --owner 101");
+    workspace.call_operation("open_portfolio B --owner 100");
 
     workspace.run_command("archive --output archive --until-sequence 2");
     let source = workspace.get_directory().path().display().to_string();
     let command = format!("history --archive archive --source-cluster {source} --client");
     workspace.assert_error(&format!("{command} 101"), "id:101 or id:1");
     assert_eq!(workspace.run_command(&format!("{command} id:101")), "");
-
-    workspace.assert_error("call open_portfolio C --owner client-777", "neither the name");
     fs::write(workspace.get_directory().get_client_key_path("101"), "damaged").unwrap();
-    workspace.assert_error("call open_portfolio C --owner 101", "cannot read the key file");
-    std::os::unix::fs::symlink("absent", workspace.get_directory().get_client_key_path("102"))
-        .unwrap();
-    workspace.assert_error("call open_portfolio C --owner 102", "cannot read the key file");
+    workspace.assert_error(&format!("{command} 101"), "101.key");
 }

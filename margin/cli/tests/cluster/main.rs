@@ -16,6 +16,7 @@ mod idempotency;
 mod import_export;
 mod lifecycle;
 mod lost_requests;
+mod owners;
 mod recovery;
 mod repetition;
 mod restore;

@@ -136,7 +136,11 @@ impl Import {
 
     /// Returns the rules of the new cluster, which keeps the logic version of an export.
     pub fn get_rules(&self) -> Rules {
-        Rules { logic_version: self.source.get_logic_version(), ..Rules::default() }
+        // An export of an earlier release may have such owners.
+        let has_unchecked_owners =
+            self.portfolios.iter().any(|portfolio| !self.clients.contains_key(&portfolio.owner));
+        let logic_version = self.source.get_logic_version();
+        Rules { logic_version, has_unchecked_owners, ..Rules::default() }
     }
 
     /// Counts the clients that have the role of a firm.

@@ -14,7 +14,7 @@ pub use settlement::{SettlementPreview, open_imported_settlement};
 
 use crate::authorization::may_access;
 use crate::cost::Filler;
-use crate::operation::convert_owner;
+use crate::owner::convert_owner;
 use crate::portfolio::{PortfolioView, Summary};
 use crate::reply::{ReplyDetail, may_state_names};
 use crate::risk::{Balance, Funds, Valuation};

@@ -226,6 +226,12 @@ impl Portfolio {
         encode_records(summary, records, max_record_count)
     }
 
+    /// Returns the owner of object `id`, which must not be empty.
+    pub fn read_owner(id: ObjectId, object: Object) -> Result<ClientId, MarginError> {
+        let object = ObjectView::new(Access { object: id, mode: AccessMode::Read }, object);
+        Ok(Summary::read(&object)?.summary.owner)
+    }
+
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
     /// `settled_profit` marks them at the prices that were in force when the rules changed.
     pub fn decode(id: ObjectId, object: &Object, market: &MarketView) -> Result<Self, MarginError> {

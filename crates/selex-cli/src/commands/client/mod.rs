@@ -1,12 +1,14 @@
 //! `selex client`: lists the client registry, and changes it through the order.
 
 mod list;
+mod owners;
 
 use std::path::PathBuf;
 
 use anyhow::Context;
-use selex_client::{CallError, Client, Identity};
+use selex_client::{Accepted, CallError};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
+use selex_operations::RemoteCluster;
 use selex_types::{AdminCommand, ClientId, PublicKey, SecretKey};
 
 use super::keygen::check_key_file_absent;
@@ -40,6 +42,9 @@ enum Change {
         key: NewKey,
         #[command(flatten)]
         profile: ProfileArguments,
+        /// Give the client whatever an earlier release created for its unregistered identifier
+        #[arg(long)]
+        adopt: bool,
     },
     /// Change a client's roles, weight or quota
     Update {
@@ -53,12 +58,15 @@ enum Change {
         #[command(flatten)]
         target: Target,
     },
-    /// Replace a client's key, and lift its revocation
+    /// Replace a client's key
     Rekey {
         #[command(flatten)]
         target: Target,
         #[command(flatten)]
         key: NewKey,
+        /// Also lift its revocation
+        #[arg(long)]
+        reinstate: bool,
     },
 }
 
@@ -142,13 +150,12 @@ impl ProfileArguments {
 
 impl NewKey {
     /// Submits the command for the new key. A generated key is saved first, because the command may
-    /// take effect even if this process does not learn it, and is deleted if it is rejected.
+    /// take effect even if this process does not learn it, and is deleted if it is rejected, or if
+    /// `submit` fails without having sent it.
     async fn submit_command(
         self,
-        client: &Client,
-        identity: &Identity,
         id: ClientId,
-        create_command: impl FnOnce(PublicKey) -> AdminCommand,
+        submit: impl AsyncFnOnce(PublicKey) -> anyhow::Result<Result<Accepted, CallError>>,
     ) -> anyhow::Result<()> {
         let key = match &self.new_key_file {
             Some(path) => {
@@ -158,11 +165,13 @@ impl NewKey {
             }
             None => self.public_key.context("--public-key or --new-key-file is required")?,
         };
-        let result = client.call_admin(identity, create_command(key)).await;
-        if let (Some(path), Err(CallError::Rejected(_))) = (&self.new_key_file, &result) {
+        let result = submit(key).await;
+        if let (Some(path), Err(_) | Ok(Err(CallError::Rejected(_)))) =
+            (&self.new_key_file, &result)
+        {
             std::fs::remove_file(path)?;
         }
-        let sequence = result.map_err(convert_admin_error)?.sequence;
+        let sequence = result?.map_err(convert_admin_error)?.sequence;
         println!("Client {id} has the key {key} from sequence {sequence} on.");
         Ok(())
     }
@@ -182,19 +191,42 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
     | Change::Rekey { target, .. }) = &change;
     let (id, directory) = (target.id, target.cluster.get_directory());
     let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
-    let client = &connection.client;
+    let (client, timeout) = (&connection.client, target.caller.get_timeout());
+    let administrator_key = target.caller.load_key(&connection.directory, ADMINISTRATOR_NAME)?.key;
     match change {
-        Change::Add { key, profile, .. } => {
+        Change::Add { key, profile, adopt, .. } => {
             let name = profile.client_name.as_deref();
             name.map_or(Ok(()), check_client_name).map_err(anyhow::Error::msg)?;
             let template = profile.create_template::<A>(id)?;
-            let create_command =
-                |key| AdminCommand::AddClient { client: id, profile: template.into_profile(key) };
-            key.submit_command(client, &identity, id, create_command).await
+            let submit = async |key| {
+                let profile = template.into_profile(key);
+                if !adopt {
+                    let command = AdminCommand::AddClient { client: id, profile: profile.clone() };
+                    let result = client.call_admin(&identity, command).await;
+                    let Some(sequence) = owners::find_refusal_sequence(&result) else {
+                        return Ok(result);
+                    };
+                    let cluster = RemoteCluster::connect(&connection.cluster, &administrator_key)
+                        .with_timeout(timeout);
+                    if owners::check_owners::<A>(&cluster, sequence, id).await? {
+                        client.call_admin(&identity, AdminCommand::ConfirmOwners).await?;
+                    }
+                }
+                Ok(client
+                    .call_admin(&identity, AdminCommand::AddOwner { client: id, profile })
+                    .await)
+            };
+            key.submit_command(id, submit).await
         }
-        Change::Rekey { key, .. } => {
-            let create_command = |key| AdminCommand::RekeyClient { client: id, key };
-            key.submit_command(client, &identity, id, create_command).await
+        Change::Rekey { key, reinstate, .. } => {
+            let create_command = |key| match reinstate {
+                true => AdminCommand::ReinstateClient { client: id, key },
+                false => AdminCommand::RekeyClient { client: id, key },
+            };
+            key.submit_command(id, async |key| {
+                Ok(client.call_admin(&identity, create_command(key)).await)
+            })
+            .await
         }
         Change::Update { update: UpdateArguments { roles, weight, object_quota }, .. } => {
             let roles = roles.as_deref().map(parse_roles::<A>).transpose()?;

@@ -25,6 +25,8 @@ pub(crate) struct PlannedRequest {
     pub plan: Plan,
     /// See [`selex_types::Task::rejection`]. Applying the request sets it, and shortens `plan`.
     pub rejection: Option<Box<Failure>>,
+    /// The result of [`Service::resolve_clients`]. Applying the request sets it.
+    pub resolved_payload: Option<bytes::Bytes>,
     /// See [`selex_types::HistoryRecord::full_node`]. Applying the request sets it.
     pub full_node: Option<ObjectId>,
     pub byte_count: usize,
@@ -44,6 +46,12 @@ pub(crate) struct Charge {
 }
 
 impl PlannedRequest {
+    /// Returns the payload that executors get, unless the request is not for the service.
+    pub fn get_executed_payload(&self) -> Option<&bytes::Bytes> {
+        let Command::Service(payload) = &self.request.body.command else { return None };
+        Some(self.resolved_payload.as_ref().unwrap_or(payload))
+    }
+
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
         let digest = request.compute_digest();
         let byte_count = get_encoded_length(&request);
@@ -85,6 +93,7 @@ impl PlannedRequest {
                 digest,
                 plan,
                 rejection: None,
+                resolved_payload: None,
                 full_node: None,
                 byte_count,
                 required_logic_version,

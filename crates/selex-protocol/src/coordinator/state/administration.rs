@@ -8,7 +8,7 @@ use selex_types::limits::{
 };
 use selex_types::{
     AdminCommand, ClientId, ClientProfile, ClientRecord, ControlState, Height, LogicVersion,
-    Member, PublicKey, ReplicaId, Revision,
+    Member, PublicKey, ReplicaId, Revision, UNCHECKED_OWNERS_ERROR,
 };
 
 use super::Registry;
@@ -28,7 +28,14 @@ pub fn apply_admin_command(
     let is_unversioned = control.rules.logic_version == LogicVersion::UNVERSIONED;
     let check_key = |key: PublicKey| if is_unversioned { Ok(()) } else { key.validate() };
     match *command {
-        AdminCommand::AddClient { client, ref profile } => {
+        AdminCommand::AddClient { client, .. }
+            if control.rules.has_unchecked_owners && registry.get(client).is_none() =>
+        {
+            return Err(UNCHECKED_OWNERS_ERROR.into());
+        }
+        AdminCommand::ConfirmOwners => control.rules.has_unchecked_owners = false,
+        AdminCommand::AddClient { client, ref profile }
+        | AdminCommand::AddOwner { client, ref profile } => {
             check_key(profile.key)?;
             add_client(registry, client, profile, control.rules.revision)?;
         }
@@ -38,7 +45,16 @@ pub fn apply_admin_command(
         AdminCommand::RevokeClient { client } => {
             require_client(registry, client)?.is_revoked = true
         }
-        AdminCommand::RekeyClient { client, key } => {
+        AdminCommand::RekeyClient { client, .. }
+            if control.rules.revision >= Revision::R4
+                && registry.get(client).is_some_and(|record| record.is_revoked) =>
+        {
+            return Err(format!(
+                "client {client} is revoked; to give it access again with the new key, add --reinstate"
+            ));
+        }
+        AdminCommand::RekeyClient { client, key }
+        | AdminCommand::ReinstateClient { client, key } => {
             check_key(key)?;
             let record = require_client(registry, client)?;
             record.profile.key = key;
@@ -51,13 +67,25 @@ pub fn apply_admin_command(
             profile.weight = weight.unwrap_or(profile.weight);
             profile.object_quota = object_quota.unwrap_or(profile.object_quota);
         }
+        AdminCommand::ReplaceReplica { ref member, .. }
+        | AdminCommand::ReplaceReplicaInEpoch { ref member, .. }
+        | AdminCommand::ForceReplaceReplica { ref member, .. }
+            if has_unknown_retired_keys(control) =>
+        {
+            return Err(format!(
+                "key {} may be a former member's, since a release before 0.4 replaced a replica without \
+                 recording its key; generate a new key, and add --confirm-new-key",
+                member.key
+            ));
+        }
         AdminCommand::ReplaceReplica { replica, ref member } => {
             if !is_unversioned {
                 check_fault_tolerance(control, replica)?;
             }
             schedule_replacement(control, height, replica, member)?;
         }
-        AdminCommand::ReplaceReplicaInEpoch { replica, ref member, epoch } => {
+        AdminCommand::ReplaceReplicaInEpoch { replica, ref member, epoch }
+        | AdminCommand::ReplaceReplicaWithNewKey { replica, ref member, epoch: Some(epoch) } => {
             let current = control.membership.epoch;
             if epoch != current {
                 return Err(format!(
@@ -67,7 +95,8 @@ pub fn apply_admin_command(
             check_fault_tolerance(control, replica)?;
             schedule_replacement(control, height, replica, member)?;
         }
-        AdminCommand::ForceReplaceReplica { replica, ref member } => {
+        AdminCommand::ForceReplaceReplica { replica, ref member }
+        | AdminCommand::ReplaceReplicaWithNewKey { replica, ref member, epoch: None } => {
             schedule_replacement(control, height, replica, member)?;
         }
         // The request tracker acts on it. No checkpoint covers it without the request's outcome.
@@ -129,6 +158,12 @@ fn check_weight(weight: u16) -> Result<(), String> {
         return Err(format!("weight {weight} is not from 1 to {MAX_CLIENT_WEIGHT}"));
     }
     Ok(())
+}
+
+/// Each epoch retires one key, which only [`Revision::R3`] and later record.
+fn has_unknown_retired_keys(control: &ControlState) -> bool {
+    control.rules.revision >= Revision::R4
+        && control.membership.epoch > control.retired_keys.len() as u64
 }
 
 /// A new member has no state, so it counts as faulty until it is repaired.

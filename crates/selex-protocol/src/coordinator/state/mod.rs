@@ -225,6 +225,7 @@ impl ReplicatedState {
             rules.unindexed_key_expiry = rules.compute_key_expiry();
             rules.legacy_key_expiry = rules.legacy_key_expiry.min(rules.unindexed_key_expiry);
         }
+        rules.has_unchecked_owners |= rules.revision < Revision::R4 && revision >= Revision::R4;
         rules.revision = revision;
     }
 
@@ -307,7 +308,7 @@ impl ReplicatedState {
         }
         if created_count > 0 {
             let revision = request.request.body.get_revision();
-            if let Command::Service(payload) = &request.request.body.command
+            if let Some(payload) = request.get_executed_payload()
                 && revision >= Revision::R3
             {
                 call_service(|| service.authorize_creation(caller, payload, revision))

@@ -1,6 +1,6 @@
 //! The registered clients.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ pub struct Registry {
     /// Records are copied on write, so a cut shares those that do not change after it.
     records: RandomHashMap<ClientId, Arc<ClientRecord>>,
     partitions: Vec<Partition>,
-    names: BTreeSet<String>,
+    /// `None` if several clients have the name, which an import and releases before 0.4 allow.
+    names: BTreeMap<String, Option<ClientId>>,
     /// Includes the revoked ones.
     administrators: Vec<ClientId>,
     administrator_keys: Vec<PublicKey>,
@@ -33,15 +34,17 @@ impl Registry {
             clients: table.keys().copied().collect(),
             has_changed: false,
         };
+        let mut names = BTreeMap::new();
+        for (&client, record) in tables.iter().flatten() {
+            insert_name(&mut names, client, record);
+        }
         let mut registry = Self {
             partitions: tables.iter().map(create_partition).collect(),
             administrators: (tables.iter().flatten())
                 .filter(|(_, record)| record.profile.is_administrator)
                 .map(|(&client, _)| client)
                 .collect(),
-            names: (tables.iter().flatten())
-                .map(|(_, record)| record.profile.name.clone())
-                .collect(),
+            names,
             records: tables.into_iter().flatten().collect(),
             administrator_keys: Vec::new(),
         };
@@ -62,7 +65,28 @@ impl Registry {
     }
 
     pub(super) fn has_name(&self, name: &str) -> bool {
-        self.names.contains(name)
+        self.names.contains_key(name)
+    }
+
+    /// Implements [`selex_service::FindClient`]. A number never selects a client by its name, so no later
+    /// registration makes a text select another client.
+    pub(super) fn find_client(&self, text: &str) -> Result<ClientId, String> {
+        // `007` is a name.
+        let id = text.parse().ok().filter(|id: &ClientId| id.to_string() == text);
+        let client = match (text.strip_prefix("id:"), self.names.get(text), id) {
+            (Some(id), ..) => id.parse().ok(),
+            (_, Some(None), _) => {
+                return Err(format!("several clients have the name {text}; write id:N"));
+            }
+            (_, Some(&Some(named)), Some(id)) if named != id => {
+                return Err(format!(
+                    "{text} is both an identifier and the name of client {named}; write id:{id} or id:{named}"
+                ));
+            }
+            (_, named, id) => named.copied().flatten().or(id),
+        };
+        (client.filter(|client| self.records.contains_key(client)))
+            .ok_or_else(|| format!("{text} is not a registered client; see `client list`"))
     }
 
     pub(super) fn get_mut(&mut self, client: ClientId) -> Option<&mut ClientRecord> {
@@ -116,7 +140,7 @@ impl Registry {
     /// Registers a client that is not yet registered.
     pub(super) fn insert(&mut self, client: ClientId, record: ClientRecord) {
         self.administrators.extend(record.profile.is_administrator.then_some(client));
-        self.names.insert(record.profile.name.clone());
+        insert_name(&mut self.names, client, &record);
         self.records.insert(client, Arc::new(record));
         let partition = &mut self.partitions[get_client_partition(client)];
         partition.clients.push(client);
@@ -135,4 +159,13 @@ impl Registry {
             .map(|record| record.profile.key)
             .collect();
     }
+}
+
+fn insert_name(
+    names: &mut BTreeMap<String, Option<ClientId>>,
+    client: ClientId,
+    record: &ClientRecord,
+) {
+    let entry = names.entry(record.profile.name.clone());
+    entry.and_modify(|named| *named = None).or_insert(Some(client));
 }

@@ -76,7 +76,8 @@ impl RecordReplayer {
                     idempotency_key: body.get_idempotency_key().map(|key| key.0),
                     ..Context::new(record.sequence, record.time, record.caller)
                 };
-                let (payload, inputs) = (payload.clone(), assignment.inputs.to_vec());
+                let payload = planned.get_executed_payload().unwrap_or(payload).clone();
+                let inputs = assignment.inputs.to_vec();
                 let PlannedRequest { plan, rejection, .. } = Arc::unwrap_or_clone(planned);
                 Ok(Some(ReplayTask { context, payload, plan, rejection, inputs }))
             }
@@ -132,5 +133,6 @@ fn is_replacement(command: &AdminCommand) -> bool {
         AdminCommand::ReplaceReplica { .. }
             | AdminCommand::ForceReplaceReplica { .. }
             | AdminCommand::ReplaceReplicaInEpoch { .. }
+            | AdminCommand::ReplaceReplicaWithNewKey { .. }
     )
 }

@@ -7,8 +7,10 @@
 
 use std::sync::Arc;
 
-use selex_service::{Service, find_last_node, resolve_tables, restrict_to_key_tables};
-use selex_types::{Caller, Failure, ObjectId, Revision, Rules, Snapshot};
+use selex_service::{
+    Service, find_last_node, resolve_clients, resolve_tables, restrict_to_key_tables,
+};
+use selex_types::{Caller, Command, Failure, ObjectId, Revision, Rules, Snapshot};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -92,7 +94,9 @@ impl ReplicatedState {
             true => self.registry.charge_keyed_request(caller.client, &self.control.rules),
             false => Ok(()),
         };
-        charge.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
+        // A rejection needs the resolved payload too, to recognize the repeat of a key.
+        let result = charge.and(self.resolve_clients(service, caller, request));
+        result.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
             |failure| {
                 let body = &request.request.body;
                 let key =
@@ -110,6 +114,25 @@ impl ReplicatedState {
                 self.assign_resolved_request(service, caller, request)
             },
         )
+    }
+
+    /// Sets [`PlannedRequest::resolved_payload`].
+    fn resolve_clients(
+        &self,
+        service: &dyn Service,
+        caller: Caller,
+        request: &mut Arc<PlannedRequest>,
+    ) -> Result<(), Failure> {
+        let body = &request.request.body;
+        let Command::Service(payload) = &body.command else { return Ok(()) };
+        let (revision, find_client) =
+            (body.get_revision(), |text: &str| self.registry.find_client(text));
+        if let Some(payload) =
+            resolve_clients(service, caller, payload, &request.plan, revision, &find_client)?
+        {
+            Arc::make_mut(request).resolved_payload = Some(payload.into());
+        }
+        Ok(())
     }
 
     /// Leaves `request` unchanged after a failure.

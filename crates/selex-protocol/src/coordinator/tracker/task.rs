@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_types::{Caller, Command, LogicVersion, Sequence, Task, TaskInput, TaskMode, Timestamp};
+use selex_types::{Caller, LogicVersion, Sequence, Task, TaskInput, TaskMode, Timestamp};
 
 use super::StoredRequest;
 use crate::coordinator::admission::PlannedRequest;
@@ -31,8 +31,13 @@ impl PartialEq for TaskDefinition {
         let (left, right) = (&self.request, &other.request);
         self.parameters == other.parameters
             && (Arc::ptr_eq(left, right)
-                || (&left.request.body, &left.plan, &left.rejection)
-                    == (&right.request.body, &right.plan, &right.rejection))
+                || (&left.request.body, &left.plan, &left.rejection, &left.resolved_payload)
+                    == (
+                        &right.request.body,
+                        &right.plan,
+                        &right.rejection,
+                        &right.resolved_payload,
+                    ))
     }
 }
 
@@ -42,7 +47,7 @@ impl TaskDefinition {
         let TaskParameters { sequence, time, running_time, caller, logic_version, ref inputs } =
             self.parameters;
         let body = &self.request.request.body;
-        let Command::Service(payload) = &body.command else { return None };
+        let payload = self.request.get_executed_payload()?;
         let create_input = |input: &Option<Sequence>| {
             input
                 .map_or(TaskInput::Absent, |version| TaskInput::Version { version, location: None })
@@ -77,7 +82,7 @@ impl StoredRequest {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{ClientId, Failure, ObjectId, RequestNumber};
+    use selex_types::{ClientId, Command, Failure, ObjectId, RequestNumber};
 
     use super::*;
     use crate::coordinator::testing::create_planned_request;
@@ -95,13 +100,14 @@ mod tests {
         };
         let original = TaskDefinition { request: request.clone().into(), parameters };
         assert!(original == TaskDefinition { request: request.into(), ..original.clone() });
-        let changes: [fn(&mut TaskParameters, &mut PlannedRequest); 8] = [
+        let changes: [fn(&mut TaskParameters, &mut PlannedRequest); 9] = [
             |parameters, _| parameters.time.0 += 1,
             |parameters, _| parameters.running_time.0 += 1,
             |parameters, _| parameters.caller.roles += 1,
             |parameters, _| parameters.logic_version.0 += 1,
             |parameters, _| parameters.inputs[0] = Some(Sequence(0)),
             |_, request| request.request.body.command = Command::Service("other".into()),
+            |_, request| request.resolved_payload = Some("other".into()),
             |_, request| request.plan.max_reply_bytes += 1,
             |_, request| request.rejection = Some(Failure::UnknownObject(ObjectId(7)).into()),
         ];

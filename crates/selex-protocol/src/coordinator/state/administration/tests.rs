@@ -145,13 +145,69 @@ fn key_of_a_former_member_is_refused_for_every_slot() {
 }
 
 #[test]
-#[should_panic(expected = "commands-9")]
 fn key_that_an_earlier_release_retired_is_refused() {
     let mut state = State::new();
     state.control.rules.revision = Revision::R2;
     state.replace_replica(1, create_member(9)).unwrap();
     state.control.rules.revision = Revision::CURRENT;
-    assert!(state.replace_replica(1, create_member(1)).is_err(), "commands-9");
+    let (replica, member) = (ReplicaId(1), create_member(1));
+    for command in [
+        AdminCommand::ReplaceReplica { replica, member: member.clone() },
+        AdminCommand::ReplaceReplicaInEpoch { replica, member: member.clone(), epoch: 1 },
+        AdminCommand::ForceReplaceReplica { replica, member },
+    ] {
+        state.assert_refused(command, "may be a former member's");
+    }
+    let replace = |seed, epoch| AdminCommand::ReplaceReplicaWithNewKey {
+        replica,
+        member: create_member(seed),
+        epoch,
+    };
+    state.assert_refused(replace(10, Some(0)), "checked in epoch 0");
+    assert_eq!(state.apply_command(ADMINISTRATOR, &replace(10, Some(1))), Ok(()));
+    state.activate_membership();
+    state.assert_refused(replace(9, None), "belongs to a former member");
+    assert!(state.replace_replica(1, create_member(1)).is_err());
+}
+
+#[test]
+fn rekey_lifts_a_revocation_only_under_a_released_revision() {
+    for (revision, is_revoked) in [(Revision::R3, false), (Revision::R4, true)] {
+        let (mut state, client, key) = (State::new(), ClientId(1), create_key(2));
+        state.control.rules.revision = revision;
+        let record = ClientRecord::new(create_profile(create_key(1), false, 1));
+        state.registry.insert(client, ClientRecord { is_revoked: true, ..record });
+        let result = state.apply_command(ADMINISTRATOR, &AdminCommand::RekeyClient { client, key });
+        assert_eq!(
+            [result.is_err(), state.registry.get(client).unwrap().is_revoked],
+            [is_revoked; 2]
+        );
+    }
+}
+
+#[test]
+fn upgraded_state_adds_no_client_until_its_owners_are_confirmed() {
+    let mut state = State::new();
+    state.control.rules.revision = Revision::R3;
+    let genesis = Snapshot::create_genesis(state.control, Sequence(0), [], []);
+    let mut replicated = ReplicatedState::decode(genesis.into()).unwrap();
+    replicated.upgrade_rules(Revision::R4);
+    let checkpoint = Snapshot::create_genesis(replicated.control, Sequence(0), [], []);
+    state.control = decode::<Manifest>(&encode(checkpoint.manifest())).unwrap().control;
+    let profile = ClientProfile { name: "new".into(), ..create_profile(create_key(1), false, 1) };
+    let command = AdminCommand::AddClient { client: ClientId(1), profile };
+    state.assert_refused(command.clone(), UNCHECKED_OWNERS_ERROR);
+    state.apply_command(ADMINISTRATOR, &AdminCommand::ConfirmOwners).unwrap();
+    assert_eq!(state.apply_command(ADMINISTRATOR, &command), Ok(()));
+}
+
+#[test]
+fn name_of_several_clients_selects_none() {
+    let mut state = State::new();
+    assert_eq!(state.registry.find_client("client"), Ok(ADMINISTRATOR));
+    state.registry.insert(ClientId(1), ClientRecord::new(create_profile(create_key(1), false, 1)));
+    assert!(state.registry.find_client("client").unwrap_err().contains("several clients"));
+    assert_eq!(state.registry.find_client("id:1"), Ok(ClientId(1)));
 }
 
 #[test]
@@ -170,7 +226,8 @@ fn replacement_that_was_checked_in_an_earlier_epoch_is_refused() {
         epoch,
     };
     let mut state = State::new();
-    state.control.membership.epoch = 1;
+    state.replace_replica(2, create_member(8)).unwrap();
+    state.control.replicas[2].demotion = None;
     state.assert_refused(replace(0), "checked in epoch 0");
     assert_eq!(state.apply_command(ADMINISTRATOR, &replace(1)), Ok(()));
 }

@@ -134,6 +134,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |
 | [constants-and-control-loops](constants-and-control-loops.md) | The counts of constants and control loops, and what was deleted |
+| [client-identities](client-identities.md) | Owners that the order resolves, and identifiers that already own a portfolio |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes after release 0.3 cost |
 
 ## Bugs

@@ -100,7 +100,7 @@ class UpdatePrices(Operation[replies.PricesReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class OpenPortfolio(Operation[replies.OpenReply]):
-    """Creates an empty portfolio. `owner` is a client identifier and defaults to the caller's."""
+    """Creates an empty portfolio. `owner` is a registered client, by default the caller."""
 
     portfolio: Name
     owner: Name | None = None

@@ -286,18 +286,17 @@ def test_traceback_of_a_cancelled_call_holds_no_request(cluster: Cluster) -> Non
             assert not any(isinstance(referent, selex._native.Request) for referent in referents)
 
 
-def test_local_failure_of_a_keyed_repeat_is_no_rejection(
+def test_owner_is_resolved_without_its_key_file(
     cluster: Cluster, client: selex.Client, tmp_path: Path
 ) -> None:
     operation = {"operation": "open_portfolio", "portfolio": "NAMED", "owner": "firm-100"}
-    client.call(operation, idempotency_key="open")
+    expected = client.call(operation, idempotency_key="open")
     shutil.copy(cluster.directory / "cluster.toml", tmp_path)
     for program in (None, SELEX):
         with selex.Client(tmp_path, cluster.get_key_path(), program=program) as other:
-            with pytest.raises(selex.ConfigurationError, match="firm-100"):
-                other.call(operation, idempotency_key="open")
-            with pytest.raises(selex.RejectedError, match="firm-100"):
-                other.call(operation)
+            assert other.call(operation, idempotency_key="open") == expected
+            with pytest.raises(selex.RejectedError, match="not a registered client"):
+                other.call({**operation, "portfolio": "UNOWNED", "owner": 5000})
 
 
 def test_outdated_notation_is_a_rejection_only_without_a_key(

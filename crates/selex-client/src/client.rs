@@ -190,6 +190,10 @@ impl Client {
                     .presign_attempt(time, sample.limit_lifetime(lifetime, time, waiter.ends_at));
             }
             match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
+                // It lasts until an administrator acts, so only a later call sends the successor.
+                Err(error @ CallError::OutcomeUnknown(Uncertainty::EarlierCallsUnresolved)) => {
+                    return Err(error);
+                }
                 Err(_) if request.get_successor().is_some() => queued_at = Instant::now(),
                 result => {
                     return result.map_err(|error| {

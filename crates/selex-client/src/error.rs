@@ -163,6 +163,9 @@ pub enum Uncertainty {
         /// The position of the key's first use.
         sequence: Sequence,
     },
+    /// See [`Failure::EarlierCallsUnresolved`].
+    #[error("{}", Failure::EarlierCallsUnresolved)]
+    EarlierCallsUnresolved,
     /// Resolve the request once that call has ended.
     #[error("this call did not get the request ordered, but a concurrent call sends it too")]
     ConcurrentCall,

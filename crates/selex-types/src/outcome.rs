@@ -65,6 +65,16 @@ pub enum Failure {
     /// changed no object of the service, but an earlier one with its idempotency key may have.
     #[error("the request was not executed, because an object that it needs is lost")]
     InputLost,
+    /// Not a rejection: the idempotency key was not found while
+    /// [`crate::Rules::has_unresolved_earlier_calls`] held. The key stays unused.
+    #[error(
+        "this request had no effect, but a release before 0.4 may have answered its idempotency key; new keys are accepted once an administrator has run `selex finish-upgrade`, or 24 hours after the upgrade"
+    )]
+    EarlierCallsUnresolved,
+    /// Not a rejection: the request would create an object, so it has only reserved its idempotency key
+    /// for its operation. A client sends the command again, and marks the key as reserved.
+    #[error("the idempotency key is reserved for the creation; send the request again")]
+    IdempotencyKeyReserved,
 }
 
 impl Failure {

@@ -259,6 +259,9 @@ pub enum AdminCommand {
         member: Member,
         epoch: Option<u64>,
     },
+    /// Ends [`crate::Rules::has_unresolved_earlier_calls`]. The sender declares that no caller will repeat
+    /// a keyed call of a release before 0.4 whose outcome it does not know.
+    ResolveEarlierCalls,
 }
 
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.

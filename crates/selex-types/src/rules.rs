@@ -32,6 +32,8 @@ pub struct Rules {
     /// The running time by which all idempotency keys from before [`Revision::R3`], which are in no
     /// key index, have expired.
     pub unindexed_key_expiry: Timestamp,
+    /// Whether [`crate::AdminCommand::ResolveEarlierCalls`] was ordered.
+    pub are_earlier_calls_resolved: bool,
     /// Requests with an idempotency key that a client may send per retention and unit of its weight.
     pub key_quota_per_weight: u32,
     /// An object's owner may be an unregistered identifier, which requests before [`Revision::R4`] could
@@ -132,6 +134,7 @@ impl Rules {
         running_time: Timestamp(0),
         legacy_key_expiry: Timestamp(0),
         unindexed_key_expiry: Timestamp(0),
+        are_earlier_calls_resolved: false,
         key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
         has_unchecked_owners: false,
         logic_version: LogicVersion::UNVERSIONED,
@@ -180,6 +183,17 @@ impl Rules {
         u64::from(self.key_quota_per_weight) * u64::from(client.profile.weight)
     }
 
+    /// Returns whether an idempotency key from before [`Revision::R3`] may still be retained.
+    pub fn has_unindexed_keys(&self) -> bool {
+        self.revision < Revision::R3 || self.running_time < self.unindexed_key_expiry
+    }
+
+    /// Returns whether a key that is not found may belong to a call of a release before 0.4. Those
+    /// stored keys under other texts, in other tables, at a gateway or not at all.
+    pub fn has_unresolved_earlier_calls(&self) -> bool {
+        self.has_unindexed_keys() && !self.are_earlier_calls_resolved
+    }
+
     /// Returns the running time by which every idempotency key that exists now has expired.
     pub fn compute_key_expiry(&self) -> Timestamp {
         // A table rounds an expiry up to the next minute.
@@ -223,6 +237,7 @@ impl Rules {
         }
         if self.revision >= Revision::R4 {
             self.has_unchecked_owners.serialize(writer)?;
+            self.are_earlier_calls_resolved.serialize(writer)?;
         }
         Ok(())
     }
@@ -258,6 +273,7 @@ impl Rules {
         }
         if revision >= Revision::R4 {
             rules.has_unchecked_owners = bool::deserialize_reader(reader)?;
+            rules.are_earlier_calls_resolved = bool::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

@@ -22,6 +22,8 @@ pub struct ReplicaStatus {
     pub logic_version: LogicVersion,
     /// The newest version that the coordinator's build implements.
     pub max_logic_version: LogicVersion,
+    /// See [`crate::Rules::has_unresolved_earlier_calls`].
+    pub has_unresolved_earlier_calls: bool,
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,

@@ -12,6 +12,7 @@ mod client;
 mod codec;
 mod dashboard;
 mod demo;
+mod finish_upgrade;
 mod gateway;
 mod history;
 mod init;
@@ -69,6 +70,11 @@ pub enum Command<A: Application> {
     Abort(abort::Arguments),
     /// Bring the data of stopped processes from an earlier release's formats to the current ones
     Migrate(migrate::Arguments),
+    /// Accept new idempotency keys after an upgrade from a release before 0.4
+    ///
+    /// This declares that no caller will repeat a call from before the upgrade whose outcome it does
+    /// not know. Such a repeat could apply a second time. Calls as `administrator` by default.
+    FinishUpgrade(finish_upgrade::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired
@@ -118,6 +124,7 @@ impl<A: Application> Command<A> {
             Self::Abort(arguments) => abort::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
             Self::Migrate(arguments) => migrate::run_command(arguments),
+            Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),

@@ -14,6 +14,7 @@
 //! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers, or move them if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `TableNodeFull` from f + 1 | number the command again, once the request is 1 s old |
+//! | `IdempotencyKeyReserved` from f + 1 | number the command again, and state the reservation |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //! | the last call of a keyed request ends without an outcome | retain the request for a repeat, unless 2f + 1 replicas refuse it |
 //!

@@ -96,12 +96,14 @@ impl TrackingHalf {
         let scrub = self.scrubs.get_status(&self.context);
         let recovery = self.get_recovery_status();
         let unrecovered = list_unrecovered_replicas(&self.context, recovery);
+        let rules = &self.context.state.control.rules;
         ReplicaStatus {
             replica: self.context.config.replica,
             started_at: self.context.started_at.block,
             epoch: self.context.config.membership.epoch,
-            logic_version: self.context.state.control.rules.logic_version,
+            logic_version: rules.logic_version,
             max_logic_version: self.context.find_common_logic_version(),
+            has_unresolved_earlier_calls: rules.has_unresolved_earlier_calls(),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),

@@ -110,6 +110,7 @@ pub fn apply_admin_command(
                 ));
             }
         }
+        AdminCommand::ResolveEarlierCalls => control.rules.are_earlier_calls_resolved = true,
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

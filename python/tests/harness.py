@@ -91,9 +91,11 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(directory: Path, replica_count: int) -> Iterator[Cluster]:
+def start_cluster(
+    directory: Path, replica_count: int, *init_arguments: object
+) -> Iterator[Cluster]:
     cluster = Cluster(directory / "cluster")
-    cluster.run_command("init", "--replicas", replica_count).check_returncode()
+    cluster.run_command("init", "--replicas", replica_count, *init_arguments).check_returncode()
     try:
         for index in range(replica_count):
             arguments = ["--replica", index, "--enable-fault-injection"]

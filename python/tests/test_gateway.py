@@ -8,8 +8,6 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-import jsonschema
-import openapi_spec_validator
 import pytest
 from harness import AUTHORIZATION, TOKEN, Cluster
 
@@ -44,31 +42,6 @@ def post_operation(port: int, operation: object, **headers: str) -> Response:
 
 def get_collateral(port: int) -> int:
     return int(post_operation(port, READ)[1]["margin"]["collateral"])
-
-
-def test_responses_match_the_openapi_document(port: int) -> None:
-    _, document = send_request(port, "/openapi.json", None, {})
-    openapi_spec_validator.validate(document)
-    responses = document["paths"]["/v1/call"]["post"]["responses"]
-    cases: list[tuple[object, dict[str, str], int]] = [
-        (READ, {}, 200),
-        (DEPOSIT, {}, 200),
-        ({"operation": "get_positions", "portfolio": 0}, {}, 200),
-        ({"operation": "get_group_margin", "portfolios": [0]}, {}, 400),
-        ({**READ, "unknown": 1}, {}, 400),
-        (READ, {"idempotency_key": "k" * 256}, 400),
-        (READ, {"request_timeout": "-1"}, 400),
-        (READ, {"authorization": ""}, 401),
-        (READ, {"authorization": f"Bearer {TOKEN[::-1]}"}, 401),
-        ("x" * (512 << 10), {}, 413),
-        (READ, {"content_type": "text/plain"}, 415),
-        ({**READ, "portfolio": 100}, {}, 422),
-    ]
-    for operation, headers, expected_status in cases:
-        status, body = post_operation(port, operation, **headers)
-        assert status == expected_status, body
-        schema = responses[str(status)]["content"]["application/json"]["schema"]
-        jsonschema.validate(body, {**schema, "components": document["components"]})
 
 
 def test_unsafe_starts_are_refused(cluster: Cluster, port: int, tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-//! The schemas of the types that have more than one JSON form.
+//! The schemas of the types that have more than one JSON form, or that no OpenAPI format fits.
 
 use utoipa::openapi::schema::{ObjectBuilder, SchemaType};
 use utoipa::openapi::{RefOr, Schema, Type};
@@ -29,3 +29,10 @@ impl PartialSchema for Decimal {
 }
 
 impl ToSchema for Decimal {}
+
+/// `int64` is signed, and code generators map an integer of another format to 32 bits. They map a number
+/// without a format to a type such as Java's `BigDecimal`.
+pub(crate) fn create_work_result_schema() -> RefOr<Schema> {
+    let description = "The result of the simulated CPU work: an unsigned integer of up to 64 bits.";
+    ObjectBuilder::new().schema_type(Type::Number).description(Some(description)).into()
+}

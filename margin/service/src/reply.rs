@@ -41,6 +41,7 @@ pub struct Reply {
     /// operations of a settlement, that at its start.
     pub price_version: u64,
     /// The result of the simulated CPU work, seeded by the request and the state that it read.
+    #[cfg_attr(feature = "openapi", schema(schema_with = crate::openapi::create_work_result_schema))]
     pub work_result: u64,
     /// The owner of each of [`Operation::list_portfolios`], who may follow its changes.
     #[serde(skip)]
@@ -83,6 +84,7 @@ pub enum ReplyBody {
     GetMargin {
         /// Its name, also if the request gave its object's number. Absent in replies of release 0.1.
         portfolio: Option<Name>,
+        #[cfg_attr(feature = "openapi", schema(format = Int64))]
         owner: Option<u32>,
         margin: Margin,
     },
@@ -118,9 +120,11 @@ pub enum ReplyBody {
         outside_band: Vec<Name>,
     },
     OpenPortfolio {
+        #[cfg_attr(feature = "openapi", schema(format = Int64))]
         owner: u32,
     },
     GetPositions {
+        #[cfg_attr(feature = "openapi", schema(format = Int64))]
         owner: u32,
         collateral: Decimal,
         lot_count: u32,

@@ -69,7 +69,7 @@ impl Gateway {
         )?;
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
-        let monitoring = Monitoring::new(client.clone());
+        let monitoring = Monitoring::new(client.clone(), identity.clone());
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
         let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };

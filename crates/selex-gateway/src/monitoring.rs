@@ -1,6 +1,6 @@
 //! The gateway's `/livez`, `/readyz` and `/metrics`.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
@@ -15,7 +15,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use selex_client::Client;
+use selex_client::{Client, Identity, KeyProbe};
 use tokio::sync::Mutex;
 
 use crate::socket::Caller;
@@ -24,10 +24,16 @@ use crate::socket::Caller;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// The error says why calls fail.
+type Readiness = Result<(), &'static str>;
+
 pub(crate) struct Monitoring {
     client: Client,
-    /// When the cluster was last asked, and whether it served.
-    readiness: Mutex<Option<(Instant, bool)>>,
+    identity: Identity,
+    /// It has connections of its own, which a gateway without probes never needs.
+    key_probe: OnceLock<KeyProbe>,
+    /// When the cluster was last asked, and the result.
+    readiness: Mutex<Option<(Instant, Readiness)>>,
     registry: Registry,
     responses: Family<[(&'static str, u16); 1], Counter>,
     durations: Histogram,
@@ -37,9 +43,11 @@ pub(crate) struct Monitoring {
 }
 
 impl Monitoring {
-    pub fn new(client: Client) -> Arc<Self> {
+    pub fn new(client: Client, identity: Identity) -> Arc<Self> {
         let mut monitoring = Self {
             client,
+            identity,
+            key_probe: OnceLock::new(),
             readiness: Mutex::default(),
             registry: Registry::with_prefix("selex_gateway"),
             responses: Family::default(),
@@ -66,29 +74,41 @@ impl Monitoring {
     /// Returns the routes of the probes, which reveal too little to need a token.
     pub fn create_probe_routes(self: &Arc<Self>) -> Router {
         let get_readiness =
-            async |State(monitoring): State<Arc<Self>>| match monitoring.check_cluster().await {
-                true => (StatusCode::OK, "ok\n"),
-                false => (
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    "the cluster is unreachable, or does not serve requests\n",
-                ),
+            async |State(monitoring): State<Arc<Self>>| match monitoring.check_readiness().await {
+                Ok(()) => (StatusCode::OK, "ok\n"),
+                Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
             };
         let router = Router::new().route("/livez", get(async || "ok\n"));
         router.route("/readyz", get(get_readiness)).with_state(self.clone())
     }
 
-    async fn check_cluster(&self) -> bool {
-        let mut readiness = self.readiness.lock().await;
-        if readiness.is_none_or(|(checked_at, _)| checked_at.elapsed() > STATUS_TIMEOUT) {
-            let status = self.client.get_cluster_status(STATUS_TIMEOUT).await;
-            *readiness = Some((Instant::now(), status.health.is_serving()));
+    async fn check_readiness(&self) -> Readiness {
+        let mut latest = self.readiness.lock().await;
+        if let Some((checked_at, readiness)) = *latest
+            && checked_at.elapsed() <= STATUS_TIMEOUT
+        {
+            return readiness;
         }
-        readiness.is_some_and(|(_, is_ready)| is_ready)
+        let key_probe =
+            self.key_probe.get_or_init(|| KeyProbe::connect(&self.client, &self.identity));
+        let (status, is_key_accepted) = tokio::join!(
+            self.client.get_cluster_status(STATUS_TIMEOUT),
+            key_probe.check_key(STATUS_TIMEOUT)
+        );
+        let readiness = match is_key_accepted {
+            Some(true) if status.health.is_serving() => Ok(()),
+            Some(false) => Err(
+                "the cluster refuses the gateway's key, which is revoked, replaced or not registered; check --key-file\n",
+            ),
+            _ => Err("the cluster is unreachable, or does not serve requests\n"),
+        };
+        *latest = Some((Instant::now(), readiness));
+        readiness
     }
 }
 
 pub(crate) async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Response {
-    monitoring.is_ready.set(monitoring.check_cluster().await.into());
+    monitoring.is_ready.set(monitoring.check_readiness().await.is_ok().into());
     let mut text = String::new();
     encode(&mut text, &monitoring.registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, OPENMETRICS_TYPE)], text).into_response()

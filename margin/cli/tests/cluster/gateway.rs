@@ -125,6 +125,28 @@ fn default_gateway_refuses_callers_without_its_generated_token() {
 }
 
 #[test]
+fn gateway_is_ready_only_while_the_cluster_accepts_its_key() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let key_path = "cluster/clients/new.key";
+    let public_key = workspace.run_command(&format!("keygen --client 900 {key_path}"));
+    let gateways = ["new", "firm-100", "firm-101"].map(|name| Gateway::start(&workspace, name, ""));
+    let wait_for_readiness = |expected: [bool; 3]| {
+        for (gateway, is_ready) in gateways.iter().zip(expected) {
+            let text = if is_ready { "ok" } else { "the cluster refuses the gateway's key" };
+            wait_until(text, || gateway.get_page("/readyz").1.starts_with(text));
+            let metric = format!("selex_gateway_ready {}", u8::from(is_ready));
+            wait_until(&metric, || gateway.get_page("/metrics").1.contains(&metric));
+        }
+    };
+    wait_for_readiness([false, true, true]);
+    workspace.run_command(&format!("client add 900 --public-key {public_key}"));
+    workspace.run_command("client revoke 100");
+    workspace.run_command("client rekey 101 --new-key-file other.key");
+    wait_for_readiness([true, false, false]);
+}
+
+#[test]
 fn paused_gateway_sends_nothing_for_a_caller_that_has_left_or_timed_out() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();

@@ -1,0 +1,51 @@
+//! Asks the replicas whether they accept a client's key, without ordering a request.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use selex_types::{ClientId, Query, Sequence};
+
+use crate::{Client, ClientOptions, Identity, QueryError};
+
+/// Connections that are authenticated with one client's key.
+pub struct KeyProbe {
+    connections: Client,
+    client: ClientId,
+}
+
+impl KeyProbe {
+    /// Starts to connect to the replicas of `client`. Must be called within a Tokio runtime.
+    pub fn connect(client: &Client, identity: &Identity) -> Self {
+        let membership = client.watch_membership().borrow().clone();
+        let options =
+            ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
+        let connections = Client::with_options(client.cluster_id(), membership, options);
+        Self { connections, client: identity.client_id() }
+    }
+
+    /// Returns whether the key is registered and not revoked, by the first f + 1 replicas that agree.
+    /// Returns `None` if too few have within `timeout`.
+    pub async fn check_key(&self, timeout: Duration) -> Option<bool> {
+        let quorums = self.connections.watch_membership().borrow().quorums();
+        // A replica checks the key before the position, and no change follows this one.
+        let (client, after) = (self.client, Sequence(u64::MAX));
+        let query = Query::Changes { client, after, is_cluster_known: true };
+        let mut responses: FuturesUnordered<_> = (quorums.all().iter())
+            .map(|replica| self.connections.query_replica(replica, query.clone(), timeout))
+            .collect();
+        let mut counts = [0, 0];
+        while let Some(response) = responses.next().await {
+            let is_accepted = match response {
+                Ok(_) => true,
+                Err(QueryError::Unauthorized { .. }) => false,
+                Err(_) => continue,
+            };
+            counts[usize::from(is_accepted)] += 1;
+            if counts.contains(&quorums.weak()) {
+                return Some(is_accepted);
+            }
+        }
+        None
+    }
+}

@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 import json
 import time
+import tomllib
 from contextlib import suppress
 
 import selex
@@ -23,7 +24,8 @@ class Monitors:
         self.cluster = cluster
         self.client = selex.AsyncClient(cluster.directory, cluster.get_key_path(FIRM))
         self.next_sequence = from_sequence
-        self.next_position = str(from_sequence)
+        cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["id"]
+        self.next_position = f"{from_sequence}@{cluster_id}"
         self.progress = asyncio.Condition()
         self.changes: list[Json] = []
         self.status_samples: list[StatusSample] = []

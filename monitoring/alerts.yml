@@ -70,9 +70,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The archiver's lag is a quarter of the history's retention."}
       - alert: SelexArchiveAtRisk
-        expr: quantile(0.5, max by (instance) (selex_archive_lag_percent{job="selex"})) >= 50 or quantile(0.5, max by (instance) (selex_history_refused_clients{job="selex"})) > 0
+        expr: quantile(0.5, max by (instance) (selex_archive_lag_percent{job="selex"})) >= 50 or quantile(0.5, max by (instance) (selex_history_refused_clients{job="selex"} + selex_history_full{job="selex"})) > 0
         labels: {severity: page}
-        annotations: {summary: "Start the archiver: the archive will have a gap, or clients that fill the history are refused."}
+        annotations: {summary: "Start the archiver: clients that fill the history are refused, or soon will be."}
+      - alert: SelexHistoryFillsSoon
+        expr: quantile(0.5, min by (instance) (selex_history_time_left_seconds{job="selex"} and selex_archiver_attached == 1)) < 3600 and count(selex_history_time_left_seconds{job="selex"}) > count(selex_archiver_attached{job="selex"}) / 3
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archiver is behind, and all clients will be refused within an hour."}
       - alert: SelexPricesStale
         expr: quantile(0.5, max by (instance) (selex_shared_data_age_seconds{job="selex", name="prices"})) > 300
         labels: {severity: warning}

@@ -151,7 +151,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The archiver's lag is a quarter of the history's retention."}
-  - name: archive near a gap
+  - name: archiver near the limit
     interval: 15s
     input_series:
       - {series: 'selex_archive_lag_percent{job="selex",instance="r0"}', values: 25x8 50x52}
@@ -165,7 +165,26 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Start the archiver: the archive will have a gap, or clients that fill the history are refused."}
+            exp_annotations: {summary: "Start the archiver: clients that fill the history are refused, or soon will be."}
+  - name: history that fills within an hour
+    interval: 15s
+    input_series:
+      - {series: 'selex_archiver_attached{job="selex",instance="r0"}', values: 1x60}
+      - {series: 'selex_archiver_attached{job="selex",instance="r1"}', values: 1x60}
+      - {series: 'selex_archiver_attached{job="selex",instance="r2"}', values: 1x60}
+      - {series: 'selex_archiver_attached{job="selex",instance="r3"}', values: 1x60}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r0"}', values: _x12 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r1"}', values: _x12 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r2"}', values: _x12 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r3"}', values: 0x60}
+    alert_rule_test:
+      - alertname: SelexHistoryFillsSoon
+        eval_time: 2m
+      - alertname: SelexHistoryFillsSoon
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The archiver is behind, and all clients will be refused within an hour."}
   - name: stale prices
     interval: 15s
     input_series:

@@ -51,6 +51,8 @@ pub(crate) struct Pending<S> {
     unsupported: ReplicaSet,
     /// Replicas that have refused it with [`Refusal::ArchiverBehind`].
     awaiting_archiver: ReplicaSet,
+    /// Replicas that have refused it with [`Refusal::HistoryShareExceeded`].
+    over_history_share: ReplicaSet,
     /// Replicas that were sent the request again since the last retry, after `UnknownRequest`.
     resubmitted: ReplicaSet,
     /// When the first poll after an answer left.
@@ -108,6 +110,7 @@ impl<S: ResultSender> Pending<S> {
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
             awaiting_archiver: ReplicaSet::EMPTY,
+            over_history_share: ReplicaSet::EMPTY,
             resubmitted: ReplicaSet::EMPTY,
             polled_at: None,
             last_polled_at: now,
@@ -237,6 +240,7 @@ impl<S: ResultSender> Pending<S> {
             Refusal::ReplyQuotaExceeded => drop(self.over_quota.insert(replica)),
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
             Refusal::ArchiverBehind => drop(self.awaiting_archiver.insert(replica)),
+            Refusal::HistoryShareExceeded => drop(self.over_history_share.insert(replica)),
             Refusal::NotReady => {}
         }
         if !matches!(reason, Refusal::UnknownRequest | Refusal::Unauthorized) {
@@ -277,9 +281,13 @@ impl<S: ResultSender> Pending<S> {
         if self.unsupported.len() >= quorums.weak() {
             "it needs a newer version of the service's logic than the one in force"
         } else if self.awaiting_archiver.len() >= quorums.weak() {
-            "the replicas refuse this client because its unarchived requests fill its share of the \
-             history; the cluster's operator must start `selex archive`, or else run \
-             `selex archive --detach` and raise the client's weight"
+            "the archiver is behind, and the replicas' history has no space for more unarchived \
+             requests of this client; the cluster's operator must start `selex archive`, or else run \
+             `selex archive --detach`"
+        } else if self.over_history_share.len() >= quorums.weak() {
+            "this client exceeds its share of the replicas' history, so its requests would displace \
+             those of others; send fewer, or have the cluster's operator raise the client's weight \
+             or start `selex archive`"
         } else if self.request.is_session_exhausted() {
             "the replies after a request that this program keeps have filled its reply quota"
         } else if self.link_probe.is_link_slow() {

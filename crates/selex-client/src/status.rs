@@ -3,6 +3,7 @@
 //! A claim about another replica counts when f + 1 reports make it. A figure for the cluster is the
 //! (f + 1)-th highest reported value, which some correct replica has reached.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -55,6 +56,12 @@ pub struct ClusterStatus {
     pub lost_object_count: Option<u64>,
     /// Clients whose requests are refused because they have used up their share of the history.
     pub over_share_client_count: Option<u32>,
+    /// Whether the replicas keep records for an archiver.
+    pub has_archiver: bool,
+    /// See [`selex_types::HistoryStatus::is_full`].
+    pub is_history_full: bool,
+    /// See [`selex_types::HistoryStatus::time_left_s`].
+    pub history_time_left_s: Option<u64>,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
     /// One per replica, in order.
@@ -202,9 +209,52 @@ impl ClusterStatus {
             lost_object_count: reports.count_lost_objects(),
             over_share_client_count: reports
                 .get_confirmed_value(|status| status.history.over_share_client_count),
+            has_archiver: reports.is_confirmed(|status| status.history.archived_sequence.is_some()),
+            is_history_full: reports.is_confirmed(|status| status.history.is_full),
+            history_time_left_s: reports
+                .get_confirmed_value(|status| status.history.time_left_s.map(Reverse))
+                .flatten()
+                .map(|time_s| time_s.0),
             events: reports.list_events(),
             replicas,
         }
+    }
+
+    /// Returns what the history's size limit causes now or soon, and the remedy.
+    fn describe_history(&self) -> Option<String> {
+        let client_count = self.over_share_client_count.unwrap_or(0);
+        let minutes = self.history_time_left_s.map(|time_s| time_s.div_ceil(60));
+        let refusal = (client_count > 0).then(|| {
+            format!(
+                "{client_count} clients exceed their shares of the history and are refused; the \
+                 replicas' logs name them."
+            )
+        });
+        if !self.has_archiver {
+            let remedy = "Raise a legitimate client's weight, or start `selex archive`.";
+            return refusal.map(|refusal| format!("{refusal} {remedy}")).or_else(|| {
+                // Once the history is full, its reach is a property of the cluster, and no news.
+                let minutes = minutes.filter(|minutes| (2..=60).contains(minutes))?;
+                Some(format!(
+                    "In about {minutes} min, the history starts to release records before their \
+                     retention ends. To keep them, start `selex archive`."
+                ))
+            });
+        }
+        let effect = if self.is_history_full {
+            "The history is full, so all requests but administrators' commands are refused.".into()
+        } else {
+            let forecast = minutes.map(|minutes| {
+                format!("At the recent rate, all clients are refused in about {minutes} min.")
+            });
+            refusal
+                .into_iter()
+                .chain(forecast)
+                .reduce(|first, second| format!("{first} {second}"))?
+        };
+        Some(format!(
+            "THE ARCHIVER IS BEHIND. {effect} Start `selex archive`, or run `selex archive --detach`."
+        ))
     }
 
     /// Returns the health and the remaining tolerance in one sentence.
@@ -225,14 +275,9 @@ impl ClusterStatus {
             }
             _ => faults,
         };
-        let faults = match self.over_share_client_count {
-            Some(count @ 1..) => format!(
-                "THE ARCHIVER IS BEHIND OR ABSENT, so {count} clients that fill the history are \
-                 refused, which the replicas' logs name. Start `selex archive`. To run without an \
-                 archiver, run `selex archive --detach`, and raise a legitimate client's weight. \
-                 {faults}"
-            ),
-            _ => faults,
+        let faults = match self.describe_history() {
+            Some(history) => format!("{history} {faults}"),
+            None => faults,
         };
         match self.health {
             Health::Serving => format!("Serving. {faults}"),

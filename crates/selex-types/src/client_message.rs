@@ -96,11 +96,13 @@ pub enum Refusal {
     Unauthorized,
     /// The request needs a logic version that is not in force, or sets one that the replica lacks.
     UnsupportedLogicVersion,
-    /// The client has used up its share of the records that no archiver has fetched.
+    /// The history has no space for more of the client's records until the archiver catches up.
     ArchiverBehind,
     /// Like `Overloaded`, but the limit does not concern the client's other requests: the request
     /// names a hot object or a table without space, or the service forbids it.
     Throttled,
+    /// No archiver is attached, and the client's records would displace those of others.
+    HistoryShareExceeded,
 }
 
 /// A question to one replica. Nothing is ordered, so the requester verifies or compares responses.

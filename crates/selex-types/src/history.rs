@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::SYNC_CHUNK_BYTES;
 use crate::{
-    Caller, Certificate, ClientId, DecodeError, Digest, HistoryRecord, Manifest, Membership,
-    Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
+    Caller, Certificate, ClientId, DecodeError, Digest, HistoryRecord, HistoryRefusals, Manifest,
+    Membership, Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
     append_encoded, decode, encode, extend_history_digest, get_encoded_length,
 };
 
@@ -334,8 +334,10 @@ pub struct HistoryInventory {
     pub archived_sequence: Option<Sequence>,
     /// The archiver has detached from it, as opposed to lacking records that it has released for space.
     pub has_seen_detachment: bool,
-    /// The client whose requests it refuses by its own count, although no archiver is attached.
-    pub dominant_client: Option<ClientId>,
+    /// Whose requests it refuses by its own count.
+    pub refusals: HistoryRefusals,
+    /// Unarchived records exceed its size limit, and are about to fill its disk.
+    pub is_overflowing: bool,
     /// It has lost none of its certificates since it last had all of them.
     pub has_kept_certificates: bool,
     /// See [`HistoryMetadata::origin_sequence`].
@@ -395,8 +397,13 @@ pub struct HistoryStatus {
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
     /// How much of the retention, in time or in size, the archiver's lag has used. Only the size
-    /// limit loses records.
+    /// limit refuses clients.
     pub archive_lag_percent: u8,
     /// Clients whose requests are refused because they have used up their share of the history.
     pub over_share_client_count: u32,
+    /// Records that the archiver lacks fill the history, so all clients are refused.
+    pub is_full: bool,
+    /// The time at the recent rate until that happens, if the archiver lags. Without an archiver, it is
+    /// the time until records are released before their retention ends, if that will happen.
+    pub time_left_s: Option<u64>,
 }

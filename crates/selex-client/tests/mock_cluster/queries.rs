@@ -119,10 +119,12 @@ fn health_names_an_archiver_that_a_weak_quorum_waits_for() {
     for (report_count, is_named) in [(1, false), (2, true)] {
         let mut statuses = vec![create_status(); 4];
         for status in &mut statuses[..report_count] {
-            status.history.over_share_client_count = 1;
+            status.history.archived_sequence = Some(Sequence(0));
+            (status.history.over_share_client_count, status.history.time_left_s) = (1, Some(600));
         }
         let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
         assert_eq!(status.describe_health().contains("ARCHIVER"), is_named);
+        assert_eq!(status.describe_health().contains("in about 10 min"), is_named);
     }
 }
 

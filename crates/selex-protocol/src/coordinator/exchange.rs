@@ -150,8 +150,7 @@ pub(crate) struct Conditions {
     pub checkpoint_backlog: f64,
     /// A stable checkpoint that the voters have too.
     pub common_checkpoint: Option<Arc<Snapshot>>,
-    /// Clients that have used up their share of the records that an archiver lacks.
-    pub over_share_clients: Vec<ClientId>,
+    pub history: super::history::HistoryLimits,
     /// No block has had this process's start nonce, so it would not know a new request as new.
     pub is_starting: bool,
     /// See [`super::Context::find_common_logic_version`].

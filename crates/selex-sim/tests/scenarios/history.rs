@@ -93,7 +93,9 @@ fn send_failing_command(
     let handle = cluster.submit_admin(sender, AdminCommand::AddClient { client: CLIENT, profile });
     cluster.run_for(timeout);
     let refusals = &cluster.get_submission(handle).refusals;
-    let is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::ArchiverBehind);
+    let is_refused = refusals.iter().any(|(_, reason)| {
+        matches!(reason, Refusal::ArchiverBehind | Refusal::HistoryShareExceeded)
+    });
     cluster.abandon_request(handle);
     is_refused
 }
@@ -192,6 +194,56 @@ fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
     assert!(!flood_history(&mut cluster, 8 * SECOND));
     let status = get_history_status(&cluster);
     assert!(status.first_sequence > Sequence(1) && status.byte_count <= MAX_BYTES, "{status:?}");
+}
+
+#[test]
+fn many_clients_are_stopped_before_they_displace_the_records_that_an_archiver_lacks() {
+    let history_retention = HistoryRetention { max_bytes: Some(300_000), ..Default::default() };
+    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    acknowledge_archive(&mut cluster, Some(Sequence(0)));
+    cluster.run_workload(12 * SECOND, 10);
+    let status = get_history_status(&cluster);
+    assert!(status.time_left_s.is_some_and(|time_s| (20..200).contains(&time_s)), "{status:?}");
+
+    cluster.run_workload(8 * SECOND, 400);
+    let status = get_history_status(&cluster);
+    assert_eq!((status.first_sequence, status.is_full), (Sequence(1), true), "{status:?}");
+    assert!(send_failing_command(&mut cluster, OTHER_CLIENT, 1, SECOND / 2));
+    assert!(!send_failing_command(&mut cluster, ADMINISTRATOR, 1, SECOND / 2));
+
+    restart_three_replicas_in_turn(&mut cluster, DataLoss::Wipe);
+    let restarted = get_history_status(&cluster);
+    assert_eq!((restarted.first_sequence, restarted.is_full), (Sequence(1), true));
+    assert!(restarted.byte_count < status.byte_count + 10_000, "{restarted:?}");
+
+    acknowledge_archive(&mut cluster, None);
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+}
+
+#[test]
+fn two_clients_cannot_displace_the_records_of_others_without_an_archiver() {
+    let history_retention = HistoryRetention { max_bytes: Some(8 << 20), ..Default::default() };
+    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    let reads = Operation::new(selex_types::AccessMode::Read, (0..32).map(ObjectId));
+    let operation = Operation { cost_us: 100, ..reads };
+    let end = cluster.now() + 14 * SECOND;
+    while cluster.now() < end {
+        let handles =
+            [CLIENT, ClientId(3)].map(|client| cluster.submit_operation(client, operation.clone()));
+        cluster.run_for(2 * MILLISECOND);
+        for handle in handles {
+            if !cluster.get_submission(handle).refusals.is_empty() {
+                cluster.abandon_request(handle);
+            }
+        }
+    }
+    let status = get_history_status(&cluster);
+    assert_eq!(
+        (status.first_sequence, status.over_share_client_count),
+        (Sequence(1), 2),
+        "{status:?}"
+    );
 }
 
 #[test]

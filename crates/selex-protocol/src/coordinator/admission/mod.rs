@@ -91,15 +91,16 @@ impl Admission {
         self.pool.len()
     }
 
-    /// Returns whether verified requests with a normal priority wait for capacity, or for an archiver.
+    /// Returns whether verified requests with a normal priority wait for capacity, or for space in the history.
     pub fn is_saturated(&self, context: &Context) -> bool {
-        self.pacing.is_saturated || !context.conditions.over_share_clients.is_empty()
+        self.pacing.is_saturated || !context.conditions.history.refused.is_empty()
     }
 
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
         self.costs.handle_tick(context, outbox);
         self.update_pacing(context, outbox);
         self.drop_expired_requests(context, outbox);
+        self.drop_requests_without_history_space(context, outbox);
         self.recent_reads.remove_old_reads(context.now);
         if self.pool.len() > 0 {
             outbox.notify_work();

@@ -9,6 +9,7 @@ use selex_types::{
 use super::cost::estimate_input_sizes;
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
+use super::shedding::find_history_refusal;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 use crate::coordinator::ConnectionId;
 use crate::coordinator::exchange::{OrderingEvent, Subscription};
@@ -193,6 +194,25 @@ impl Admission {
             .collect();
         for digest in digests {
             self.drop_request(outbox, digest, &Disposition::Refused(Refusal::Throttled));
+        }
+    }
+
+    /// Refuses the pooled requests that the history limits, before voters abstain from their blocks.
+    /// That includes proposed ones, whose block may never become final.
+    pub(super) fn drop_requests_without_history_space(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        if context.conditions.history.refused.is_empty() {
+            return;
+        }
+        let requests = self.pool.iter().map(|pooled| &pooled.request);
+        let refusals: Vec<_> = requests
+            .filter_map(|request| Some((request.digest, find_history_refusal(context, request)?)))
+            .collect();
+        for (digest, refusal) in refusals {
+            self.drop_request(outbox, digest, &Disposition::Refused(refusal));
         }
     }
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use selex_service::call_service;
 use selex_types::{
-    Caller, ClientId, ClientRecord, Command, RateLimiter, Refusal, RequestPriority, Signature,
+    Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimiter, Refusal,
+    RequestPriority, Signature,
 };
 
 use super::fairness::{Class, Demand};
@@ -28,7 +29,7 @@ const MAX_WAIT_SHARE: f64 = 0.5;
 const FORBIDDEN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 const FORBIDDEN_REQUEST_BURST: Duration = Duration::from_secs(2);
 
-/// An administrator that is over its share can still send commands of this size, to revoke a client.
+/// The history has space for an administrator's commands of this size, such as a revocation.
 const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 
 #[derive(Default)]
@@ -88,8 +89,8 @@ impl Admission {
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> Option<Refusal> {
-        if is_over_history_share(context, record, request) {
-            return Some(Refusal::ArchiverBehind);
+        if let Some(refusal) = find_history_refusal(context, request) {
+            return Some(refusal);
         }
         if self.backlog.tables.needs_checkpoint(context, &request.plan) {
             return Some(Refusal::Throttled);
@@ -139,16 +140,25 @@ impl Admission {
     }
 }
 
-/// Returns whether the client has used up its share of the records that an archiver lacks.
-fn is_over_history_share(
+/// Returns the refusal of a request whose record would displace others in the history.
+pub(super) fn find_history_refusal(context: &Context, request: &PlannedRequest) -> Option<Refusal> {
+    let limits = &context.conditions.history;
+    is_history_limited(context, &limits.refused, request).then_some(match limits.has_archiver {
+        true => Refusal::ArchiverBehind,
+        false => Refusal::HistoryShareExceeded,
+    })
+}
+
+/// Returns whether `refusals` apply to `request`.
+pub(super) fn is_history_limited(
     context: &Context,
-    record: &ClientRecord,
+    refusals: &HistoryRefusals,
     request: &PlannedRequest,
 ) -> bool {
     let body = &request.request.body;
-    context.conditions.over_share_clients.contains(&body.id.client)
+    refusals.contains(body.id.client)
         && (matches!(body.command, Command::Service(_))
-            || !record.profile.is_administrator
+            || !context.state.registry.get_administrator_keys().contains(&body.key)
             || request.byte_count > MAX_EXEMPT_COMMAND_BYTES)
 }
 

@@ -541,3 +541,25 @@ fn empty_block_of_an_earlier_release_keeps_the_rules_of_a_state_without_sessions
     fixture.context.state.begin_block(&block, planned.find_revision());
     assert_eq!(fixture.context.state.control.rules, expected);
 }
+
+#[test]
+fn request_that_the_history_limits_leaves_the_pool_and_gets_no_vote() {
+    let mut fixture = Fixture::new();
+    fixture.context.conditions.history.enforced.clients.insert(BUSY);
+    fixture.submit_writes(OTHER, [1]);
+    assert!(matches!(fixture.check_own_proposal(), BlockVerdict::Valid { .. }));
+
+    for is_full in [false, true] {
+        let mut fixture = Fixture::new();
+        let clients = (!is_full).then_some(BUSY).into_iter().collect();
+        let refusals = selex_types::HistoryRefusals { is_full, clients };
+        fixture.submit_writes(BUSY, [1]);
+        fixture.context.conditions.history.enforced = refusals.clone();
+        assert!(matches!(fixture.check_own_proposal(), BlockVerdict::Abstain));
+
+        fixture.context.conditions.history.refused = refusals;
+        fixture.advance_clock(MILLISECOND);
+        assert_eq!(fixture.admission.count_pooled_requests(), 0);
+        assert_eq!(fixture.submit_writes(OTHER, [2]), usize::from(!is_full));
+    }
+}

@@ -11,6 +11,7 @@ use selex_types::{AbortVote, Block, Command, Revision};
 use super::chains::Chains;
 use super::planning::{DecodedBlock, PlannedBlock};
 use super::requests::find_new_request_client;
+use super::shedding::is_history_limited;
 use super::{Admission, PlannedRequest, UnverifiedRequest};
 use crate::coordinator::BlockVerdict;
 use crate::coordinator::ordering::Context;
@@ -38,7 +39,11 @@ impl Admission {
             Ok(planned) => planned,
             Err(reason) => return BlockVerdict::Invalid(reason),
         };
-        if !planned.requests.iter().all(|request| context.is_logic_version_supported(request)) {
+        let is_acceptable = |request: &Arc<PlannedRequest>| {
+            context.is_logic_version_supported(request)
+                && !is_history_limited(context, &context.conditions.history.enforced, request)
+        };
+        if !planned.requests.iter().all(is_acceptable) {
             return BlockVerdict::Abstain;
         }
         self.follow_ancestors(context, ancestors);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selex_types::{ArchivedRange, HistoryItem, LocalTime, QueryResponse, Sequence};
 
-use super::{History, count_bytes};
+use super::History;
 use crate::coordinator::Requester;
 
 /// Acknowledgements that may wait for one write. A further one gets no response.
@@ -44,8 +44,12 @@ impl History {
 
     /// Returns whether this process has heard from an archiver, which has since detached.
     pub(super) fn has_seen_detachment(&self) -> bool {
-        self.has_archiver_reported
-            && self.index.get_archived_sequence().or(self.passed_archived_sequence).is_none()
+        self.has_archiver_reported && self.get_archiver_position().is_none()
+    }
+
+    /// Returns the archiver's last record, even if this replica has released later ones.
+    pub(super) fn get_archiver_position(&self) -> Option<Sequence> {
+        self.index.get_archived_sequence().or(self.passed_archived_sequence)
     }
 
     /// Answers with the archiver's position once it is synced. `None` means that the answer follows.
@@ -79,6 +83,10 @@ impl History {
             true => self.inventories.is_detachment_confirmed(sequence),
             false => self.inventories.is_archiver_detached(known),
         });
+        // Faulty replicas and those that missed a detachment must not undo it, which would stop all clients.
+        if self.has_seen_detachment() && !self.inventories.is_attachment_confirmed() {
+            return;
+        }
         if confirmed > known || is_detached {
             self.set_archived_sequence(confirmed);
         }
@@ -86,17 +94,11 @@ impl History {
 
     /// Returns the last record that may be released for its age.
     pub(super) fn get_last_expirable_sequence(&self) -> Sequence {
-        match self.index.get_archived_sequence().or(self.passed_archived_sequence) {
+        match self.get_archiver_position() {
             Some(archived) => archived,
             None if self.inventories.is_archiver_detached(None) => Sequence(u64::MAX),
             None => Sequence(0),
         }
-    }
-
-    pub(super) fn get_unarchived_bytes(&self) -> u64 {
-        let is_attached = self.index.get_archived_sequence().is_some();
-        let queued_bytes = if is_attached { count_bytes(&self.queued_chunks) } else { 0 };
-        self.index.get_unarchived_bytes() + queued_bytes as u64
     }
 
     pub(super) fn set_archived_sequence(&mut self, mut sequence: Option<Sequence>) {
@@ -105,8 +107,11 @@ impl History {
         self.passed_archived_sequence = sequence.take_if(|last| *last < released);
         let previous = self.index.get_archived_sequence();
         self.index.set_archived_sequence(sequence);
-        self.shares.update_shares(self.get_unarchived_bytes(), self.get_max_bytes());
+        if previous.is_some() != sequence.is_some() {
+            self.shares.clear_charges();
+        }
         if previous != sequence {
+            self.update_own_refusals(self.measure_space(0));
             self.next_write.items.retain(|item| !is_archive_mark(item));
             self.next_write.items.push(HistoryItem::Archived(sequence));
         }

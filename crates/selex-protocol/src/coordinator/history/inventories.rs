@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    ClientId, HistoryInventory, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence,
+    ChunkRange, HistoryInventory, HistoryRefusals, LocalTime, Quorums, ReplicaId, ReplicaSet,
+    Sequence,
 };
 
 use super::sources::RESPONSE_TIMEOUT;
@@ -63,9 +64,30 @@ impl PeerInventories {
         peers.len() >= self.quorums.strong()
     }
 
-    /// Returns a client that f + 1 peers limit by their own count.
-    pub fn find_dominant_client(&self) -> Option<ClientId> {
-        self.find_confirmed_value(|inventory| inventory.dominant_client)
+    /// Returns whether 2f + 1 peers know of an archiver.
+    pub fn is_attachment_confirmed(&self) -> bool {
+        self.find_peers(|peer| peer.archived_sequence.is_some()).len() >= self.quorums.strong()
+    }
+
+    /// Returns the refusals of f + 1 replicas, and those of 2f + 1. Unless this one `has_archiver`,
+    /// the refusals for an archiver's sake are outdated.
+    pub fn find_refusals(&self, own: &HistoryRefusals, has_archiver: bool) -> [HistoryRefusals; 2] {
+        let peers = self.inventories.values().map(|(_, inventory)| inventory);
+        let peers = peers.filter(|peer| has_archiver || peer.archived_sequence.is_none());
+        let reports = peers.map(|peer| &peer.refusals).chain([own]);
+        [self.quorums.weak(), self.quorums.strong()]
+            .map(|min_count| HistoryRefusals::find_common(reports.clone(), min_count))
+    }
+
+    /// Returns whether f + 1 peers have the records of `range`, and the space to keep them for an archiver.
+    pub fn is_kept_by_correct_peer(&self, range: ChunkRange) -> bool {
+        let peers = self.find_peers(|peer| {
+            peer.archived_sequence.is_some()
+                && !peer.is_overflowing
+                && peer.first <= range.base.sequence.next()
+                && range.end.sequence <= peer.last
+        });
+        peers.len() >= self.quorums.weak()
     }
 
     /// Returns the origin of the cluster's history, if f + 1 peers know it.

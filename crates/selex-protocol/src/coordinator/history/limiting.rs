@@ -1,31 +1,157 @@
 //! Decides whose requests are refused because their records would displace those of others.
+//!
+//! Each replica reports the refusals by its own count to its peers. Admission follows f + 1 reports,
+//! so that faulty replicas alone refuse no one, and a restarted one refuses the same clients. A voter
+//! follows 2f + 1 reports after a delay. By then a correct leader has f + 1 of them, so only a faulty
+//! leader's blocks lose votes.
 
-use selex_types::{ClientId, HistoryChunk, HistoryEntry, HistorySummary, Sequence, Snapshot};
+use std::time::Duration;
 
-use super::dominance::LatestCalls;
+use selex_types::{
+    ClientId, HistoryChunk, HistoryEntry, HistoryRefusals, HistorySummary, LocalTime, Sequence,
+    Snapshot, Timestamp,
+};
+
 use super::reading::{HistoryRead, Reader};
+use super::shares::HistorySpace;
 use super::{History, count_bytes};
 use crate::coordinator::{Action, Outbox};
 
 /// A read of skipped calls ends after this many bytes. One starts per tick at most.
 const CALL_READ_BYTES: u32 = 4 << 20;
+/// A voter enforces a refusal after one to two of these intervals.
+const ENFORCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The time constant of the write rate's moving average.
+const WRITE_RATE_WINDOW: Duration = Duration::from_secs(60);
+/// An archiver that lags by less is following.
+const MAX_NORMAL_ARCHIVE_LAG: Duration = Duration::from_secs(10);
+
+/// What the history demands of admission.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HistoryLimits {
+    pub has_archiver: bool,
+    /// These requests are neither pooled nor proposed.
+    pub refused: HistoryRefusals,
+    /// A block with one of these requests gets no vote.
+    pub enforced: HistoryRefusals,
+}
+
+#[derive(Default)]
+pub(super) struct Limiter {
+    /// By this replica's own count.
+    pub own_refusals: HistoryRefusals,
+    limits: HistoryLimits,
+    /// What 2f + 1 replicas have refused throughout the current interval.
+    candidates: HistoryRefusals,
+    next_interval_at: LocalTime,
+    /// The running time of the last counted checkpoint.
+    counted_at: Option<Timestamp>,
+    /// Two sums that decay alike, so that their ratio is the write rate.
+    recent_bytes: f64,
+    recent_s: f64,
+    is_reading_calls: bool,
+}
 
 impl History {
     /// Records an ordered request for the service.
     pub fn record_call(&mut self, client: ClientId, sequence: Sequence) {
-        self.dominance.record_call(client, sequence);
+        self.shares.record_call(client, sequence);
+    }
+
+    pub fn get_limits(&self) -> &HistoryLimits {
+        &self.limiter.limits
+    }
+
+    /// Counts `chunks`, which end at `snapshot` and are about to be appended, against their clients.
+    pub fn charge_chunks(&mut self, chunks: &[HistoryChunk], snapshot: &Snapshot) {
+        let (byte_count, time) = (count_bytes(chunks), snapshot.control().rules.running_time);
+        let space = self.measure_space(byte_count as u64);
+        let limiter = &mut self.limiter;
+        let elapsed = time.duration_since(limiter.counted_at.replace(time).unwrap_or(time));
+        let decay = (-elapsed.div_duration_f64(WRITE_RATE_WINDOW)).exp();
+        limiter.recent_bytes = limiter.recent_bytes * decay + byte_count as f64;
+        limiter.recent_s = limiter.recent_s * decay + elapsed.as_secs_f64();
+
+        if !limiter.limits.has_archiver {
+            for &client in limiter.limits.refused.clients.difference(&limiter.own_refusals.clients)
+            {
+                self.shares.adopt_client(client, space);
+            }
+        }
+        let get_weight =
+            |client| snapshot.decode_client(client).map_or(1, |record| record.profile.weight);
+        let records = chunks.iter().flat_map(HistoryChunk::iter_sizes);
+        self.shares.charge_records(records, elapsed, space, get_weight);
+        self.update_own_refusals(space);
+    }
+
+    /// Tells the peers at once if the refusals have changed.
+    pub(super) fn update_own_refusals(&mut self, space: HistorySpace) {
+        let refusals = self.shares.update_refusals(space);
+        if refusals != self.limiter.own_refusals {
+            self.limiter.own_refusals = refusals;
+            self.next_inventory_at = LocalTime::default();
+        }
+    }
+
+    pub(super) fn update_limits(&mut self, now: LocalTime) {
+        let is_new_interval = now >= self.limiter.next_interval_at;
+        if is_new_interval {
+            // The size limit follows the disk's free space, which only a write reports.
+            self.needs_free_bytes = !self.limiter.own_refusals.is_empty();
+            self.update_own_refusals(self.measure_space(0));
+        }
+        let has_archiver = self.get_archiver_position().is_some();
+        let [refused, confirmed] =
+            self.inventories.find_refusals(&self.limiter.own_refusals, has_archiver);
+        self.log_refusals(&refused, has_archiver);
+        let is_overflowing = self.is_overflowing();
+        let Limiter { limits, candidates, next_interval_at, .. } = &mut self.limiter;
+        *candidates = HistoryRefusals::find_common([&*candidates, &confirmed], 2);
+        limits.enforced = HistoryRefusals::find_common([&limits.enforced, &confirmed], 2);
+        if is_new_interval {
+            *next_interval_at = now + ENFORCEMENT_INTERVAL;
+            limits.enforced = std::mem::replace(candidates, confirmed);
+        }
+        // The replicas whose disks are at risk need not be 2f + 1.
+        limits.enforced.is_full |= is_overflowing;
+        (limits.has_archiver, limits.refused) = (has_archiver, refused);
+    }
+
+    /// Returns the time at the recent write rate until all clients are refused, if the archiver
+    /// lags by `archive_lag`, or else until records are released before their retention ends.
+    pub(super) fn forecast_time_left(&self, archive_lag: Option<Duration>) -> Option<Duration> {
+        let space = self.measure_space(0);
+        let rate = self.limiter.recent_bytes / self.limiter.recent_s.max(1.0);
+        let is_filling = match archive_lag {
+            _ if self.limiter.own_refusals.is_full => return Some(Duration::ZERO),
+            Some(lag) => lag > MAX_NORMAL_ARCHIVE_LAG,
+            None => rate * self.retention.max_age.as_secs_f64() > space.max_bytes as f64,
+        };
+        let time_left = Duration::try_from_secs_f64(space.get_remaining_bytes() as f64 / rate);
+        time_left.ok().filter(|_| is_filling)
+    }
+
+    /// Returns the history's use of its space once `added_bytes` are appended.
+    pub(super) fn measure_space(&self, added_bytes: u64) -> HistorySpace {
+        let unwritten_bytes =
+            self.writing_bytes + count_bytes(&self.queued_chunks) as u64 + added_bytes;
+        HistorySpace {
+            max_bytes: self.get_max_bytes(),
+            byte_count: self.index.get_byte_count() + unwritten_bytes,
+            unarchived_bytes: (self.index.get_archived_sequence())
+                .map(|_| self.index.get_unarchived_bytes() + unwritten_bytes),
+            released_sequence: self.index.get_released_sequence(),
+        }
     }
 
     /// Reads the latest records whose calls this process has not seen, if a refusal depends on them.
     pub(super) fn start_call_read(&mut self, outbox: &mut Outbox) {
-        if self.is_reading_calls
-            || self.index.get_archived_sequence().is_some()
-            || !(self.dominance)
-                .needs_unread_records(self.get_max_bytes(), self.index.get_released_sequence())
+        if self.limiter.is_reading_calls || !self.shares.needs_unread_records(self.measure_space(0))
         {
             return;
         }
-        let (last, mut byte_count) = (self.dominance.unread_sequence, 0);
+        let (last, mut byte_count) = (self.shares.unread_sequence, 0);
         let mut entries = Vec::new();
         for chunk in self.index.iter_chunks_back_from(last) {
             let summary = HistorySummary::Chunk(chunk.range);
@@ -36,58 +162,46 @@ impl History {
             }
         }
         if !entries.is_empty() {
-            self.is_reading_calls = true;
+            self.limiter.is_reading_calls = true;
             outbox
                 .push(Action::ReadHistory(HistoryRead { entries, reader: Reader::Calls { last } }));
         } else if self.is_complete() {
             // No replica has that record.
-            self.dominance.unread_sequence = self.index.find_chunk_end_before(last);
+            self.shares.unread_sequence = self.index.find_chunk_end_before(last);
         }
     }
 
-    /// Takes the latest `calls` among the records after `base` through `last`.
-    pub(super) fn finish_call_read(&mut self, base: Sequence, last: Sequence, calls: LatestCalls) {
-        self.is_reading_calls = false;
-        calls.iter_calls().for_each(|(client, sequence)| self.record_call(client, sequence));
+    /// Takes the `calls` among the records after `base` through `last`.
+    pub(super) fn finish_call_read(
+        &mut self,
+        base: Sequence,
+        last: Sequence,
+        calls: Vec<(ClientId, Sequence)>,
+    ) {
+        self.limiter.is_reading_calls = false;
+        calls.into_iter().for_each(|(client, sequence)| self.record_call(client, sequence));
         // A state sync may have skipped further records meanwhile.
-        if self.dominance.unread_sequence == last {
-            self.dominance.unread_sequence = base;
+        if self.shares.unread_sequence == last {
+            self.shares.unread_sequence = base;
         }
     }
 
-    /// Counts `chunks`, which end at `snapshot` and are about to be appended, against their clients.
-    pub fn charge_chunks(&mut self, chunks: &[HistoryChunk], snapshot: &Snapshot) {
-        let (max_bytes, time) = (self.get_max_bytes(), snapshot.control().rules.running_time);
-        let get_weight =
-            |client| snapshot.decode_client(client).map_or(1, |record| record.profile.weight);
-        if let Some(client) = self.inventories.find_dominant_client() {
-            self.dominance.adopt_client(client, max_bytes);
-        }
-        let records = chunks.iter().flat_map(HistoryChunk::iter_sizes);
-        self.dominance.add_records(records, time, max_bytes, get_weight);
-        let byte_count = self.index.get_byte_count()
-            + count_bytes(self.queued_chunks.iter().chain(chunks)) as u64;
-        let released = self.index.get_released_sequence();
-        let has_archiver = self.index.get_archived_sequence().is_some();
-        let client =
-            self.dominance.update_dominant_client(has_archiver, byte_count, max_bytes, released);
-        if std::mem::replace(&mut self.dominant_client, client) != client
-            && let Some(client) = client
-        {
-            tracing::warn!(
-                %client, byte_count, max_bytes,
-                "refusing a client's requests, since its records displace the others' history; \
-                 if its traffic is legitimate, raise its weight or start `selex archive`"
+    fn log_refusals(&self, refused: &HistoryRefusals, has_archiver: bool) {
+        let previous = &self.limiter.limits.refused;
+        let remedy = match has_archiver {
+            true => "start `selex archive`, or run `selex archive --detach`",
+            false => "if its traffic is legitimate, raise its weight or start `selex archive`",
+        };
+        if refused.is_full && !previous.is_full {
+            tracing::error!(
+                "refusing all clients, since unarchived records fill the history; {remedy}"
             );
         }
-    }
-
-    /// Lists the clients that have used up their share of the history.
-    pub fn list_over_share_clients(&self) -> Vec<ClientId> {
-        if self.index.get_archived_sequence().is_some() {
-            return self.shares.get_over_share_clients().to_vec();
+        for client in refused.clients.difference(&previous.clients) {
+            tracing::warn!(%client, "refusing a client that exceeds its share of the history; {remedy}");
         }
-        // A replica that has restarted or skipped records has not counted them.
-        Vec::from_iter(self.dominant_client.or_else(|| self.inventories.find_dominant_client()))
+        if refused.is_empty() && !previous.is_empty() {
+            tracing::info!("the history no longer limits any client");
+        }
     }
 }

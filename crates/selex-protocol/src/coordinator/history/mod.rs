@@ -11,7 +11,6 @@
 mod archiving;
 mod backfill;
 mod certificates;
-mod dominance;
 mod feed;
 mod index;
 mod inventories;
@@ -34,9 +33,9 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, ClientId, HistoryChunk, HistoryEntry, HistoryItem, HistoryMetadata,
-    HistoryPosition, HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime,
-    OutcomeFingerprint, Position, Sequence,
+    CheckpointHeader, HistoryChunk, HistoryEntry, HistoryItem, HistoryMetadata, HistoryPosition,
+    HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint,
+    Position, Sequence,
 };
 
 use super::{Action, CoordinatorConfig, Outbox};
@@ -44,11 +43,12 @@ use archiving::Confirmations;
 use backfill::Backfill;
 pub(super) use backfill::FetchedHistory;
 use certificates::CertificateFetcher;
-use dominance::DominanceTracker;
 use feed::ChangeFeed;
 pub(super) use feed::ChangeQuery;
 use index::HistoryIndex;
 use inventories::PeerInventories;
+pub(super) use limiting::HistoryLimits;
+use limiting::Limiter;
 pub use reading::{HistoryRead, HistoryReadOutput};
 use releasing::Releases;
 use replacing::CheckpointReplacer;
@@ -73,7 +73,7 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 /// How much history a replica keeps. Whichever limit is reached first applies, but records that an
-/// archiver lacks are released only for space.
+/// archiver lacks are kept beyond both.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryRetention {
     /// In running time, so that neither a stop nor a clock uses it up.
@@ -91,6 +91,8 @@ impl Default for HistoryRetention {
 pub(super) struct History {
     retention: HistoryRetention,
     free_bytes: u64,
+    /// The next write is due even if it is empty.
+    needs_free_bytes: bool,
     index: HistoryIndex,
     releases: Releases,
     certified: Option<Box<CheckpointHeader>>,
@@ -104,6 +106,8 @@ pub(super) struct History {
     is_writing: bool,
     /// The sequence number before the first own chunk of the running write.
     writing_base: Option<Sequence>,
+    /// The size of its own chunks.
+    writing_bytes: u64,
     bytes_since_checkpoint: usize,
 
     appended_sequence: Sequence,
@@ -134,10 +138,7 @@ pub(super) struct History {
     feed: ChangeFeed,
     next_tick_at: LocalTime,
     shares: ClientShares,
-    dominance: DominanceTracker,
-    is_reading_calls: bool,
-    /// The client that this replica's own count limits.
-    dominant_client: Option<ClientId>,
+    limiter: Limiter,
 }
 
 impl History {
@@ -164,6 +165,7 @@ impl History {
         Self {
             retention: config.history_retention,
             free_bytes,
+            needs_free_bytes: false,
             index,
             releases: Releases::default(),
             certified: None,
@@ -172,6 +174,7 @@ impl History {
             next_write: HistoryWrite::default(),
             is_writing: false,
             writing_base: None,
+            writing_bytes: 0,
             bytes_since_checkpoint: 0,
             appended_sequence: Sequence(0),
             skipped_sequence: Sequence(0),
@@ -194,19 +197,13 @@ impl History {
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
-            dominance: DominanceTracker::default(),
-            is_reading_calls: false,
-            dominant_client: None,
+            limiter: Limiter::default(),
         }
     }
 
     /// Writes the records up to a checkpoint that this replica has built.
     pub fn append_chunks(&mut self, outbox: &mut Outbox, chunks: Vec<HistoryChunk>) {
         self.bytes_since_checkpoint += count_bytes(&chunks);
-        if self.index.get_archived_sequence().is_some() {
-            let unarchived_bytes = self.get_unarchived_bytes() + count_bytes(&chunks) as u64;
-            self.shares.add_chunks(&chunks, unarchived_bytes, self.get_max_bytes());
-        }
         if let Some(last) = chunks.last() {
             self.appended_sequence = last.range.end.sequence;
         }
@@ -259,7 +256,7 @@ impl History {
         self.restart_sequence = sequence;
         if sequence > self.appended_sequence {
             self.skipped_sequence = sequence;
-            self.dominance.unread_sequence = sequence;
+            self.shares.unread_sequence = sequence;
         }
         self.next_write.fingerprints.retain(|fingerprint| fingerprint.sequence > sequence);
     }
@@ -278,11 +275,14 @@ impl History {
         self.start_write(outbox);
         self.read_retries.start_read(outbox, &mut self.index, now);
         self.start_call_read(outbox);
+        self.update_limits(now);
+        self.review_overflow(now);
         self.advance_refill(outbox, now);
     }
 
     pub fn handle_written(&mut self, outbox: &mut Outbox, written: HistoryWritten) {
         (self.is_writing, self.writing_base, self.free_bytes) = (false, None, written.free_bytes);
+        self.writing_bytes = 0;
         for (requester, response) in self.confirmations.after_running_write.drain(..) {
             outbox.respond_to_query(requester, response);
         }
@@ -338,8 +338,8 @@ impl History {
         let base = self.find_latest_range().map_or(Sequence(0), |(base, _)| base.sequence);
         let archived_sequence = self.index.get_archived_sequence();
         let max_bytes = self.get_max_bytes();
-        let age_ratio = archived_sequence
-            .map_or(0.0, |last| get_age(last).div_duration_f64(self.retention.max_age));
+        let archive_lag = archived_sequence.map(get_age);
+        let age_ratio = archive_lag.unwrap_or_default().div_duration_f64(self.retention.max_age);
         let size_ratio = self.index.get_unarchived_bytes() as f64 / max_bytes as f64;
         HistoryStatus {
             is_complete: self.is_complete(),
@@ -349,7 +349,9 @@ impl History {
             max_bytes,
             archived_sequence,
             archive_lag_percent: (100.0 * age_ratio.max(size_ratio)).min(100.0) as u8,
-            over_share_client_count: self.list_over_share_clients().len() as u32,
+            over_share_client_count: self.get_limits().refused.clients.len() as u32,
+            is_full: self.get_limits().refused.is_full,
+            time_left_s: self.forecast_time_left(archive_lag).map(|time| time.as_secs()),
         }
     }
 
@@ -383,12 +385,13 @@ impl History {
         }
         let mut write = std::mem::take(&mut self.next_write);
         self.writing_base = self.get_unsynced_base();
+        self.writing_bytes = count_bytes(&self.queued_chunks) as u64;
         write.items.extend(self.queued_chunks.drain(..).map(HistoryItem::Chunk));
         if self.writing_base.is_some() && self.index.has_archive_mark() {
             write.items.push(HistoryItem::Archived(self.index.get_archived_sequence()));
         }
         write.removed_segments = self.index.take_unused_segments();
-        if write.is_empty() {
+        if !std::mem::take(&mut self.needs_free_bytes) && write.is_empty() {
             return;
         }
         let segment_bytes = self.get_max_bytes() / SEGMENT_COUNT;

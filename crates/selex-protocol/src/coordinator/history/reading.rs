@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    ClusterId, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord,
-    Membership, PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId, Sequence, decode,
-    verify_trust,
+    ClientId, ClusterId, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation,
+    HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId,
+    Sequence, decode, verify_trust,
 };
 
 use super::certificates::FetchedCheckpoint;
-use super::dominance::LatestCalls;
 use super::feed::ChunkChanges;
 use crate::coordinator::Requester;
 
@@ -31,7 +30,7 @@ pub(super) enum Reader {
     Changes(Arc<dyn Service>),
     /// This replica, to find out whether an item is readable again.
     Retry(HistoryEntry),
-    /// This replica, to find the latest callers through `last`. The entries are newest first.
+    /// This replica, to find the callers through `last`. The entries are newest first.
     Calls { last: Sequence },
 }
 
@@ -43,7 +42,7 @@ pub(super) enum Response {
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Vec<ChunkChanges>),
     Retried { entry: HistoryEntry, is_lost: bool },
-    Calls { base: Sequence, last: Sequence, calls: LatestCalls },
+    Calls { base: Sequence, last: Sequence, calls: Vec<(ClientId, Sequence)> },
 }
 
 /// Work for a thread that may block on the history store.
@@ -122,7 +121,7 @@ impl HistoryRead {
             },
             Reader::Calls { last } => {
                 let base = chunks.last().map_or(last, |chunk| chunk.range.base.sequence);
-                Response::Calls { base, last, calls: find_latest_calls(&chunks) }
+                Response::Calls { base, last, calls: list_calls(&chunks) }
             }
             Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
@@ -136,14 +135,10 @@ impl HistoryRead {
     }
 }
 
-fn find_latest_calls(chunks: &[HistoryChunk]) -> LatestCalls {
-    let mut calls = LatestCalls::default();
-    for record in chunks.iter().flat_map(HistoryChunk::iter_records).flatten() {
-        if matches!(record.request.body.command, Command::Service(_)) {
-            calls.add_call(record.caller.client, record.sequence);
-        }
-    }
-    calls
+fn list_calls(chunks: &[HistoryChunk]) -> Vec<(ClientId, Sequence)> {
+    let records = chunks.iter().flat_map(HistoryChunk::iter_records).flatten();
+    let calls = records.filter(|record| matches!(record.request.body.command, Command::Service(_)));
+    calls.map(|record| (record.caller.client, record.sequence)).collect()
 }
 
 fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> Vec<Receipt> {

@@ -112,7 +112,8 @@ impl History {
                     .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
                 has_seen_detachment: self.has_seen_detachment(),
-                dominant_client: self.dominant_client,
+                refusals: self.limiter.own_refusals.clone(),
+                is_overflowing: self.is_overflowing(),
                 has_kept_certificates: self.has_kept_certificates(),
                 origin_sequence: self.metadata.origin_sequence,
             };

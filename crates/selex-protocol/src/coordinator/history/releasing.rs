@@ -1,9 +1,19 @@
 //! Releases the oldest records for their age or for space, and takes back a release for space.
+//!
+//! Records that an archiver lacks are kept beyond the size limit. Only a replica whose disk is about
+//! to fill, while the others go on ordering, releases its copy, and only if a correct peer keeps one.
 
-use selex_types::{ChunkRange, Sequence};
+use std::time::Duration;
+
+use selex_types::{ChunkRange, LocalTime, Sequence};
 
 use super::History;
+use super::sources::RESPONSE_TIMEOUT;
 
+/// A disk is about to fill if its free space is less than one part in this many of the history.
+const OVERFLOW_DIVISOR: u64 = 4;
+/// Replicas that share a disk overflow at once. After this time, their earlier inventories have expired.
+const OVERFLOW_TIMEOUT: Duration = RESPONSE_TIMEOUT.saturating_mul(2);
 /// Records are fetched again once one part in this many of the size limit is unused. The limit
 /// follows the disk's free space, whose small changes must not start a refill each.
 const REFILL_SPACE_DIVISOR: u64 = 32;
@@ -14,6 +24,8 @@ pub(super) struct Releases {
     expired_sequence: Sequence,
     /// The size of the last released chunk, if only the size limit has released it.
     evicted_bytes: Option<u64>,
+    overflow_started_at: Option<LocalTime>,
+    has_lasting_overflow: bool,
 }
 
 impl History {
@@ -28,21 +40,43 @@ impl History {
         };
         loop {
             let is_too_large = self.index.get_byte_count() > max_bytes;
+            let archived = self.index.get_archived_sequence();
+            let may_release_copy = self.releases.has_lasting_overflow && self.is_overflowing();
+            let is_evictable = |range: ChunkRange| {
+                archived.is_none_or(|last| range.end.sequence <= last)
+                    || (may_release_copy && self.inventories.is_kept_by_correct_peer(range))
+            };
             let released = self.index.release_oldest_chunk(|range| {
-                range.end.sequence <= position.sequence && (is_too_large || is_expired(range))
+                range.end.sequence <= position.sequence
+                    && ((is_too_large && is_evictable(range)) || is_expired(range))
             });
             let Some(chunk) = released else { break };
             if is_expired(chunk.range) {
-                self.releases =
-                    Releases { expired_sequence: chunk.range.end.sequence, evicted_bytes: None };
+                self.releases.expired_sequence = chunk.range.end.sequence;
+                self.releases.evicted_bytes = None;
             } else {
                 self.releases.evicted_bytes = Some(chunk.location.byte_count.into());
             }
         }
         let released = self.index.get_released_sequence();
         if let Some(archived) = self.index.get_archived_sequence().filter(|&last| last < released) {
-            tracing::error!(%archived, %released, "released records that no archiver has fetched");
+            tracing::error!(%archived, %released, "the disk is nearly full; released unarchived records that peers keep");
             self.set_archived_sequence(Some(archived));
+        }
+    }
+
+    /// Returns whether the history exceeds its limit, and unarchived records are about to fill the disk.
+    pub(super) fn is_overflowing(&self) -> bool {
+        self.index.get_byte_count() > self.get_max_bytes()
+            && self.free_bytes < self.index.get_unarchived_bytes() / OVERFLOW_DIVISOR
+    }
+
+    pub(super) fn review_overflow(&mut self, now: LocalTime) {
+        let started_at = self.releases.overflow_started_at.unwrap_or(now);
+        self.releases.overflow_started_at = self.is_overflowing().then_some(started_at);
+        self.releases.has_lasting_overflow = now >= started_at + OVERFLOW_TIMEOUT;
+        if self.releases.has_lasting_overflow {
+            self.release_expired_chunks();
         }
     }
 

@@ -73,7 +73,7 @@ impl TrackingHalf {
             quorum_delay: context.quorum_delay,
             checkpoint_backlog: context.checkpoint_backlog,
             common_checkpoint: self.common_checkpoint.get_snapshot(),
-            over_share_clients: self.history.list_over_share_clients(),
+            history: self.history.get_limits().clone(),
             is_starting: !self.tracker.is_start_ordered(),
             common_logic_version: context.find_common_logic_version(),
             certified_count: outbox.counters.certified_request_count,

@@ -45,6 +45,7 @@ pub struct Fixture {
     pub stored_items: BTreeMap<HistoryLocation, HistoryItem>,
     pub removed_segments: Vec<u32>,
     pub unreadable_segments: Vec<u32>,
+    pub free_bytes: u64,
     query_response: Option<QueryResponse>,
     config: CoordinatorConfig,
     epoch: u64,
@@ -77,7 +78,8 @@ impl Fixture {
             epochs: (1..=epoch).collect(),
             archived_sequence: None,
             has_seen_detachment: false,
-            dominant_client: None,
+            refusals: HistoryRefusals::default(),
+            is_overflowing: false,
             has_kept_certificates: true,
             origin_sequence: None,
         };
@@ -95,6 +97,7 @@ impl Fixture {
             stored_items: BTreeMap::new(),
             removed_segments: Vec::new(),
             unreadable_segments: Vec::new(),
+            free_bytes: 1 << 40,
             query_response: None,
             config: context.config,
             epoch,
@@ -232,7 +235,7 @@ impl Fixture {
                 });
                 history.handle_written(
                     outbox,
-                    HistoryWritten { entries: entries.collect(), free_bytes: 1 << 40 },
+                    HistoryWritten { entries: entries.collect(), free_bytes: self.free_bytes },
                 );
             }
             Action::ReadHistory(read) => {

@@ -1,4 +1,5 @@
 mod fixture;
+mod limiting;
 mod refilling;
 mod retention;
 

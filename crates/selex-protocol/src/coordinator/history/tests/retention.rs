@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use selex_types::{ArchivedRange, ClientId, HistoryItem, HistoryPosition, QueryResponse, Sequence};
+use selex_types::{ArchivedRange, HistoryItem, HistoryPosition, QueryResponse, Sequence};
 
 use super::ORIGIN;
 use super::fixture::{Behavior, Fixture, SECOND};
@@ -27,6 +27,15 @@ fn report_archiver(fixture: &mut Fixture, sequences: &[u64]) -> Option<u64> {
     fixture.history.get_status().archived_sequence.map(|sequence| sequence.0)
 }
 
+/// Fills the disk until the replica has released unarchived records, which its peers keep.
+fn overflow_disk(fixture: &mut Fixture, max_bytes: u64) {
+    let archived = fixture.history.get_status().archived_sequence.unwrap().0;
+    (fixture.history.retention.max_bytes, fixture.free_bytes) = (Some(max_bytes), 0);
+    report_archiver(fixture, &[archived; 9]);
+    fixture.run_for(10 * SECOND);
+    fixture.free_bytes = 1 << 40;
+}
+
 #[test]
 fn records_expire_by_running_time_and_epoch_certificates_never() {
     let mut fixture = create_complete_fixture();
@@ -38,7 +47,7 @@ fn records_expire_by_running_time_and_epoch_certificates_never() {
 }
 
 #[test]
-fn unarchived_records_are_released_only_for_space() {
+fn unarchived_records_are_released_neither_for_their_age_nor_for_the_size_limit() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 25)));
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
@@ -46,7 +55,7 @@ fn unarchived_records_are_released_only_for_space() {
 
     fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count - 1);
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
-    assert_eq!(fixture.get_first_sequence(), 31);
+    assert_eq!(fixture.get_first_sequence(), 21);
 }
 
 #[test]
@@ -102,8 +111,8 @@ fn missed_detachment_is_adopted_after_the_peers_have_released_the_records() {
 fn release_for_space_is_not_reported_as_a_detachment() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 5)));
-    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count / 2);
-    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    let chunk_bytes = fixture.chunks[0].records.len() as u64;
+    overflow_disk(&mut fixture, 2 * chunk_bytes);
     assert_eq!(fixture.history.get_status().archived_sequence, None);
     assert!(!fixture.history.has_seen_detachment());
     fixture.history.acknowledge_archive(None);
@@ -117,10 +126,9 @@ fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
     let byte_count = fixture.history.get_status().byte_count;
     let chunk_bytes = fixture.chunks[0].records.len() as u64;
-    fixture.history.retention.max_bytes = Some(byte_count - 2 * chunk_bytes);
-    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    overflow_disk(&mut fixture, byte_count - 2 * chunk_bytes);
     let fetched_bytes = fixture.outbox.counters.fetched_history_bytes;
-    assert_eq!((report_archiver(&mut fixture, &[]), fixture.get_first_sequence()), (None, 31));
+    assert_eq!((report_archiver(&mut fixture, &[15; 9]), fixture.get_first_sequence()), (None, 31));
     assert_eq!(fixture.outbox.counters.fetched_history_bytes, fetched_bytes);
 
     fixture.history.retention.max_bytes = None;
@@ -129,7 +137,10 @@ fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     assert!(!fixture.history.is_complete());
     fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
     fixture.run_until_complete();
-    assert_eq!((report_archiver(&mut fixture, &[]), fixture.get_first_sequence()), (Some(15), 11));
+    assert_eq!(
+        (report_archiver(&mut fixture, &[15; 9]), fixture.get_first_sequence()),
+        (Some(15), 11)
+    );
 }
 
 #[test]
@@ -156,18 +167,6 @@ fn archiver_position_is_confirmed_only_once_it_is_written() {
         let expected = range.map(|range| range.last);
         assert_eq!(fixture.run_until_response(), QueryResponse::ArchiveAcknowledged(expected));
         assert_eq!(fixture.stored_items.values().last(), Some(&HistoryItem::Archived(expected)));
-    }
-}
-
-#[test]
-fn client_is_limited_on_the_reports_of_four_peers_but_not_of_three_liars() {
-    for (report_count, expected) in [(3, vec![]), (4, vec![ClientId(7)])] {
-        let mut fixture = create_complete_fixture();
-        for peer in &mut fixture.peers[..report_count] {
-            peer.inventory.dominant_client = Some(ClientId(7));
-        }
-        fixture.run_for(SECOND);
-        assert_eq!(fixture.history.list_over_share_clients(), expected);
     }
 }
 

@@ -80,11 +80,12 @@ assert_output 0 sequence logic set 2
 assert_output 0 'requirement +6036985.00' call --as GSI get_margin GSI-HOUSE-01
 
 echo "# Settle: the gains equal the losses, and the collateral is the morning's plus the two deposits"
-assert_output 0 ': ([0-9.]+) of gains and \1 of losses' settle
+assert_output 0 ': ([0-9.]+) of gains and \1 of losses' settle --id 1
 assert_output 0 '^0 in deficit' deficits
 assert_output 0 'as of request' export --output evening
 last_sequence=$(sed -n 's/^sequence = //p' evening/manifest.toml)
-assert_output 0 'collateral +64716500.50' init --cluster next-day --import evening
+assert_output 1 'omits .* idempotency keys' init --cluster next-day --import evening
+assert_output 0 'collateral +64716500.50' init --cluster next-day --import evening --discard idempotency-keys
 
 echo "# Audit: execute the whole day again from the morning's backup"
 assert_output 0 "$last_sequence" archive --output archive --until-sequence "$last_sequence"

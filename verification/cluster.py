@@ -219,8 +219,9 @@ class Cluster:
         await self.run_command(
             "archive", "--output", self.archive, "--until-sequence", last_sequence
         )
-        await self.run_program("audit", "--archive", self.archive)
-        output = await self.run_program("history", "--archive", self.archive)
+        sources = ["--archive", self.archive, "--source-cluster", self.directory]
+        await self.run_program("audit", *sources)
+        output = await self.run_program("history", *sources)
         return [json.loads(line) for line in output.splitlines()]
 
     async def count_largest_table_nodes(self) -> int:

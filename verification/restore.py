@@ -57,7 +57,8 @@ def main() -> None:
     print(f"restoring the backup at request {backup_sequence}, and the archive to {last_sequence}")
 
     async def restore_backup(cluster: Cluster) -> History:
-        await cluster.create_cluster("restore", *sources, "--until-sequence", last_sequence)
+        limits = ["--until-sequence", last_sequence, "--accept-loss-after", last_sequence]
+        await cluster.create_cluster("restore", *sources, *limits)
         cluster.start_replicas(REPLICAS)
         changes = [change for change in history.changes if change["sequence"] <= last_sequence]
         prefix = History(calls, history.records[:last_sequence], changes)

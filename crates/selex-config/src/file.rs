@@ -137,7 +137,7 @@ fn write_atomically(
     }
     persist(file)?;
     if durability == Durability::Synced {
-        File::open(parent)?.sync_all()?;
+        selex_filesystem::sync_directory(parent)?;
     }
     Ok(())
 }

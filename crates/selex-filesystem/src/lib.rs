@@ -10,6 +10,7 @@ use std::path::Path;
 
 pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
 
 /// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
 /// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.
@@ -35,7 +36,20 @@ fn create_directory(path: &Path) -> io::Result<File> {
 
 /// Makes the creation, renaming and removal of the entries of `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    sync_open_directory(&File::open(path)?)
+}
+
+/// Like [`sync_directory`]. Some network file systems cannot sync a single directory, so there it
+/// syncs the whole file system.
+pub fn sync_open_directory(handle: &File) -> io::Result<()> {
+    match handle.sync_all() {
+        Err(error)
+            if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::NOTSUP)) =>
+        {
+            Ok(rustix::fs::syncfs(handle)?)
+        }
+        result => result,
+    }
 }
 
 /// Returns contents that a power loss cannot remove. See [`DeviceReader::open_synced`].
@@ -54,7 +68,7 @@ pub fn verify_file_path(file: &File, path: &Path) -> io::Result<()> {
         statx(CWD, path, AtFlags::empty(), StatxFlags::INO),
     ]
     .map(|result| result.map(|inode| (inode.stx_dev_major, inode.stx_dev_minor, inode.stx_ino)));
-    if actual == Err(rustix::io::Errno::NOENT) || actual? != expected? {
+    if actual == Err(Errno::NOENT) || actual? != expected? {
         return Err(io::Error::other("it was removed or replaced while this process was using it"));
     }
     Ok(())

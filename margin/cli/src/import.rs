@@ -10,17 +10,22 @@ use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
 use selex_margin::{Settings, is_portfolio_object, list_standard_clients};
-use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient};
+use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient, Omissions};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_types::{
     ClientId, ClientRecord, ClientTemplate, Digest, ExecutionMode, Parameters, SecretKey, Sequence,
 };
+
+use crate::export::omissions::{Omission, check_omissions};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
     /// Read the state from portfolios.csv, positions.csv, prices.csv and scenarios.csv in this directory
     #[arg(long, value_name = "DIR", required = false, conflicts_with = "source")]
     import: PathBuf,
+    /// Import an export although it omits these parts of its cluster's state
+    #[arg(long, value_name = "PARTS", value_delimiter = ',', requires = "import")]
+    discard: Vec<Omission>,
 }
 
 impl selex_cli::Import for ImportArguments {
@@ -30,6 +35,9 @@ impl selex_cli::Import for ImportArguments {
         topology: &Topology,
         execution: ExecutionMode,
     ) -> anyhow::Result<String> {
+        if let Some(omissions) = Omissions::read(&self.import)? {
+            check_omissions(omissions, &self.discard)?;
+        }
         let _guard = InterruptGuard::acquire();
         // The temporary files go to the cluster's file system, which has room for the state.
         let absolute_path = std::path::absolute(path)?;

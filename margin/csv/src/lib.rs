@@ -4,6 +4,7 @@
 mod error;
 mod export;
 mod import;
+mod omissions;
 mod report;
 mod schema;
 mod table;
@@ -12,4 +13,5 @@ mod text;
 pub use error::CsvError;
 pub use export::Exporter;
 pub use import::{ControlTotals, Import, ImportedClient};
+pub use omissions::Omissions;
 pub use report::ErrorReport;

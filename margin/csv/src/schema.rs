@@ -230,6 +230,8 @@ pub(crate) struct ExportManifest {
     /// The roots of the trade tables of which a recent restore has omitted a part.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub incomplete_trade_tables: BTreeSet<TableRoot>,
+    #[serde(default)]
+    pub omitted: crate::Omissions,
     /// The data rows of each file, by the file's name. A file with fewer has been cut short.
     #[serde(default)]
     pub row_counts: BTreeMap<String, u64>,

@@ -73,6 +73,13 @@ pub(crate) struct Reservation {
     pub limits: Option<ReservationLimits>,
 }
 
+impl Reservation {
+    pub fn is_expired(&self, block_time: Timestamp, running_time: Timestamp) -> bool {
+        self.expiry <= block_time
+            && self.limits.is_none_or(|limits| limits.running_expiry <= running_time)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReservationLimits {
     /// The reservation lasts until this running time too, since wrong clocks can step the block time.

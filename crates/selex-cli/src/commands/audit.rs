@@ -5,11 +5,14 @@ use std::path::PathBuf;
 use selex_operations::{ReplayOptions, format_objects};
 use selex_service::ServiceFactory;
 
-use super::recovery::{SourceArgument, describe_outcomes, replay_archive};
+use super::recovery::{
+    SourceArgument, default_to_selected_cluster, describe_outcomes, replay_archive,
+};
 use crate::output::{print_line, print_message};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
+#[command(mut_arg("source_cluster", default_to_selected_cluster))]
 pub struct Arguments {
     /// The directory that `selex archive` wrote
     #[arg(long, value_name = "DIR")]
@@ -38,13 +41,16 @@ pub fn run_command(
         audit.file_count,
         audit.cluster,
     ));
+    if source.skip_origin_check {
+        print_message("Their origin is not verified.");
+    }
     for (sequence, failure) in &audit.imposed_failures {
         print_line(format_args!(
             "No execution gave the outcome of request {sequence}: {failure}."
         ))?;
     }
     let Some(backup) = backup else { return Ok(()) };
-    let backup = archive.open_backup(&backup)?;
+    let backup = source.open_archived_backup(archive, &backup)?;
     let lost_objects = backup.read_objects(|_, _| Ok(()))?;
     if !lost_objects.is_empty() {
         eprintln!("warning: the backup lacks the lost objects {}", format_objects(&lost_objects));

@@ -9,11 +9,12 @@ use selex_service::{Service, plan_request_for_revision};
 use selex_types::{AdminCommand, ClientId, Command, Failure, HistoryRecord, ObjectId, Sequence};
 use serde::Serialize;
 
-use super::recovery::SourceArgument;
+use super::recovery::{SourceArgument, default_to_selected_cluster};
 use crate::Application;
 use crate::output::escape_invisible_characters;
 
 #[derive(clap::Args)]
+#[command(mut_arg("source_cluster", default_to_selected_cluster))]
 pub struct Arguments<A: Application> {
     /// The directory that `selex archive` wrote
     #[arg(long, value_name = "DIR")]

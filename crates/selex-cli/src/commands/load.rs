@@ -38,7 +38,9 @@ pub struct Arguments<A: Application> {
 }
 
 pub fn run_command<A: Application>(
-    Arguments { cluster, replica, worker, data_directory, backup, import, recovery }: Arguments<A>,
+    Arguments { cluster, replica, worker, data_directory, backup, import, mut recovery }: Arguments<
+        A,
+    >,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
@@ -58,6 +60,9 @@ pub fn run_command<A: Application>(
     };
     let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
     let root = if let Some(path) = backup {
+        // The digest binds the state to the one whose origin `restore` has checked.
+        recovery.source.skip_origin_check |=
+            state_digest.is_some() && recovery.source.get_directory().is_none();
         let (backup, archive) = recovery.open_sources(&path)?;
         // Release 0.1 did not record the sequence of a restored cluster.
         let until_sequence =

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ClusterDirectory};
 use selex_operations::{
     Archive, Backup, LostObjectPolicy, RecoveredState, ReplayOptions, remove_scratch_directories,
@@ -14,10 +15,18 @@ use crate::runtime::exit_on_signal;
 
 #[derive(clap::Args)]
 pub struct SourceArgument {
-    /// Verify against this directory's cluster.toml, which also detects a forgery; `restore` copies
-    /// its client keys too [default: the cluster.toml within the backup or archive]
+    /// Verify that the members in this directory's cluster.toml signed the backup or archive;
+    /// `restore` copies its client keys too
     #[arg(long, value_name = "DIR")]
     source_cluster: Option<PathBuf>,
+    /// Trust the members that the backup or archive itself names, which detects damage but no forgery
+    #[arg(long)]
+    pub skip_origin_check: bool,
+}
+
+/// For a command that has no `--cluster`, so that the selected cluster is the source.
+pub fn default_to_selected_cluster(source_cluster: clap::Arg) -> clap::Arg {
+    source_cluster.env("SELEX_CLUSTER")
 }
 
 impl SourceArgument {
@@ -26,15 +35,39 @@ impl SourceArgument {
     }
 
     fn open_backup(&self, path: &Path) -> anyhow::Result<Backup> {
-        Ok(Backup::open(path, self.load_cluster()?.as_ref())?)
+        Ok(Backup::open(path, self.load_trusted_cluster(path)?.as_ref())?)
     }
 
     pub fn open_archive(&self, path: &Path) -> anyhow::Result<Archive> {
-        Ok(Archive::open(path, self.load_cluster()?.as_ref())?)
+        Ok(Archive::open(path, self.load_trusted_cluster(path)?.as_ref())?)
     }
 
-    fn load_cluster(&self) -> anyhow::Result<Option<ClusterConfig>> {
-        Ok(self.get_directory().map(|directory| directory.load_cluster()).transpose()?)
+    /// Also trusts the memberships to which `archive` leads.
+    pub fn open_archived_backup(&self, archive: &Archive, path: &Path) -> anyhow::Result<Backup> {
+        self.load_trusted_cluster(path)?;
+        Ok(archive.open_backup(path)?)
+    }
+
+    /// Returns the cluster file that verifies the backup or archive in `path`.
+    fn load_trusted_cluster(&self, path: &Path) -> anyhow::Result<Option<ClusterConfig>> {
+        if self.skip_origin_check {
+            return Ok(None);
+        }
+        let describe_refusal = || {
+            format!(
+                "the origin of {} cannot be verified from its own files; pass --source-cluster with \
+                 the directory of a cluster.toml that you trust, or --skip-origin-check to accept \
+                 files that anyone could have forged",
+                path.display()
+            )
+        };
+        let directory = self.get_directory().with_context(describe_refusal)?;
+        let config = directory.load_cluster()?;
+        ensure!(
+            directory.path().canonicalize().ok() != path.canonicalize().ok(),
+            describe_refusal()
+        );
+        Ok(Some(config))
     }
 }
 
@@ -61,7 +94,7 @@ impl RecoveryArguments {
             return Ok((self.source.open_backup(path)?, None));
         };
         let archive = self.source.open_archive(archive)?;
-        Ok((archive.open_backup(path)?, Some(archive)))
+        Ok((self.source.open_archived_backup(&archive, path)?, Some(archive)))
     }
 
     /// Returns the state for the cluster in `cluster_path`.

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
-use selex_filesystem::lock_directory;
+use selex_filesystem::{lock_directory, sync_open_directory};
 use selex_types::{ArchivedRange, CheckpointHeader, HistoryPosition, Sequence};
 use tempfile::TempPath;
 
@@ -208,6 +208,7 @@ fn publish_file(
 ) -> Result<()> {
     file.writer.finish()?;
     let path = get_file_path(directory, header.get_end().sequence);
-    let result = file.path.persist(&path).map_err(Into::into).and_then(|()| handle.sync_all());
+    let result =
+        file.path.persist(&path).map_err(Into::into).and_then(|()| sync_open_directory(handle));
     result.map_err(OperationError::from_io("create", &path))
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use selex_config::ClusterDirectory;
+use selex_filesystem::sync_directory;
 
 /// `PATH.partial`, locked while it is written. It is deleted on drop, or by the next attempt if
 /// this process is killed.
@@ -88,7 +89,7 @@ impl StagingDirectory {
         rustix::fs::syncfs(&self.lock)?;
         // This fails if the final path has become a directory with contents.
         fs::rename(self.directory.path(), &self.final_path)?;
-        self.final_path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?;
+        self.final_path.parent().map_or(Ok(()), sync_directory)?;
         fs::remove_file(self.final_path.join(Self::MARKER_FILE_NAME))
     }
 }

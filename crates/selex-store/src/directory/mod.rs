@@ -15,7 +15,7 @@ pub(crate) use markers::Format;
 pub use markers::LoadMarker;
 use parking_lot::Mutex;
 use reading::read_with_retries;
-use selex_filesystem::{lock_directory, sync_directory, verify_file_path};
+use selex_filesystem::{lock_directory, sync_directory, sync_open_directory, verify_file_path};
 
 use crate::error::{IoContext, Result, StoreError};
 
@@ -143,7 +143,7 @@ impl Directory {
     }
 
     fn sync(&self) -> Result<()> {
-        self.handle.sync_all().add_context("sync", &self.path)
+        sync_open_directory(&self.handle).add_context("sync", &self.path)
     }
 }
 

@@ -25,8 +25,8 @@ use super::{Sweep, check_failure_count, list_portfolios};
 pub struct SettlementArguments {
     #[command(flatten)]
     sweep: super::Arguments,
-    /// The settlement's number. That of the latest one prints its amounts again [default: that of
-    /// an interrupted settlement, or else the next]
+    /// The settlement's number. That of a finished one prints its amounts again [default: that of
+    /// an interrupted settlement, or 1 before the first]
     #[arg(long)]
     id: Option<u32>,
     /// Print the amounts and their sum, and change nothing
@@ -44,25 +44,32 @@ pub fn run_command(arguments: &SettlementArguments) -> anyhow::Result<()> {
         }
         let id = match arguments.id {
             Some(id) => id,
-            None => fetch_pending_id(&sweep).await?,
+            None => fetch_default_id(&sweep).await?,
         };
         run_settlement(&sweep, *settlement_id.insert(id), report).await
     });
     let result = result.and_then(|completion| completion.context("interrupted"));
-    // The finish may have been ordered, after which a plain repeat would start the next settlement.
+    // The finish may have been ordered, after which a repeat needs the identifier.
     result.map_err(|error| match (settlement_id, error.downcast_ref()) {
         (None, _) | (_, Some(CallError::Rejected(Rejection::Failed { .. }))) => error,
         (Some(id), _) => anyhow::anyhow!("{error:#}; run `selex settle --id {id}` to complete the settlement and print all amounts"),
     })
 }
 
-/// A delayed `start_settlement` without an identifier could start the next settlement instead.
-async fn fetch_pending_id(sweep: &Sweep) -> anyhow::Result<u32> {
+/// Fails once a settlement is finished, since a repeat of that run looks like a run for the next.
+async fn fetch_default_id(sweep: &Sweep) -> anyhow::Result<u32> {
     let latest = sweep.call_operation(Operation::GetMarket {}).await?.get_settlement();
-    Ok(latest.context("the reply to get_market has no settlement")?.get_pending_id())
+    let latest = latest.context("the reply to get_market has no settlement")?;
+    let (id, pending_id) = (latest.id, latest.get_pending_id());
+    anyhow::ensure!(
+        latest.is_open || id == 0,
+        "settlement {id} is finished; pass --id {pending_id} to start the next, or --id {id} to print its amounts again"
+    );
+    Ok(pending_id)
 }
 
 async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::Result<()> {
+    // A delayed `start_settlement` without an identifier could start the next settlement instead.
     let start =
         sweep.call_operation(Operation::StartSettlement { settlement_id: Some(id) }).await?;
     let ReplyBody::StartSettlement { status, settlement_id } = start.body else {
@@ -83,7 +90,9 @@ async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::R
     report.print_totals("Settled", settlement_id, start.price_version)?;
     // Finish last: until one run has printed everything, the next must repeat this settlement.
     check_failure_count(failure_count)?;
-    eprintln!("`selex settle --id {settlement_id}` prints these amounts again.");
+    eprintln!(
+        "`selex settle --id {settlement_id}` prints these amounts again. Each later settlement needs its own --id."
+    );
     sweep
         .call_operation(Operation::FinishSettlement { settlement_id, confirm: true })
         .await

@@ -95,7 +95,9 @@ fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() 
     let output =
         workspace.run_command("audit --archive archive --backup backup --source-cluster source");
     assert!(output.contains("every outcome matches") && !output.contains("Executed 0"), "{output}");
-    workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    workspace.run_command(
+        "restore --backup backup --source-cluster source --replicas 4 --accept-loss-after 0",
+    );
     let _cluster = workspace.start_cluster();
     assert_state_continues(&workspace, &deposit);
 }
@@ -134,7 +136,9 @@ fn backup_saves_the_other_objects_if_some_are_missing_while_a_replica_is_away() 
     let entries = std::fs::read_dir(workspace.get_path("")).unwrap();
     let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let name = names.find(|name| name.starts_with("backup.incomplete-")).unwrap();
-    let restore = format!("restore --backup {name} --cluster restored --replicas 4");
+    let restore = format!(
+        "restore --backup {name} --cluster restored --replicas 4 --accept-loss-after 0 --skip-origin-check --allow-running-source"
+    );
     workspace.assert_error(&restore, "--omit-lost-objects");
     workspace.run_command(&format!("{restore} --omit-lost-objects"));
 }
@@ -145,7 +149,7 @@ fn restore_omits_no_market_data() {
     delete_object(&workspace, selex_margin::MARKET_OBJECT);
     let _cluster = workspace.start_cluster();
     workspace.assert_error("backup --output backup", "lacks the objects");
-    let restore = "restore --backup backup --cluster restored --replicas 4 --omit-lost-objects";
+    let restore = "restore --backup backup --cluster restored --replicas 4 --omit-lost-objects --accept-loss-after 0 --skip-origin-check --allow-running-source";
     workspace.assert_error(restore, "lacks the market data");
     assert!(!workspace.get_path("restored").exists());
 }
@@ -187,7 +191,9 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
 
     write_host_list(&workspace);
     let sources = "--backup backup --archive archive --source-cluster source";
-    workspace.run_command(&format!("restore {sources} --until-sequence 3 --hosts hosts.toml"));
+    workspace.run_command(&format!(
+        "restore {sources} --until-sequence 3 --hosts hosts.toml --accept-loss-after 0"
+    ));
     workspace.assert_error("load --replica 0 --backup backup", "restored to request 3");
     for replica in 0..4 {
         workspace.run_command(&format!("load --replica {replica} {sources}"));
@@ -305,7 +311,9 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
     drop(cluster);
     destroy_replicas(&workspace);
 
-    workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    workspace.run_command(
+        "restore --backup backup --source-cluster source --replicas 4 --accept-loss-after 0",
+    );
     let _cluster = workspace.start_cluster();
     let as_of_release_0_1: String =
         stored.split_inclusive('\n').filter(|line| !line.starts_with("cluster = ")).collect();
@@ -316,7 +324,8 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
     }
 }
 fn read_history(workspace: &Workspace, filters: &str) -> Vec<Value> {
-    let output = workspace.run_command(&format!("history --archive archive {filters}"));
+    let output = workspace
+        .run_command(&format!("history --archive archive --source-cluster source {filters}"));
     output.lines().map(|line| line.parse().unwrap()).collect()
 }
 
@@ -348,16 +357,20 @@ fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
         |indexes: &[usize]| indexes.iter().map(|&index| lines[index].clone()).collect::<Vec<_>>();
     assert_eq!(read_history(&workspace, "--portfolio 50"), select(&[0, 1, 6, 7]));
     assert_eq!(read_history(&workspace, "--client 5000"), select(&[3]));
-    let filters =
-        "--client administrator --source-cluster source --from-sequence 5 --until-sequence 6";
+    let filters = "--client administrator --from-sequence 5 --until-sequence 6";
     assert_eq!(read_history(&workspace, filters), select(&[4]));
     for range in ["--sequence 10", "--from-sequence 10", "--until-sequence 0"] {
-        workspace.assert_error(&format!("history --archive archive {range}"), "from 1 to 9");
+        workspace.assert_error(
+            &format!("history --archive archive --source-cluster source {range}"),
+            "from 1 to 9",
+        );
     }
-    workspace
-        .assert_error("history --archive archive --from-sequence 5 --until-sequence 4", "is after");
+    workspace.assert_error(
+        "history --archive archive --source-cluster source --from-sequence 5 --until-sequence 4",
+        "is after",
+    );
 
-    let restore = "restore --backup backup --archive archive --source-cluster source --replicas 4";
+    let restore = "restore --backup backup --archive archive --source-cluster source --replicas 4 --accept-loss-after 0";
     workspace.assert_error(&format!("{restore} --until-sequence 10"), "not request 10");
     workspace.run_command(&format!("{restore} --until-sequence {}", last["sequence"]));
     let _cluster = workspace.start_cluster();

@@ -88,7 +88,7 @@ fn restore_whose_report_is_lost_completes_and_fails() {
     workspace.wait_until_healthy();
     workspace.run_command("backup --output backup");
     drop(up);
-    let arguments = "restore --backup backup --cluster restored --replicas 4";
+    let arguments = "restore --backup backup --cluster restored --replicas 4 --accept-loss-after 0 --skip-origin-check";
     let mut command = create_command_with_full_output(&workspace, arguments);
     let output = command.stderr(std::process::Stdio::piped()).output().unwrap();
     let error = String::from_utf8(output.stderr).unwrap();
@@ -228,4 +228,35 @@ fn idle_http_connections_leave_file_descriptors_for_the_replicas() {
     let status_line = BufReader::new(&connections[0]).lines().next().unwrap().unwrap();
     assert_eq!(status_line, "HTTP/1.1 200 OK");
     assert!(gateway.count_open_files() < 112, "{} open files", gateway.count_open_files());
+}
+
+#[test]
+fn commands_and_replicas_write_to_a_file_system_that_cannot_sync_a_directory() {
+    let workspace = Workspace::new();
+    let library = crate::clocks::build_library(&workspace, "no_directory_sync");
+    let create_command = |arguments: &str| {
+        let mut command = workspace.create_command(arguments);
+        command.env("LD_PRELOAD", &library);
+        command
+    };
+    let run_command = |arguments| {
+        let output = create_command(arguments).output().unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    };
+    run_command("init --replicas 4");
+    let replicas = [0, 1, 2, 3].map(|replica| {
+        let arguments = format!("replica --replica {replica} --core-count 1");
+        ChildGuard(create_command(&arguments).spawn().unwrap())
+    });
+    workspace.wait_until_healthy();
+    run_command("archive --output new/archive --until-sequence 0");
+    run_command("backup --output new/backup");
+    run_command("export --output export");
+    run_command("client add 5000 --new-key-file keys/5000.key");
+    run_command("archive --output new/archive --until-sequence 3");
+    drop(replicas);
+    run_command(
+        "restore --backup new/backup --archive new/archive --source-cluster cluster \
+         --accept-loss-after 3 --cluster restored --replicas 4",
+    );
 }

@@ -63,7 +63,9 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
     workspace.run_command("backup --output backup");
     drop((gateways, cluster));
     std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
-    workspace.run_command("restore --backup backup --source-cluster old --replicas 4");
+    workspace.run_command(
+        "restore --backup backup --source-cluster old --replicas 4 --accept-loss-after 0",
+    );
     let _cluster = workspace.start_cluster();
     let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
     assert_eq!(gateway.post_operation(&create_deposit(7), &KEY), first);
@@ -131,7 +133,7 @@ fn keys_survive_a_restore_that_replays_the_growth_of_their_table() {
     drop(cluster);
     std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
     workspace
-        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4");
+        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4 --accept-loss-after 0");
     let _cluster = workspace.start_cluster();
     for keys in [0..BATCH_LENGTH, KEY_COUNT - BATCH_LENGTH..KEY_COUNT] {
         assert_eq!(deposit_with_keys(&workspace, keys.clone()), sequences[keys]);

@@ -20,6 +20,7 @@ mod owners;
 mod recovery;
 mod repetition;
 mod restore;
+mod rollback;
 mod scrub;
 mod status;
 mod sweep;

@@ -116,7 +116,8 @@ fn interrupted_restore_removes_its_scratch_directory() {
             entry.unwrap().file_name().as_encoded_bytes().starts_with(b"selex-replay-")
         })
     };
-    let arguments = "restore --backup backup --archive archive --cluster restored --replicas 4";
+    let arguments = "restore --backup backup --archive archive --cluster restored \
+                     --replicas 4 --accept-loss-after 0 --skip-origin-check --allow-running-source";
     let mut restore = ChildGuard(workspace.create_command(arguments).spawn().unwrap());
     wait_until("the scratch directory", has_scratch_directory);
     kill_process(Pid::from_child(&restore.0), Signal::INT).unwrap();

@@ -33,7 +33,8 @@ fn restore_to_an_earlier_request_keeps_later_revocations_keys_and_roles() {
     fs::write(workspace.get_path(format!("archive/{:020}.history", 4)), "damaged").unwrap();
 
     write_host_list(&workspace);
-    let restore = format!("restore {SOURCES} --until-sequence 3 --hosts hosts.toml");
+    let restore =
+        format!("restore {SOURCES} --until-sequence 3 --accept-loss-after 3 --hosts hosts.toml");
     let output =
         workspace.run_command(&format!("{restore} --cluster other --omit-later-access-changes"));
     assert_eq!(output.matches("Omitted the later request").count(), 4, "{output}");
@@ -44,7 +45,9 @@ fn restore_to_an_earlier_request_keeps_later_revocations_keys_and_roles() {
     assert!(output.contains("Kept only the roles of the later request 6"), "{output}");
     assert!(warnings.contains("4.history is invalid"), "{warnings}");
     for replica in 0..4 {
-        workspace.run_command(&format!("load --replica {replica} {SOURCES}"));
+        // The state digest in `genesis.toml` replaces the source cluster.
+        workspace
+            .run_command(&format!("load --replica {replica} --backup backup --archive archive"));
     }
     let _cluster = workspace.start_cluster();
     workspace.call_operation("--key-file new.key open_portfolio 700");
@@ -63,7 +66,9 @@ fn restore_names_omitted_objects_and_repeats_no_request_whose_key_they_had() {
     drop(cluster);
     // A restored cluster has no requests to execute again, which would rebuild the tables.
     destroy_replicas(&workspace);
-    workspace.run_command("restore --backup intact --source-cluster source --replicas 4");
+    workspace.run_command(
+        "restore --backup intact --source-cluster source --replicas 4 --accept-loss-after 0",
+    );
     fs::remove_dir_all(workspace.get_path("source")).unwrap();
     let [lost, parent] =
         ["52", "51"].map(|name| selex_margin::get_portfolio_object(&name.parse().unwrap()));
@@ -86,9 +91,13 @@ fn restore_names_omitted_objects_and_repeats_no_request_whose_key_they_had() {
 
     let output = workspace.run_command(&format!("audit {SOURCES}"));
     assert!(output.contains("every outcome matches"), "{output}");
-    workspace.assert_error(&format!("restore {SOURCES} --replicas 4"), "--omit-lost-objects");
-    let output =
-        workspace.run_command(&format!("restore {SOURCES} --replicas 4 --omit-lost-objects"));
+    workspace.assert_error(
+        &format!("restore {SOURCES} --replicas 4 --accept-loss-after 0"),
+        "--omit-lost-objects",
+    );
+    let output = workspace.run_command(&format!(
+        "restore {SOURCES} --replicas 4 --accept-loss-after 0 --omit-lost-objects"
+    ));
     for expected in [
         format!("lost portfolio {lost}."),
         format!("of portfolio {parent};"),
@@ -145,7 +154,7 @@ fn assert_other_portfolio_survives(transfer: impl Fn(&Workspace)) {
 
     let output = workspace.run_command(&format!("audit {SOURCES}"));
     assert!(output.contains("every outcome matches"), "{output}");
-    workspace.run_command(&format!("restore {SOURCES} --replicas 4"));
+    workspace.run_command(&format!("restore {SOURCES} --replicas 4 --accept-loss-after 0"));
     let _cluster = workspace.start_cluster();
     transfer(&workspace);
     workspace.call_operation(keyed_deposit);

@@ -45,7 +45,7 @@ fn every_portfolio_is_examined_and_settled_once() {
     let settlements = parse_replies(&workspace.run_command("settle --json"));
     let reply = settlements.iter().find(|reply| reply["portfolio"] == "NEW").unwrap();
     assert_eq!(reply["amount"], "-109060.00");
-    let repetitions = parse_replies(&workspace.run_command("settle --json"));
+    let repetitions = parse_replies(&workspace.run_command("settle --json --id 2"));
     // The new portfolio makes up for the header.
     let rows = std::fs::read_to_string(format!("{book}/portfolios.csv")).unwrap();
     assert_eq!(repetitions.len(), rows.lines().count());
@@ -121,7 +121,7 @@ fn settlement_beside_prices_and_trades_has_one_price_version_and_sums_to_zero() 
     assert!(process.0.wait().unwrap().success());
     assert_first_settlement(&output);
 
-    let table = workspace.run_command("settle");
+    let table = workspace.run_command("settle --id 2");
     let rows: BTreeMap<_, _> = table.lines().filter_map(|row| row.split_once(' ')).collect();
     assert_eq!(["P0", "P1", "(sum)"].map(|name| rows[name].trim()), ["1000.00", "0.00", "0.00"]);
 }
@@ -225,7 +225,10 @@ fn settle_names_its_settlement_and_can_be_repeated_after_the_next() {
     let start = history.lines().find(|line| line.contains("start_settlement")).unwrap();
     assert_eq!(start.matches("\"settlement_id\":1").count(), 2, "{start}");
 
-    workspace.run_command("settle");
+    workspace.call_operation("update_prices ES=6001");
+    workspace.assert_error("settle", "settlement 1 is finished; pass --id 2");
+    assert_eq!(workspace.call_operation("get_margin P0")["margin"]["collateral"], "1000500.00");
+    workspace.run_command("settle --id 2");
     for arguments in ["--id 1", "--id 1 --dry-run"] {
         assert_first_settlement(&workspace.run_command(&format!("settle --json {arguments}")));
     }

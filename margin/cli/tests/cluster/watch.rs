@@ -134,8 +134,9 @@ fn restored_cluster_refuses_a_position_of_its_source() {
     drop(cluster);
     destroy_replicas(&workspace);
 
-    let output =
-        workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    let output = workspace.run_command(
+        "restore --backup backup --source-cluster source --replicas 4 --accept-loss-after 0",
+    );
     let _cluster = workspace.start_cluster();
     let gateway = Gateway::start(&workspace, "firm-100", "");
     let assert_refused = |kind: &str, start: &str, expected_message: &str| {

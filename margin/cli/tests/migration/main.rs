@@ -14,6 +14,10 @@ use std::process::Command;
 use common::Workspace;
 use serde_json::Value;
 
+/// Another test may be running its copy of the source cluster.
+const RESTORE: &str = "restore --replicas 4 --accept-loss-after 0 --allow-running-source";
+const IMPORT: &str = "init --replicas 4 --discard idempotency-keys,reservations --import";
+
 fn unpack_fixture(release: &str) -> Workspace {
     let workspace = Workspace::new();
     let path = format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));

@@ -11,7 +11,8 @@ use serde_json::Value;
 use crate::common::Workspace;
 use crate::common::gateway::Gateway;
 use crate::{
-    assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster,
+    IMPORT, RESTORE, assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture,
+    unpack_without_cluster,
 };
 
 const RELEASE: &str = "0.1";
@@ -142,7 +143,7 @@ fn key_that_the_old_gateway_stored_has_no_second_effect_after_two_restores() {
         let [new, old] =
             ["cluster".into(), format!("old-{index}")].map(|name| workspace.get_path(name));
         std::fs::rename(&new, &old).unwrap();
-        workspace.run_command(&format!("restore --backup backup-{index} --replicas 4"));
+        workspace.run_command(&format!("{RESTORE} --backup backup-{index} --skip-origin-check"));
         std::fs::rename(old.join("clients"), new.join("clients")).unwrap();
         processes = (workspace.start_cluster(), None);
     }
@@ -165,7 +166,7 @@ fn archive_is_audited_and_executed_again() {
 #[test]
 fn backup_is_restored() {
     let workspace = unpack_without_cluster(RELEASE);
-    workspace.run_command("restore --backup backup --source-cluster old --replicas 4");
+    workspace.run_command(&format!("{RESTORE} --backup backup --source-cluster old"));
     let _cluster = workspace.start_cluster();
     let reply = workspace.call_operation("--as firm-100 get_margin 1");
     assert_eq!(reply["sequence"], 2);
@@ -178,11 +179,11 @@ fn backup_is_restored() {
 #[test]
 fn backup_is_restored_with_the_archive() {
     let workspace = unpack_without_cluster(RELEASE);
-    let history = workspace.run_command("history --archive archive");
+    let history = workspace.run_command("history --archive archive --source-cluster old");
     assert_eq!(history.lines().count(), 7);
     let last: Value = history.lines().last().unwrap().parse().unwrap();
     workspace
-        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4");
+        .run_command(&format!("{RESTORE} --backup backup --archive archive --source-cluster old"));
     let _cluster = workspace.start_cluster();
     let reply = workspace.call_operation("get_margin 1");
     assert_eq!(reply["sequence"], last["sequence"].as_u64().unwrap() + 1);
@@ -192,7 +193,7 @@ fn backup_is_restored_with_the_archive() {
 #[test]
 fn export_is_imported() {
     let workspace = unpack_without_cluster(RELEASE);
-    workspace.run_command("init --import export --replicas 4");
+    workspace.run_command(&format!("{IMPORT} export"));
     let _cluster = workspace.start_cluster();
     let reply = workspace.call_operation("--as firm-100 get_positions 2");
     let expected = read_old_reply(&workspace, "positions_2");
@@ -246,10 +247,13 @@ fn million_instruments_with_large_prices_are_updated_repaired_exported_and_resto
     cluster.restart(ReplicaId(0)).unwrap();
     workspace.wait_for_repair(0);
     drop(cluster);
-    for command in ["init --import export", "restore --backup backup --source-cluster old-init"] {
-        let old_path = workspace.get_path(format!("old-{}", command.split(' ').next().unwrap()));
+    for (name, command) in [
+        ("init", format!("{IMPORT} export")),
+        ("restore", format!("{RESTORE} --backup backup --source-cluster old-init")),
+    ] {
+        let old_path = workspace.get_path(format!("old-{name}"));
         std::fs::rename(workspace.get_path("cluster"), old_path).unwrap();
-        workspace.run_command(&format!("{command} --replicas 4"));
+        workspace.run_command(&command);
         let _cluster = workspace.start_cluster();
         assert_margin();
     }

@@ -6,7 +6,8 @@ use serde_json::Value;
 
 use crate::common::Workspace;
 use crate::{
-    assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster,
+    IMPORT, RESTORE, assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture,
+    unpack_without_cluster,
 };
 
 fn read_old_sequence(workspace: &Workspace, name: &str) -> u64 {
@@ -143,7 +144,7 @@ pub fn check_stopped_cluster(release: &str) {
     drop(cluster);
 
     std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
-    workspace.run_command("init --import new-export --replicas 4");
+    workspace.run_command(&format!("{IMPORT} new-export"));
     let _cluster = workspace.start_cluster();
     assert_same_portfolios(&workspace, 3);
 }
@@ -167,7 +168,7 @@ pub fn check_archive(
 pub fn check_backups(release: &str) {
     for source in ["--backup last-backup", "--backup backup --archive archive"] {
         let workspace = unpack_without_cluster(release);
-        workspace.run_command(&format!("restore {source} --source-cluster old --replicas 4"));
+        workspace.run_command(&format!("{RESTORE} {source} --source-cluster old"));
         let _cluster = workspace.start_cluster();
         assert_repeats_have_no_effect(&workspace, 2);
         assert_same_portfolios(&workspace, 2);
@@ -176,7 +177,9 @@ pub fn check_backups(release: &str) {
 
 pub fn check_export(release: &str) {
     let workspace = unpack_without_cluster(release);
-    workspace.run_command("init --import export --replicas 4");
+    workspace
+        .assert_error("init --import export --replicas 4", "omits the cluster's idempotency keys");
+    workspace.run_command(&format!("{IMPORT} export"));
     let _cluster = workspace.start_cluster();
     assert_same_portfolios(&workspace, 2);
 }
@@ -184,7 +187,7 @@ pub fn check_export(release: &str) {
 /// Checks the keys of portfolio G, which the fixtures have from release 0.3 on.
 pub fn check_grown_table(release: &str, other_keys: &[(&str, &str, &str)]) {
     let workspace = unpack_without_cluster(release);
-    workspace.run_command("restore --backup last-backup --source-cluster old --replicas 4");
+    workspace.run_command(&format!("{RESTORE} --backup last-backup --source-cluster old"));
     let _cluster = workspace.start_cluster();
     let first_new_sequence = workspace.call_operation("get_market")["sequence"].as_u64().unwrap();
     let keys = [("grown-1", "G", "1.00"), ("grown-7000", "G", "1.00")];

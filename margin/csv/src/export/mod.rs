@@ -15,12 +15,13 @@ use selex_margin::{
 };
 use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp};
 
+use crate::omissions::may_have_idempotency_keys;
 use crate::schema::{
     CLIENTS, CLOSED_LOTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION,
     MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES,
     TRADES, TableRoot, get_lot_kind_name,
 };
-use crate::{CsvError, ErrorReport};
+use crate::{CsvError, ErrorReport, Omissions};
 
 /// More threads than these outrun the disk, and each keeps memory of its own.
 const FORMATTING_THREAD_COUNT: usize = 8;
@@ -44,6 +45,7 @@ struct ObjectFiles {
     pending: Vec<ObjectRows>,
     warnings: ErrorReport,
     incomplete_tables: BTreeSet<TableRoot>,
+    has_reservations: bool,
 }
 
 impl ObjectFiles {
@@ -56,7 +58,9 @@ impl ObjectFiles {
                  trades,
                  warning,
                  incomplete_table,
+                 has_reservations,
              }| {
+                self.has_reservations |= has_reservations;
                 self.incomplete_tables.extend(incomplete_table);
                 if let Some(message) = warning {
                     self.warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "margin", message);
@@ -103,6 +107,7 @@ impl<'a> Exporter<'a> {
                 pending: Vec::new(),
                 warnings: ErrorReport::default(),
                 incomplete_tables: BTreeSet::new(),
+                has_reservations: false,
             },
         })
     }
@@ -131,8 +136,8 @@ impl<'a> Exporter<'a> {
     }
 
     /// Adds the market data, the clients and the manifest, once all objects have been written.
-    /// Returns the warnings.
-    pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
+    /// Returns the warnings, and what the files omit.
+    pub fn finish(mut self) -> Result<(ErrorReport, Omissions), CsvError> {
         let ObjectFormatter { snapshot, market, .. } = &self.formatter;
         self.files.write_pending()?;
         let ObjectFiles {
@@ -142,6 +147,7 @@ impl<'a> Exporter<'a> {
             trades,
             warnings,
             incomplete_tables,
+            has_reservations,
             ..
         } = self.files;
         let mut row_counts = BTreeMap::from([
@@ -174,13 +180,17 @@ impl<'a> Exporter<'a> {
                 .get_open_settlement()
                 .map(|open| open.price_version),
             incomplete_trade_tables: incomplete_tables,
+            omitted: Omissions {
+                idempotency_keys: may_have_idempotency_keys(snapshot),
+                reservations: has_reservations,
+            },
             row_counts,
         };
         let path = self.directory.join(MANIFEST_FILE_NAME);
         let text = toml::to_string(&manifest).map_err(std::io::Error::other);
         let mut file = create_private_file(&path)?;
         text.and_then(|text| file.write_all(text.as_bytes())).map_err(CsvError::for_io(&path))?;
-        Ok(warnings)
+        Ok((warnings, manifest.omitted))
     }
 }
 
@@ -193,6 +203,7 @@ struct ObjectRows {
     trades: Rows,
     warning: Option<String>,
     incomplete_table: Option<TableRoot>,
+    has_reservations: bool,
 }
 
 struct ObjectFormatter<'a> {
@@ -247,7 +258,11 @@ impl<'a> ObjectFormatter<'a> {
         summary.add_decimal(portfolio.reported_amount).end_row();
         let positions = self.format_lots(&name, &portfolio.lots, Rows::with_capacity(object.len()));
         let closed_lots = self.format_lots(&name, &portfolio.closed_lots, Rows::default());
+        let block_time = self.snapshot.position().time;
+        let has_reservations =
+            Portfolio::has_reservations(id, object, &self.view, block_time, self.running_time)?;
         Ok(ObjectRows {
+            has_reservations,
             portfolios: summary,
             positions,
             closed_lots,

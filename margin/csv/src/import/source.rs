@@ -7,10 +7,10 @@ use std::sync::Arc;
 use selex_margin::MAX_LOGIC_VERSION;
 use selex_types::LogicVersion;
 
-use crate::CsvError;
 use crate::report::ErrorReport;
 use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, Schema};
 use crate::table::{BookCurrency, BookNotation, Table};
+use crate::{CsvError, Omissions};
 
 pub(super) struct Source {
     pub directory: PathBuf,
@@ -141,6 +141,13 @@ impl Source {
         let is_csv =
             |path: &&PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
         self.unopened_paths.iter().filter(is_csv).cloned().collect()
+    }
+}
+
+impl Omissions {
+    /// Returns `None` unless `directory` is an export.
+    pub fn read(directory: &Path) -> Result<Option<Self>, CsvError> {
+        Ok(Source::open(directory)?.manifest.map(|manifest| manifest.omitted))
     }
 }
 

@@ -23,8 +23,7 @@ fn find_reservation(balance: &Balance, order_id: &Name) -> Option<usize> {
 
 impl Execution<'_> {
     pub(super) fn is_expired(&self, reservation: &Reservation) -> bool {
-        reservation.expiry <= self.now
-            && reservation.limits.is_none_or(|limits| limits.running_expiry <= self.running_time)
+        reservation.is_expired(self.now, self.running_time)
     }
 
     /// A firm must not end the reservation of a trade that the clearing house is about to clear.

@@ -1,7 +1,7 @@
 //! Reads and writes a portfolio in its object's pages.
 
 use selex_service::limits::PAGE_BYTES;
-use selex_service::{ObjectId, ObjectView, Timestamp};
+use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Timestamp};
 use selex_types::prefetch;
 
 use super::netting::{create_netted_lots, net_records};
@@ -11,7 +11,7 @@ use super::record::{
 use super::summary::{StoredSummary, Summary};
 use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::risk::{Exposure, Funds};
-use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name};
+use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name, Portfolio};
 
 const RECORDS_PER_PAGE: usize = PAGE_BYTES / RECORD_BYTES;
 
@@ -24,6 +24,24 @@ pub(crate) struct PortfolioView<'a> {
     /// The latest settlement has changed the collateral, and the object does not store that yet.
     pub has_newly_settled_amount: bool,
     record_count: usize,
+}
+
+impl Portfolio {
+    /// Returns whether object `id` reserves margin for an order at the given times.
+    pub fn has_reservations(
+        id: ObjectId,
+        object: &Object,
+        market: &MarketView,
+        block_time: Timestamp,
+        running_time: Timestamp,
+    ) -> Result<bool, MarginError> {
+        let access = Access { object: id, mode: AccessMode::Read };
+        let mut object = ObjectView::new(access, object.clone());
+        let funds = PortfolioView::open(&mut object, market)?.summary.funds;
+        Ok(funds.reservations.iter().any(|reservation| {
+            reservation.quantity != 0 && !reservation.is_expired(block_time, running_time)
+        }))
+    }
 }
 
 impl<'a> PortfolioView<'a> {

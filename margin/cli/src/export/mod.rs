@@ -1,10 +1,13 @@
 //! `selex export`: writes the state at one verified checkpoint of a running cluster as CSV files.
 
+pub mod omissions;
+
 use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
+use omissions::print_omissions;
 use selex_cli::connection::CheckpointArguments;
 use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
@@ -58,7 +61,9 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
         written_count += objects.len() as u64;
         progress.set_counts(written_count, total_count);
     }
-    print_warnings(&exporter.finish()?);
+    let (warnings, omissions) = exporter.finish()?;
+    print_warnings(&warnings);
+    print_omissions(omissions);
     staging.publish()?;
     Ok(reader.checkpoint().clone())
 }

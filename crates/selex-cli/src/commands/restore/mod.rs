@@ -1,7 +1,11 @@
 //! `selex restore`: creates a new cluster from a backup, and from the archived requests after it.
 
+mod rollback;
+
 use std::path::PathBuf;
 
+use rollback::{HistoryEnd, RollbackArguments};
+use selex_config::ClusterDirectory;
 use selex_operations::{
     LaterCommands, OmittedObject, RestoredClients, list_lost_objects, restore_cluster,
 };
@@ -31,17 +35,38 @@ pub struct Arguments {
     #[arg(long, requires = "until_sequence")]
     omit_later_access_changes: bool,
     #[command(flatten)]
+    rollback: RollbackArguments,
+    #[command(flatten)]
     topology: TopologyArguments,
 }
 
-pub fn run_command<A: Application>(
-    Arguments { backup, cluster, recovery, until_sequence, omit_later_access_changes, topology }: Arguments,
-) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments {
+        backup: backup_path,
+        cluster,
+        recovery,
+        until_sequence,
+        omit_later_access_changes,
+        rollback,
+        topology,
+    } = arguments;
     let ((backup, archive), topology) =
-        (recovery.open_sources(&backup)?, topology.create_topology()?);
+        (recovery.open_sources(&backup_path)?, topology.create_topology()?);
     let (directory, key_source) = (cluster.get_directory(), recovery.source.get_directory());
-    // An occupied directory must be reported before a replay that may take hours.
+    // Every refusal must come before a replay that may take hours.
     drop(StagingDirectory::create(directory.path())?);
+    let read_later = |(archive, sequence)| LaterCommands::read(archive, sequence);
+    let later = archive.as_ref().zip(until_sequence).map(read_later).unwrap_or_default();
+    let source = key_source.clone().unwrap_or_else(|| ClusterDirectory::new(backup_path));
+    rollback.check_source_is_stopped(&source)?;
+    let end = match (&archive, until_sequence.zip(later.errors.first())) {
+        (None, _) => HistoryEnd::Backup(&backup),
+        (Some(archive), None) => HistoryEnd::Archive(archive),
+        (Some(_), Some((restored_sequence, error))) => {
+            HistoryEnd::Damage { restored_sequence, error }
+        }
+    };
+    rollback.check_loss(&end, omit_later_access_changes)?;
     let state = recovery.recover_state(
         backup,
         archive.as_ref(),
@@ -57,8 +82,7 @@ pub fn run_command<A: Application>(
              use another backup, and the archive for the requests after it"
         );
     }
-    let later = archive.map(|archive| LaterCommands::read(&archive, state.get_sequence()));
-    let (later, mut clients) = (later.unwrap_or_default(), RestoredClients::from_state(&state));
+    let mut clients = RestoredClients::from_state(&state);
     let kept_sequences = if omit_later_access_changes {
         Vec::new()
     } else {
@@ -91,9 +115,6 @@ pub fn run_command<A: Application>(
         ));
         "load --backup DIR --archive DIR"
     } else {
-        print_message(format_args!(
-            "Later requests, including revocations, are not applied. --archive applies them."
-        ));
         "load --backup DIR"
     };
     print_later_commands(&later, &kept_sequences)?;

@@ -1,0 +1,53 @@
+//! Reports what an export omits, and refuses its import unless `--discard` names each omission.
+
+use clap::ValueEnum;
+use selex_margin_csv::Omissions;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Omission {
+    IdempotencyKeys,
+    Reservations,
+}
+
+impl Omission {
+    fn list_from(omissions: Omissions) -> impl Iterator<Item = Self> {
+        let keys = omissions.idempotency_keys.then_some(Self::IdempotencyKeys);
+        keys.into_iter().chain(omissions.reservations.then_some(Self::Reservations))
+    }
+
+    fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is skipped").get_name().into()
+    }
+
+    fn describe_effect(self) -> &'static str {
+        match self {
+            Self::IdempotencyKeys => {
+                "the cluster's idempotency keys, so a repeated call takes effect again"
+            }
+            Self::Reservations => {
+                "the cluster's reservations, so the margin of open orders can be withdrawn"
+            }
+        }
+    }
+}
+
+pub fn print_omissions(omissions: Omissions) {
+    for effect in Omission::list_from(omissions).map(Omission::describe_effect) {
+        eprintln!("note: a cluster that is imported from this export lacks {effect}");
+    }
+}
+
+/// Fails unless `discarded` has each of `omissions`.
+pub fn check_omissions(omissions: Omissions, discarded: &[Omission]) -> anyhow::Result<()> {
+    let omissions: Vec<_> = Omission::list_from(omissions).collect();
+    let unnamed = omissions.iter().copied().filter(|omission| !discarded.contains(omission));
+    let effects: Vec<_> = unnamed.map(Omission::describe_effect).collect();
+    anyhow::ensure!(
+        effects.is_empty(),
+        "the export omits {}. `selex restore` keeps the whole state. If no client depends on what is \
+         omitted, pass --discard {}",
+        effects.join(", and "),
+        omissions.into_iter().map(Omission::get_name).collect::<Vec<_>>().join(",")
+    );
+    Ok(())
+}

@@ -1,0 +1,30 @@
+//! The parts of a cluster's state that an export leaves out, and whose absence changes results.
+
+use selex_types::{Revision, Snapshot};
+use serde::{Deserialize, Serialize};
+
+/// What the exported cluster had. A manifest of release 0.4 or earlier does not say, so the default
+/// assumes both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omissions {
+    /// Whether the cluster may have had unexpired idempotency keys.
+    pub idempotency_keys: bool,
+    /// Whether it had unexpired reservations.
+    pub reservations: bool,
+}
+
+impl Default for Omissions {
+    fn default() -> Self {
+        Self { idempotency_keys: true, reservations: true }
+    }
+}
+
+/// Each key from revision 3 on is in a key index, whose nodes remain after their keys have expired.
+pub(crate) fn may_have_idempotency_keys(snapshot: &Snapshot) -> bool {
+    let rules = &snapshot.control().rules;
+    let has_unindexed_keys =
+        rules.revision < Revision::R3 || rules.running_time < rules.unindexed_key_expiry;
+    snapshot.iter_objects().any(|entry| {
+        entry.object.is_key_index_node() || has_unindexed_keys && entry.object.is_key_table()
+    })
+}

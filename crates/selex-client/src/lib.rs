@@ -40,6 +40,6 @@ pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use feed::{ChangeFeed, WatchError};
 pub use identity::{CallGuard, Identity, PreparedRequest};
 pub use key_probe::KeyProbe;
-pub use status::{ClusterStatus, Health, ReplicaReport, ReplicaState};
+pub use status::{ClusterStatus, Health, PartialOutage, ReplicaReport, ReplicaState};
 pub use tracker::{Statistics, Tracker};
 pub use waiter::{CallContext, CallResult, ResultSender, Waiter};

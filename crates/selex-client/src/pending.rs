@@ -26,6 +26,8 @@ pub(crate) struct Pending<S> {
     pub expiry_polled_at: Option<Instant>,
     pub link_probe: LinkProbe,
     pub waiters: Vec<Waiter<S>>,
+    /// The latest timeout of the request's calls.
+    pub last_timeout_at: Instant,
     pub submitted_at: Instant,
     /// The latest time at which the request was known not to be ordered.
     pub unordered_at: Option<Instant>,
@@ -85,6 +87,7 @@ impl<S: ResultSender> Pending<S> {
         expires_at: Instant,
         now: Instant,
         poll_due_at: Instant,
+        last_timeout_at: Instant,
     ) -> Self {
         Self {
             flow: request.get_flow(),
@@ -99,6 +102,7 @@ impl<S: ResultSender> Pending<S> {
             expiry_polled_at: None,
             link_probe: LinkProbe::default(),
             waiters: Vec::with_capacity(1),
+            last_timeout_at,
             submitted_at: now,
             outbox_offset: 0,
             answers: Vec::new(),
@@ -123,7 +127,7 @@ impl<S: ResultSender> Pending<S> {
     }
 
     pub fn encode_submission(&self, now: Instant) -> Bytes {
-        self.attempt.encode_submission(self.request.record_submission(now))
+        self.attempt.encode_submission(self.request.record_submission(now, self.last_timeout_at))
     }
 
     /// Switches to `attempt` if it is newer, and returns whether its deadline is later.

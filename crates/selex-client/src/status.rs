@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::{
-    DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet, ReplicaStatus,
-    Sequence, Timestamp, find_unrecovered_replicas,
+    BucketId, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
+    ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
 
@@ -52,6 +52,8 @@ pub struct ClusterStatus {
     pub waiting_request_count: Option<u64>,
     /// The age of the oldest ordered request without a certified outcome.
     pub oldest_request_age_ms: Option<u64>,
+    /// The share of the recent replies that came after their caller's timeout.
+    pub late_reply_percent: Option<u8>,
     /// Objects of which no replica has a copy.
     pub lost_object_count: Option<u64>,
     /// Clients whose requests are refused because they have used up their share of the history.
@@ -76,16 +78,32 @@ pub enum Health {
     Serving,
     /// Requests are being accepted, but some are refused or wait long.
     Overloaded,
+    /// Requests are being accepted, except those for some objects.
+    PartialOutage(PartialOutage),
     /// No request, or only some, can be accepted.
     Outage(Outage),
     /// Too few replicas answer for a call to be sent. The cluster may be down, or only this observer may be cut off.
     Unknown,
 }
 
+/// Why the requests for some objects get no reply. The first that applies is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum PartialOutage {
+    /// Every maintainer of a bucket is down or lacks a worker, and no replica has a complete copy.
+    #[error(
+        "no running worker holds some objects, so requests for them wait; start the workers and replicas that are down"
+    )]
+    NoHolder,
+    /// See [`selex_types::Progress::has_overdue_request`].
+    #[error("an ordered request has not finished within 10 s, and later ones for its objects wait")]
+    OverdueRequest,
+}
+
 impl Health {
-    /// Returns whether requests are known to be accepted now.
+    /// Returns whether some requests are known to be accepted now.
     pub fn is_serving(self) -> bool {
-        matches!(self, Self::Serving | Self::Overloaded)
+        matches!(self, Self::Serving | Self::Overloaded | Self::PartialOutage(_))
     }
 }
 
@@ -183,7 +201,7 @@ impl ClusterStatus {
         let health = reports.evaluate_health();
         let tolerated_fault_count = match health {
             Health::Unknown => None,
-            Health::Outage(_) => Some(0),
+            Health::Outage(_) | Health::PartialOutage(PartialOutage::NoHolder) => Some(0),
             _ => Some(quorums.max_faults().saturating_sub(faulty_count)),
         };
         Self {
@@ -206,6 +224,8 @@ impl ClusterStatus {
             }),
             oldest_request_age_ms: reports
                 .get_confirmed_value(|status| status.progress.oldest_request_age_ms),
+            late_reply_percent: reports
+                .get_confirmed_value(|status| status.progress.late_reply_percent),
             lost_object_count: reports.count_lost_objects(),
             over_share_client_count: reports
                 .get_confirmed_value(|status| status.history.over_share_client_count),
@@ -281,9 +301,15 @@ impl ClusterStatus {
         };
         match self.health {
             Health::Serving => format!("Serving. {faults}"),
-            Health::Overloaded => {
-                format!("Serving, but overloaded: some requests are refused or wait long. {faults}")
-            }
+            Health::Overloaded => match self.late_reply_percent {
+                Some(percent @ 1..) => format!(
+                    "Overloaded: {percent}% of the replies come after their callers' timeouts. {faults}"
+                ),
+                _ => format!(
+                    "Serving, but overloaded: some requests are refused or wait long. {faults}"
+                ),
+            },
+            Health::PartialOutage(outage) => format!("PARTIAL OUTAGE: {outage}. {faults}"),
             Health::Outage(outage) => format!("OUTAGE: {outage}."),
             Health::Unknown => {
                 let count = self.replicas.iter().filter(|report| report.status.is_some()).count();
@@ -341,6 +367,12 @@ impl Reports<'_> {
             if self.count_claims(is_available) < self.quorums.strong() {
                 return Health::Unknown;
             }
+            if self.has_bucket_without_holder() {
+                return Health::PartialOutage(PartialOutage::NoHolder);
+            }
+            if self.is_confirmed(|status| status.progress.has_overdue_request) {
+                return Health::PartialOutage(PartialOutage::OverdueRequest);
+            }
             let is_overloaded = self.is_confirmed(|status| status.progress.is_overloaded);
             return if is_overloaded { Health::Overloaded } else { Health::Serving };
         }
@@ -351,6 +383,18 @@ impl Reports<'_> {
             Some(outage) if outages.count() >= self.quorums.weak() => Health::Outage(outage),
             _ => Health::Unknown,
         }
+    }
+
+    /// A liar can deny only its own copy. One that claims a false copy leaves an overdue request.
+    fn has_bucket_without_holder(&self) -> bool {
+        // A replica that only this observer does not reach may hold any bucket.
+        let is_hidden = |replica| {
+            self.count_claims(|status| status.replica == replica) == 0
+                && self.is_confirmed(|status| status.progress.voters.contains(replica))
+        };
+        let is_absent =
+            |bucket| self.statuses.iter().all(|status| status.absent_buckets.contains(bucket));
+        !self.quorums.all().iter().any(is_hidden) && (0..=u16::MAX).map(BucketId).any(is_absent)
     }
 
     fn list_events(&self) -> Vec<DemotionEvent> {

@@ -34,6 +34,16 @@ pub struct CallProgress {
     pub wait_ms: u16,
     /// The request was submitted before.
     pub is_retry: bool,
+    /// The time until the caller's timeout. It saturates, and 0 means that it is unknown.
+    pub remaining_ms: u16,
+}
+
+impl CallProgress {
+    /// Returns whether the caller's timeout is known to have passed, `elapsed` after the submission.
+    pub fn has_timed_out(self, elapsed: std::time::Duration) -> bool {
+        (1..u16::MAX).contains(&self.remaining_ms)
+            && elapsed.as_millis() >= self.remaining_ms.into()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -14,8 +14,12 @@ pub struct Progress {
     pub outage: Option<Outage>,
     /// No block arrives, and a peer announces this newer membership epoch, which f + 1 do not confirm.
     pub unconfirmed_epoch: Option<u64>,
-    /// Requests were refused, or waited long to be ordered, in the last few seconds.
+    /// Requests were refused, waited long to be ordered, or finished late, in the last few seconds.
     pub is_overloaded: bool,
+    /// The share of that time's replies that came after their caller's timeout.
+    pub late_reply_percent: u8,
+    /// A request with a normal priority has waited for over 10 s since it was ordered.
+    pub has_overdue_request: bool,
     /// f.
     pub max_fault_count: u8,
     /// The peers whose agreement votes have arrived in the last few seconds.

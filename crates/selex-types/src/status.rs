@@ -54,6 +54,9 @@ pub struct ReplicaStatus {
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.
     pub incomplete_bucket_count: u32,
+    /// Buckets that the replica does not maintain, or may have lost with a worker, and has no complete copy of.
+    #[serde(skip)]
+    pub absent_buckets: crate::BucketSet,
     pub recovery: crate::RecoveryStatus,
     /// Replicas that have not recovered from a start, or whose checkpoint votes do not show all their
     /// buckets as complete.
@@ -172,6 +175,10 @@ define_counters! {
         timed_call_count,
         /// Their total time from the call to certification, including the wait that clients report.
         call_wait_us,
+        /// Pooled requests that were certified within their caller's timeout.
+        timely_reply_count,
+        /// Pooled requests that were certified after their caller's timeout.
+        late_reply_count,
         /// Receipts that contradicted a certified outcome.
         wrong_receipt_count,
         /// Requests whose first submission was refused, other than for its key.

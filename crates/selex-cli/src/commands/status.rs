@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use comfy_table::{Table, presets};
-use selex_client::{ClusterStatus, ReplicaReport};
+use selex_client::{ClusterStatus, Health, ReplicaReport};
 use selex_types::{Progress, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
@@ -38,7 +38,7 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Fails, after printing, unless the cluster serves requests now.
+/// Fails, after printing, unless the cluster serves all requests now.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let connection = Connection::open(arguments.cluster.get_directory(), DEFAULT_TIMEOUT)?;
@@ -53,6 +53,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             eprintln!("{warning}");
         }
         ensure!(status.health.is_serving(), "the cluster is not known to accept requests");
+        ensure!(
+            !matches!(status.health, Health::PartialOutage(_)),
+            "the cluster does not answer some requests"
+        );
         Ok(())
     })
 }

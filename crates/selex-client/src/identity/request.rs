@@ -197,11 +197,14 @@ impl PreparedRequest {
         self.0.first_called_at.get_or_init(|| started_at);
     }
 
-    /// Returns what a submission at `now` reports.
-    pub(crate) fn record_submission(&self, now: Instant) -> CallProgress {
+    /// Returns what a submission at `now` reports, for a call whose timeout is at `ends_at`.
+    pub(crate) fn record_submission(&self, now: Instant, ends_at: Instant) -> CallProgress {
+        let convert_to_ms =
+            |duration: Duration| duration.as_millis().try_into().unwrap_or(u16::MAX);
         let wait = now - *self.0.first_called_at.get_or_init(|| now);
         CallProgress {
-            wait_ms: wait.as_millis().try_into().unwrap_or(u16::MAX),
+            wait_ms: convert_to_ms(wait),
+            remaining_ms: convert_to_ms(ends_at - now).max(1),
             is_retry: self.0.was_sent.swap(true, Ordering::Relaxed),
         }
     }

@@ -237,8 +237,14 @@ impl<S: ResultSender> Tracker<S> {
         let is_deferred = !request.was_sent() && self.try_defer_attempt(&attempt);
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
             let poll_due_at = now + MIN_SILENCE_DELAY;
-            let mut pending =
-                Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at));
+            let mut pending = Box::new(Pending::new(
+                request,
+                attempt.clone(),
+                expires_at,
+                now,
+                poll_due_at,
+                waiter.ends_at,
+            ));
             pending.flow.take_if(|_| must_move);
             added_flow = pending.flow;
             pending.outbox_offset = self.outbox.get_offset();
@@ -250,6 +256,7 @@ impl<S: ResultSender> Tracker<S> {
             }
             pending
         });
+        pending.last_timeout_at = pending.last_timeout_at.max(waiter.ends_at);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
         if is_extended {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);

@@ -45,7 +45,9 @@ struct Row {
 struct Point {
     /// On this process's monotonic clock.
     time_us: u64,
+    /// Excludes the requests that finished after their caller's timeout.
     requests_per_s: Option<f64>,
+    late_replies_per_s: Option<f64>,
     refusals_per_s: Option<f64>,
     /// Excludes the calls that clients end without sending them.
     replica_refusals_per_s: Option<f64>,
@@ -57,7 +59,8 @@ struct Point {
 /// What one replica did between two samples.
 struct Activity {
     ordered_count: u64,
-    certified_count: u64,
+    timely_count: f64,
+    late_count: f64,
     refused_count: u64,
     execution_count: u64,
     latency_ms: Option<f64>,
@@ -120,7 +123,8 @@ impl Overview {
         let replica_refusals_per_s = get_rate(|activity| Some(activity.refused_count as f64));
         self.history.push_back(Point {
             time_us: sampled_at.0,
-            requests_per_s: get_rate(|activity| Some(activity.certified_count as f64)),
+            requests_per_s: get_rate(|activity| Some(activity.timely_count)),
+            late_replies_per_s: get_rate(|activity| Some(activity.late_count)),
             refusals_per_s: replica_refusals_per_s.filter(|_| is_each_call_sent),
             replica_refusals_per_s,
             waiting_request_count: status.waiting_request_count.filter(|_| is_each_call_sent),
@@ -154,12 +158,17 @@ fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Ac
     let get_increase = |get_counter: fn(&CoordinatorCounters) -> u64| {
         get_counter(&later.counters).saturating_sub(get_counter(&earlier.counters))
     };
-    let certified_count = get_increase(|counters| counters.certified_request_count);
+    let certified_count = get_increase(|counters| counters.certified_request_count) as f64;
+    // A replica knows the timeouts only of the requests that it had pooled.
+    let late_count = get_increase(|counters| counters.late_reply_count) as f64;
+    let pooled_count = late_count + get_increase(|counters| counters.timely_reply_count) as f64;
+    let late_share = late_count / pooled_count.max(1.0);
     let timed_call_count = get_increase(|counters| counters.timed_call_count);
     let wait_ms = get_increase(|counters| counters.call_wait_us) as f64 / 1e3;
     (earlier.started_at == later.started_at).then(|| Activity {
         ordered_count: get_increase(|counters| counters.ordered_request_count),
-        certified_count,
+        timely_count: certified_count * (1.0 - late_share),
+        late_count: certified_count * late_share,
         refused_count: get_increase(|counters| counters.refused_request_count),
         execution_count: get_increase(|counters| counters.execution_count),
         latency_ms: (timed_call_count > 0).then(|| wait_ms / timed_call_count as f64),
@@ -262,6 +271,21 @@ mod tests {
         assert_eq!((point.requests_per_s, point.latency_ms), (Some(500.0), Some(20_001.0)));
         let shares: Vec<_> = overview.rows.iter().filter_map(|row| row.executed_share).collect();
         assert_eq!(shares, [0.5, 0.5, 0.5, 1.0]);
+    }
+
+    #[test]
+    fn throughput_excludes_late_replies() {
+        let mut overview = Overview::default();
+        for time_s in [0, 1] {
+            let mut report = ReplicaStatus::default();
+            let counters = &mut report.counters;
+            counters.certified_request_count = 400 * time_s;
+            (counters.timely_reply_count, counters.late_reply_count) = (50 * time_s, 150 * time_s);
+            let sample = ClusterStatus::compare_reports(vec![Ok(report); 4]);
+            overview.add_sample(sample, LocalTime(time_s * 1_000_000), false);
+        }
+        let point = overview.history.back().unwrap();
+        assert_eq!((point.requests_per_s, point.late_replies_per_s), (Some(100.0), Some(300.0)));
     }
 
     #[test]

@@ -73,8 +73,8 @@ function createEventItem({ time, text }) {
   return item;
 }
 
-function classifyHealth({ health, faulty_count: faultyCount, lost_object_count: lostCount }) {
-  if (lostCount > 0) return "outage";
+function classifyHealth({ health, faulty_count: faultyCount, lost_object_count: lostCount, late_reply_percent: latePercent }) {
+  if (lostCount > 0 || latePercent >= 50 || health.state === "partial_outage") return "outage";
   if (health.state === "serving") return faultyCount === 0 ? "good" : "warning";
   return health.state === "overloaded" ? "warning" : health.state;
 }
@@ -98,8 +98,9 @@ function showOverview({ status, summary, rows, history, events }, ageS, isStale)
   setText("checkpoint", status.stable_sequence == null ? "" : `stable up to sequence ${formatNumber(status.stable_sequence)}`);
   setText("throughput", formatNumber(point.requests_per_s));
   const refusalBound = formatLowerBound(point.refusals_per_s, point.replica_refusals_per_s, "/s");
-  setText("throughput-note", `refused: ${formatNumber(point.refusals_per_s, 0, "/s")}${refusalBound}`);
-  setText("latency", point.requests_per_s === 0 ? "–" : formatNumber(point.latency_ms, 1, " ms"));
+  const lateNote = point.late_replies_per_s > 0 ? `; too late: ${formatNumber(point.late_replies_per_s, 0, "/s")}` : "";
+  setText("throughput-note", `refused: ${formatNumber(point.refusals_per_s, 0, "/s")}${refusalBound}${lateNote}`);
+  setText("latency", point.requests_per_s === 0 && !point.late_replies_per_s ? "–" : formatNumber(point.latency_ms, 1, " ms"));
   setText("latency-note", "with retries, without the round trip");
   setText("backlog", formatNumber(point.waiting_request_count));
   const backlogBound = formatLowerBound(point.waiting_request_count, status.waiting_request_count, " waiting");

@@ -129,6 +129,7 @@ impl TrackingHalf {
             suspected: self.context.suspicion.suspected,
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(self.context.now)
                 as u32,
+            absent_buckets: self.replicator.list_absent_buckets(&self.context),
             recovery,
             repairing: self.vote_reviewer.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,

@@ -1,6 +1,6 @@
 //! Disks that are lost as soon as status shows every replica as healthy.
 
-use selex_client::{ClusterStatus, Health, ReplicaState};
+use selex_client::{ClusterStatus, Health, PartialOutage, ReplicaState};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
 use selex_types::{DiskSpace, Heartbeat, Height, PeerMessage, RecoveryStatus, WorkerId};
@@ -186,4 +186,39 @@ fn start_without_one_replica_copies_its_objects_only_to_disks_with_space() {
     assert_eq!(cluster.get_cluster_status().replicas[0].state, ReplicaState::Repairing);
     cluster.resume_replica(ReplicaId(3));
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn bucket_without_a_holder_is_a_partial_outage() {
+    let mut cluster =
+        Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(1) });
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_until_healthy();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let mut health_states = Vec::new();
+    for replica in maintainers.iter() {
+        cluster.crash_worker(replica, cluster.find_storing_worker(replica, OBJECT).unwrap());
+    }
+    cluster.run_for(3 * SECOND);
+    health_states.push(cluster.get_cluster_status().health);
+    maintainers.iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.wait_until_healthy();
+    health_states.push(cluster.get_cluster_status().health);
+    assert_eq!(health_states, [Health::PartialOutage(PartialOutage::NoHolder), Health::Serving]);
+}
+
+#[test]
+fn start_and_tolerated_worker_failure_are_no_partial_outage() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    cluster.run_workload(SECOND, 50);
+    cut_power(&mut cluster);
+    for step in 0..200 {
+        if step == 100 {
+            cluster.crash_worker(ReplicaId(0), WorkerId(0));
+        }
+        cluster.run_workload(50 * MILLISECOND, 50);
+        let health = cluster.get_cluster_status().health;
+        assert!(!matches!(health, Health::PartialOutage(_)), "{health:?} in step {step}");
+    }
+    assert_eq!(cluster.get_cluster_status().health, Health::Serving);
 }

@@ -46,6 +46,8 @@ pub(super) use pool::Subscribers;
 pub(super) use proposing::ProposalContents;
 pub use verification::*;
 
+const NEAR_WAIT_LIMIT_TTL: Duration = Duration::from_secs(1);
+
 pub(super) struct Admission {
     service: Arc<dyn Service>,
     pool: pool::Pool,
@@ -57,6 +59,8 @@ pub(super) struct Admission {
     pacing: pacing::Pacing,
     /// Until then, heavy clients have their shorter window.
     heavy_clients_limited_until: LocalTime,
+    /// Until then, a verified request has recently waited for the share of its lifetime at which refusals start.
+    near_wait_limit_until: LocalTime,
     /// The blocks whose requests are the proposed ones of `backlog`.
     unapplied_blocks: VecDeque<Arc<PlannedBlock>>,
     backlog: backlog::Backlog,
@@ -74,6 +78,7 @@ impl Admission {
             byte_window: Default::default(),
             pacing: Default::default(),
             heavy_clients_limited_until: LocalTime(0),
+            near_wait_limit_until: LocalTime(0),
             unapplied_blocks: VecDeque::new(),
             backlog: Default::default(),
         }
@@ -93,7 +98,9 @@ impl Admission {
 
     /// Returns whether verified requests with a normal priority wait for capacity, or for space in the history.
     pub fn is_saturated(&self, context: &Context) -> bool {
-        self.pacing.is_saturated || !context.conditions.history.refused.is_empty()
+        self.pacing.is_saturated
+            || context.now < self.near_wait_limit_until
+            || !context.conditions.history.refused.is_empty()
     }
 
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -151,7 +158,13 @@ impl Admission {
                 .stages
                 .record_duration(Stage::Agreement, context.now.duration_since(proposed_at));
         }
-        let ordering_wait = is_timed.then(|| client_wait + context.now.duration_since(received_at));
+        // Requests with short timeouts are refused before the pool has the backlog that `pacing` detects.
+        let wait = context.now.duration_since(received_at);
+        let lifetime = wait + request.get_deadline().duration_since(context.block_clock);
+        if is_timed && wait > lifetime / 4 {
+            self.near_wait_limit_until = context.now + NEAR_WAIT_LIMIT_TTL;
+        }
+        let ordering_wait = is_timed.then(|| client_wait + wait);
         PendingCall { subscribers: pooled.subscribers, ordering_wait }
     }
 

@@ -1,6 +1,7 @@
 //! Observes the other components, to tell whether requests are being served. It decides nothing.
 
 mod continuity;
+mod late_replies;
 mod recovery;
 mod traffic;
 
@@ -8,6 +9,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use late_replies::LateReplies;
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
 use selex_types::{
     DemotionEvent, DurationHistogram, Height, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
@@ -27,6 +29,8 @@ const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
 /// A faulty leader can date its blocks this far back, so recent blocks count as progress for this much longer.
 const MAX_BACKDATING: Duration = Duration::from_secs(2);
+/// The default timeout of a call. The alert `SelexRequestStuck` has the same threshold.
+const OVERDUE_THRESHOLD: Duration = Duration::from_secs(10);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter time without waiting requests may lie between an expired attempt and the next one.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -60,6 +64,7 @@ pub(super) struct ProgressMonitor {
     refused_count: u64,
     pool_waits: DurationHistogram,
     client_waits: DurationHistogram,
+    late_replies: LateReplies,
     demotion_events: VecDeque<DemotionEvent>,
     /// This replica's epoch when it last logged an unconfirmed one.
     logged_epoch: Option<u64>,
@@ -80,6 +85,7 @@ impl ProgressMonitor {
             refused_count: 0,
             pool_waits: DurationHistogram::default(),
             client_waits: DurationHistogram::default(),
+            late_replies: LateReplies::default(),
             demotion_events: VecDeque::new(),
             logged_epoch: None,
         }
@@ -156,6 +162,7 @@ impl ProgressMonitor {
         if context.is_ready() && (is_waiting_long || is_refusing || is_queued_in_clients) {
             self.overloaded_until = context.now + STATUS_PERIOD;
         }
+        self.late_replies.add_sample(context.now, counters);
         self.finished_count = finished_count;
         self.refused_count = counters.refused_request_count;
         self.pool_waits = *pool_waits;
@@ -173,10 +180,19 @@ impl ProgressMonitor {
         let get_age_ms = |time| context.block_clock.duration_since(time).as_millis() as u64;
         let oldest = log.iter_open().find(|stored| !stored.tally.is_certified());
         let checkpoint = context.state.base.position();
+        // A request that no client sent to this process is one that it executes again after a start.
+        let mut calls = log.iter_open().filter(|stored| {
+            !stored.tally.is_certified() && !stored.request.request.body.has_low_priority()
+        });
+        let oldest_call = calls.find(|stored| stored.request.received_at.is_some());
+        let late_reply_percent = self.late_replies.compute_percent();
         Progress {
             outage: self.find_outage(context),
             unconfirmed_epoch: self.find_unconfirmed_epoch(context),
-            is_overloaded: context.now < self.overloaded_until,
+            is_overloaded: context.now < self.overloaded_until || late_reply_percent > 0,
+            late_reply_percent,
+            has_overdue_request: oldest_call
+                .is_some_and(|stored| context.block_clock > stored.block_time + OVERDUE_THRESHOLD),
             max_fault_count: context.quorums.max_faults() as u8,
             voters: ReplicaSet::EMPTY,
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),

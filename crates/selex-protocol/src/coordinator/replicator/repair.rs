@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use selex_types::{BucketId, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand};
+use selex_types::{
+    BucketId, BucketSet, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand,
+};
 
 use super::Replicator;
 use super::dispatch::OpenJob;
@@ -102,6 +104,21 @@ impl Replicator {
     pub fn count_incomplete_buckets(&self, now: LocalTime) -> usize {
         self.inventory.count_incomplete_buckets(self.retention.get_complete_position().sequence)
             + self.iter_unconfirmed_buckets(now).count()
+    }
+
+    /// Lists the buckets of which this replica is no holder. A maintainer with all its workers counts as
+    /// one during a repair, since it mostly verifies its disks after a start or copies between its workers.
+    pub fn list_absent_buckets(&self, context: &Context) -> BucketSet {
+        let mut expected_workers = context.config.expected_workers.iter();
+        let has_all_workers = expected_workers.all(|&worker| context.workers.contains(worker));
+        let maintained = &self.maintained[context.config.replica.index()];
+        let mut absent = BucketSet::default();
+        for bucket in context.state.placement.iter_buckets() {
+            if self.is_incomplete(bucket) && !(has_all_workers && maintained.contains(bucket)) {
+                absent.insert(bucket);
+            }
+        }
+        absent
     }
 
     /// Returns a stable checkpoint through which all of this replica's buckets are on disk, if any.

@@ -239,6 +239,16 @@ impl RequestTracker {
             outbox.counters.timed_call_count += 1;
             outbox.counters.call_wait_us += (ordering_wait + wait).as_micros() as u64;
         }
+        if let Some(received_at) = stored.request.received_at {
+            match stored
+                .request
+                .call_progress
+                .has_timed_out(context.now.duration_since(received_at))
+            {
+                true => outbox.counters.late_reply_count += 1,
+                false => outbox.counters.timely_reply_count += 1,
+            }
+        }
         if matches!(stored.execution, Execution::Running(_, Purpose::Substitute | Purpose::Hedge)) {
             self.cancel_execution(context, outbox, sequence);
         }

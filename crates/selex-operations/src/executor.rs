@@ -13,6 +13,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use selex_protocol::coordinator::{ReplayTask, check_outcome};
+use selex_protocol::worker::keep_inputs;
 use selex_service::{
     Service, abort_request, find_loss_failure, insert_unresolved_key, run_request,
 };
@@ -143,7 +144,9 @@ impl Executor {
             writes.any(|(object, &digest)| !object.is_key_index_node() && digest != Digest::LOST)
         };
         let failure = match &record.outcome.result {
-            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => Some(failure.clone()),
+            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_) | Failure::InputLost)) => {
+                Some(failure.clone())
+            }
             // The request had failed, and only its key index is lost.
             Err(Failure::OutcomeLost) if has_intact_output() => Some(Failure::OutcomeLost),
             _ => find_loss_failure(context, lost_inputs.iter().map(|&(object, _)| object))
@@ -151,10 +154,15 @@ impl Executor {
         };
         let service = &*self.service;
         let (mut outcome, mut outputs) = match failure {
+            Some(Failure::InputLost) => keep_inputs(plan, &inputs, Failure::InputLost),
             Some(failure) => abort_request(service, context, payload, plan, &inputs, failure),
             None => run_request(service, context, payload, plan, &inputs),
         };
-        if record.outcome.result == Err(Failure::OutcomeLost)
+        let has_marked_key = record.outcome.result == Err(Failure::InputLost)
+            && (plan.iter_writes().position(ObjectId::is_key_index_node)).is_some_and(|index| {
+                record.outcome.write_digests.get(index) != outcome.write_digests.get(index)
+            });
+        if (has_marked_key || record.outcome.result == Err(Failure::OutcomeLost))
             && let Some((index, node)) =
                 insert_unresolved_key(service, context, payload, plan, &inputs)
         {
@@ -207,7 +215,7 @@ fn adopt_recorded_losses(outcome: &mut Outcome, recorded: &Outcome) {
         outcome.result = Err(Failure::OutcomeLost);
     }
     let is_recovered = recorded.result.is_ok() && recorded.has_lost_output();
-    if recorded.result == Err(Failure::OutcomeLost) || is_recovered {
+    if matches!(recorded.result, Err(Failure::OutcomeLost | Failure::InputLost)) || is_recovered {
         outcome.size_classes = recorded.size_classes.clone();
     }
     for (digest, &recorded) in outcome.write_digests.iter_mut().zip(&recorded.write_digests) {

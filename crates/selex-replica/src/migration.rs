@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_store::{CheckpointStore, ObjectStore};
-use selex_types::Sequence;
+use selex_types::limits::MAX_WORKER_COUNT;
+use selex_types::{Sequence, WorkerId};
 
 use crate::coordinator::check_cluster;
 use crate::creation::find_data_directories;
@@ -21,6 +22,16 @@ pub enum MigratedData {
     Absent(PathBuf),
     /// The checkpoint's last request, if the process has a checkpoint.
     Ready(Option<Sequence>),
+}
+
+/// Returns the processes that have their settings in `directory`. A machine has only those of its own.
+pub fn list_local_processes(directory: &ClusterDirectory) -> anyhow::Result<Vec<ProcessId>> {
+    let replicas = directory.load_cluster()?.membership.quorums().all();
+    let workers = (0..=MAX_WORKER_COUNT as u16).map(|worker| Some(WorkerId(worker)));
+    let processes = replicas.iter().flat_map(|replica| {
+        [None].into_iter().chain(workers.clone()).map(move |worker| ProcessId { replica, worker })
+    });
+    Ok(processes.filter(|&process| directory.get_settings_path(process).exists()).collect())
 }
 
 /// Migrates the data of `process`. `data_directory` overrides its setting. It fails while the process

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::Interval;
 
 use crate::WorkerArguments;
+use crate::earlier_outcomes::check_separate_worker;
 use crate::monitoring::{MonitoringServer, Report};
 use crate::process::{Process, run_on_threads};
 use crate::worker::{CoordinatorLink, WorkerDriver};
@@ -30,6 +31,7 @@ pub fn run_worker(arguments: WorkerArguments, factory: ServiceFactory) -> anyhow
     let mut settings = directory.load_worker(replica, worker)?;
     arguments.process.override_worker_settings(&mut settings)?;
     let id = ProcessId::worker(replica, worker);
+    check_separate_worker(&directory.resolve_path(id, &settings.data_directory))?;
     let process = Process::prepare(&arguments.process, id, cluster, factory)?;
     run_on_threads(1, serve_coordinator(process, settings, coordinator))
 }

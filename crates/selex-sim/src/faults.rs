@@ -226,7 +226,6 @@ impl Cluster {
 
     /// Puts the copies of `object` from the last [`Self::back_up`] on the disks of `replica`.
     pub fn restore_object(&mut self, replica: ReplicaId, object: ObjectId) {
-        self.oracle.record_restored_object(object);
         let Node { disks, backup, .. } = self.get_node_mut(replica);
         for (&worker, store) in &backup.as_ref().expect("the replica has a backup").stores {
             let copies = store.versions.iter().filter(|(key, _)| key.object == object);

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ClusterId, Digest, Membership, NoResultCause, ObjectId, ObjectStatement, ReplicaId, Sequence,
-    Signable, Signed, Timestamp,
+    ClusterId, Membership, NoResultCause, ObjectStatement, ReplicaId, Sequence, Signable, Signed,
+    Timestamp,
 };
 
 /// What a replica knows about a request whose execution did not return.
@@ -22,8 +22,7 @@ pub struct AbortEvidence {
 /// What a replica knows about earlier results of a request whose input is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LossEvidence {
-    /// No correct replica had one, since the replica had certified [`crate::Failure::ObjectLost`]
-    /// before its restart.
+    /// Only blocks of release 0.4 have this. It counts as [`Self::Unanswered`].
     Unexecuted,
     /// The replica never had one.
     Unanswered,
@@ -35,8 +34,8 @@ pub enum LossEvidence {
     Answered,
     /// The replica had certified this before its restart, and only nodes of the key index are lost.
     Certified(CertifiedResult),
-    /// The input's loss is ordered, and the replica has found no copy in time. This states nothing
-    /// about results, so it counts only in a block in which the request is still suspended.
+    /// A block has listed the input before the request, and the replica has found no copy. This states
+    /// nothing about results, so it counts only for the rejection of a request that is still suspended.
     Suspended,
 }
 
@@ -50,14 +49,10 @@ pub enum CertifiedResult {
 }
 
 impl LossEvidence {
-    /// Returns whether a search of the voter has found no copy of the input that it names.
+    /// Returns whether a search of the voter has found no copy of the input that it names. The voter
+    /// then promises to count no receipt while its vote is valid.
     pub fn is_loss_known(self) -> bool {
         !matches!(self, Self::Answered | Self::Suspended)
-    }
-
-    /// Returns whether the voter promises to count no receipt while its vote is valid.
-    pub fn needs_promise(self) -> bool {
-        !matches!(self, Self::Unexecuted | Self::Answered | Self::Suspended)
     }
 }
 
@@ -116,10 +111,7 @@ pub struct AbortVoteState {
     pub first_unanswered: Option<Sequence>,
     /// The latest [`AbortVote::deadline`] for each interrupted request.
     pub deadlines: BTreeMap<Sequence, Timestamp>,
-    /// The same for each statement with [`LossEvidence::needs_promise`]. The entry of a decided
+    /// The same for each statement with [`LossEvidence::is_loss_known`]. The entry of a decided
     /// request stays until a stable checkpoint covers it.
     pub loss_deadlines: BTreeMap<Sequence, Timestamp>,
-    /// Some lost objects, each with its digest and a request from which on none that names it has
-    /// been executed.
-    pub lost_objects: BTreeMap<ObjectId, (Digest, Sequence)>,
 }

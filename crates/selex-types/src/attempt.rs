@@ -7,13 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AbortEvidence, CertifiedResult, Failure, LossEvidence, ObjectId, Outcome};
 
-/// The input that a block's votes name for [`Failure::ObjectLost`].
+/// What [`TaskMode::Skip`] does with the node of the key index that the request writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum VotedInput {
-    /// A correct voter has lost it. The failure names it even if a copy has returned.
-    Confirmed(ObjectId),
-    /// The failure names it only if the worker has all inputs.
-    Fallback(ObjectId),
+pub enum IndexChange {
+    Keep,
+    /// List the request's key as unresolved, or else `Lose` if the node is lost by now.
+    MarkKey,
+    /// Give it [`crate::Digest::LOST`], so that no copy without the key can return.
+    Lose,
 }
 
 /// What a worker does with a task.
@@ -24,18 +25,15 @@ pub enum TaskMode {
     Execute,
     /// Like `Execute`, for a request that an ended process of this replica may have executed.
     Repeat,
-    /// Call the service, unless [`AttemptHistory::is_abandoned`].
+    /// Call the service, whatever records the task has.
     Retry,
     /// Produce this outcome without a call of the service.
     Fail(Box<Failure>),
-    /// Like `Fail` with [`Failure::ObjectLost`].
-    FailForLoss(VotedInput),
-    /// Like `FailForLoss`, although up to f replicas may have had a result. It
-    /// gives [`Failure::OutcomeLost`] instead if every object of the service that it writes is lost.
-    FailOrLose(VotedInput),
-    /// Like `Fail` with [`Failure::ObjectLost`]. These inputs, at least one, count as lost even if the
-    /// worker has a copy, so that the outcome does not depend on where copies have returned.
+    /// Like `Fail` with [`Failure::ObjectLost`] for one of these listed inputs. They count as lost even
+    /// if the worker has a copy, so that the outcome does not depend on where copies have returned.
     FailWithout(Box<[ObjectId]>),
+    /// Produce [`Failure::InputLost`], and change at most the key index.
+    Skip(IndexChange),
     /// Of the outputs of this trusted outcome, produce only the key index node and those that have
     /// the digests of their previous versions, without a call of the service.
     RebuildUnchanged(Box<Outcome>),
@@ -49,15 +47,23 @@ pub enum TaskMode {
     /// [`crate::Digest::LOST`]. A success is executed, and loses its outputs if it has another checksum
     /// or lacks another input. A failure becomes [`Failure::OutcomeLost`] with unchanged objects.
     Recover(CertifiedResult),
-    /// Produce the abort if its outcome has this certified checksum. Otherwise call the service, even
-    /// if [`AttemptHistory::is_abandoned`].
-    Reproduce { checksum: u32 },
 }
 
 impl TaskMode {
     /// Returns whether the outcome comes from the coordinator, so the task can lack lost inputs.
     pub fn is_imposed(&self) -> bool {
-        !matches!(self, Self::Execute | Self::Repeat | Self::Retry | Self::Reproduce { .. })
+        !matches!(self, Self::Execute | Self::Repeat | Self::Retry)
+    }
+
+    /// Returns whether the task can run although its input `object` is lost. A rejection depends on the
+    /// key tables, unless it names one.
+    pub fn may_lack_input(&self, object: ObjectId) -> bool {
+        match self {
+            Self::FailWithout(omitted) => {
+                !object.is_key_table() || omitted.iter().any(|omitted| omitted.is_key_table())
+            }
+            _ => self.is_imposed(),
+        }
     }
 
     pub fn omits_input(&self, object: ObjectId) -> bool {
@@ -68,7 +74,7 @@ impl TaskMode {
 /// One event in the attempts to execute a task. The discriminants are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AttemptRecord {
-    /// A crash under release 0.3 or earlier. It counts as [`Self::Abandoned`].
+    /// A crash under release 0.3, which may have aborted the task outside the order.
     LegacyCrash,
     /// The execution exceeded its limit on elapsed time, or was interrupted.
     Hung,
@@ -104,8 +110,6 @@ impl AttemptRecord {
 pub struct AttemptHistory {
     pub latest_record: Option<AttemptRecord>,
     pub retry_count: u32,
-    /// An earlier release may have aborted the task outside the order.
-    pub is_abandoned: bool,
     /// An execution has ended a process in a way that no concurrent task can have caused.
     pub is_attributed: bool,
     failure_count: u32,
@@ -138,7 +142,8 @@ impl AttemptHistory {
 
     pub fn add_record(&mut self, record: AttemptRecord) {
         match record {
-            AttemptRecord::LegacyCrash | AttemptRecord::Abandoned => self.is_abandoned = true,
+            // A worker does not start with a record of release 0.3 for a task that it can still get.
+            AttemptRecord::LegacyCrash | AttemptRecord::Abandoned => return,
             AttemptRecord::Hung | AttemptRecord::Ended => {}
             AttemptRecord::Retried => {
                 self.failure_count = self.get_failure_count();
@@ -159,19 +164,7 @@ impl AttemptHistory {
 
     /// Returns whether the worker refuses a task in `mode`. Only a refusal leads to an abort vote.
     pub fn is_refused(&self, mode: &TaskMode) -> bool {
-        match mode {
-            TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
-            TaskMode::Retry => self.is_abandoned,
-            TaskMode::Reproduce { .. }
-            | TaskMode::Fail(_)
-            | TaskMode::FailForLoss(_)
-            | TaskMode::FailOrLose(_)
-            | TaskMode::FailWithout(_)
-            | TaskMode::Recover(_)
-            | TaskMode::RebuildUnchanged(_)
-            | TaskMode::RebuildFailure(_)
-            | TaskMode::RebuildSuccess(_) => false,
-        }
+        self.is_attributed && matches!(mode, TaskMode::Execute | TaskMode::Repeat)
     }
 
     /// Returns how to supervise the next execution. For [`TaskMode::Retry`],
@@ -179,18 +172,9 @@ impl AttemptHistory {
     pub fn plan_attempt(&self, mode: &TaskMode) -> Attempt {
         use AttemptRecord::{ExceededCpuLimit, Hung};
         let is_exclusive = match mode {
-            TaskMode::Execute | TaskMode::Repeat | TaskMode::Reproduce { .. } => {
-                self.latest_record.is_some()
-            }
+            TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
             TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
-            TaskMode::Fail(_)
-            | TaskMode::FailForLoss(_)
-            | TaskMode::FailOrLose(_)
-            | TaskMode::FailWithout(_)
-            | TaskMode::Recover(_)
-            | TaskMode::RebuildUnchanged(_)
-            | TaskMode::RebuildFailure(_)
-            | TaskMode::RebuildSuccess(_) => false,
+            _ => false,
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),
@@ -204,7 +188,7 @@ impl AttemptHistory {
 pub enum NoResultCause {
     /// The execution did not return, and the sender votes with this evidence between its retries.
     Interrupted(AbortEvidence),
-    /// This input is lost. The statement counts only in an [`crate::AbortVote`].
+    /// This input is lost. Outside an [`crate::AbortVote`], it is only damaged or unavailable so far.
     InputLost(ObjectId, LossEvidence),
 }
 
@@ -215,7 +199,7 @@ impl NoResultCause {
         Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: true }),
         Self::InputLost(ObjectId(0), LossEvidence::Unanswered),
         Self::InputLost(ObjectId(0), LossEvidence::MaybeAnswered),
-        Self::InputLost(ObjectId(0), LossEvidence::Unexecuted),
+        Self::InputLost(ObjectId(0), LossEvidence::Suspended),
     ];
 }
 

@@ -143,7 +143,7 @@ pub enum WorkerCommand {
     /// Answer [`WorkerEvent::Absent`] without a copy, and [`WorkerEvent::Present`] with a verified one
     /// on disk. Any other copy gives no answer.
     FindVersion(VersionSearch),
-    /// No replica has this version. Persist jobs and tasks with [`TaskMode::is_imposed`] skip
+    /// No replica has this version. Persist jobs and tasks with [`TaskMode::may_lack_input`] skip
     /// it. Other tasks that need it wait until they are cancelled.
     DeclareLost(ObjectVersion),
     /// A copy of this object has returned, so none of its versions counts as lost.
@@ -276,7 +276,7 @@ pub enum WorkerEvent {
         sequence: Sequence,
         outcome: Outcome,
         usage: ExecutionUsage,
-        /// See [`TaskMode::is_imposed`].
+        /// The task had [`TaskMode::is_imposed`], and was no rejection, which a block can still replace.
         is_imposed: bool,
     },
     /// A speculative task has finished. `id` is the default if it was cancelled while it ran.

@@ -14,12 +14,13 @@ mod scrubber;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selex_types::{ClusterId, Digest, Height, PublicKey, ReplicaId};
+use selex_types::{Block, ClusterId, Digest, Height, Position, PublicKey, ReplicaId};
 
 pub use self::file_disk::FileDisk;
 pub use self::format::EpochRecord;
@@ -254,6 +255,40 @@ pub fn check_log_owner(
     replica: ReplicaId,
     key: PublicKey,
 ) -> Result<(), Error> {
-    let (owner, random) = (compute_owner(cluster, replica, key), StdRng::from_seed([0; 32]));
-    Log::recover(&mut FileDisk::open(directory)?, owner, Height(u64::MAX), random).map(drop)
+    read_blocks(directory, compute_owner(cluster, replica, key), Height(u64::MAX)).map(drop)
+}
+
+/// Returns the longest chains after `position` in the log of `replica`. The final blocks that follow
+/// `position` there are a prefix of one of them.
+pub fn read_longest_chains(
+    directory: &Path,
+    cluster: ClusterId,
+    replica: ReplicaId,
+    key: PublicKey,
+    position: Position,
+) -> Result<Vec<Vec<Block>>, Error> {
+    let mut bodies = read_blocks(directory, compute_owner(cluster, replica, key), position.height)?;
+    bodies.sort_by_key(|body| body.height);
+    let mut descendants = HashMap::new();
+    for body in bodies {
+        if body.height == position.height.next() || descendants.contains_key(&body.parent) {
+            descendants.insert(body.compute_digest(), body);
+        }
+    }
+    let last_height = descendants.values().map(|body| body.height).max();
+    let create_chain = |last| {
+        let bodies = std::iter::successors(Some(last), |(_, body): &(_, &BlockBody)| {
+            descendants.get_key_value(&body.parent)
+        });
+        let mut chain = Vec::from_iter(bodies.map(|(&digest, body)| body.to_block(digest)));
+        chain.reverse();
+        chain
+    };
+    let last_blocks = descendants.iter().filter(|(_, body)| Some(body.height) == last_height);
+    Ok(last_blocks.map(create_chain).collect())
+}
+
+fn read_blocks(directory: &Path, owner: Digest, after: Height) -> Result<Vec<BlockBody>, Error> {
+    let random = StdRng::from_seed([0; 32]);
+    Ok(Log::recover(&mut FileDisk::open(directory)?, owner, after, random)?.1)
 }

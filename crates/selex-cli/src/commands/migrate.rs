@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use selex_config::ProcessId;
-use selex_replica::{MigratedData, migrate_process};
-use selex_types::limits::MAX_WORKER_COUNT;
+use selex_replica::{MigratedData, check_stopped_processes, list_local_processes, migrate_process};
 use selex_types::{ReplicaId, WorkerId};
 
+use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::output::print_message;
 
@@ -26,23 +26,13 @@ pub struct Arguments {
     data_directory: Option<PathBuf>,
 }
 
-pub fn run_command(
+pub fn run_command<A: Application>(
     Arguments { cluster, replica, worker, data_directory }: Arguments,
 ) -> anyhow::Result<()> {
     let directory = cluster.get_directory();
-    let replicas = directory.load_cluster()?.membership.quorums().all();
-    // A machine has the directories of its own processes only.
-    let workers = (0..=MAX_WORKER_COUNT as u16).map(|worker| Some(WorkerId(worker)));
-    let processes: Vec<_> = (replicas.iter())
-        .flat_map(|replica| {
-            [None]
-                .into_iter()
-                .chain(workers.clone())
-                .map(move |worker| ProcessId { replica, worker })
-        })
-        .filter(|&process| replica.is_none_or(|replica| process == ProcessId { replica, worker }))
-        .filter(|&process| directory.get_settings_path(process).exists())
-        .collect();
+    let mut processes = list_local_processes(&directory)?;
+    processes
+        .retain(|&process| replica.is_none_or(|replica| process == ProcessId { replica, worker }));
     ensure!(
         !processes.is_empty(),
         "{} has no directory of a replica or worker to migrate",
@@ -54,6 +44,7 @@ pub fn run_command(
         directory.path().display(),
         processes.len()
     );
+    check_stopped_processes(&directory, &processes, data_directory.as_deref(), A::SERVICE)?;
     for process in processes {
         let data = migrate_process(&directory, process, data_directory.as_deref())
             .with_context(|| format!("cannot migrate {process}"))?;

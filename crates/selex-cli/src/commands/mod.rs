@@ -123,7 +123,7 @@ impl<A: Application> Command<A> {
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::Abort(arguments) => abort::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
-            Self::Migrate(arguments) => migrate::run_command(arguments),
+            Self::Migrate(arguments) => migrate::run_command::<A>(arguments),
             Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),

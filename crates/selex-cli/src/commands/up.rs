@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
-use selex_replica::{LocalCluster, LocalClusterOptions};
+use selex_replica::{
+    LocalCluster, LocalClusterOptions, check_stopped_processes, list_local_processes,
+};
 
 use crate::Application;
 use crate::connection::ClusterArgument;
@@ -33,7 +35,10 @@ pub fn run_command<A: Application>(
 ) -> anyhow::Result<()> {
     let _guard = InterruptGuard::acquire();
     let options = LocalClusterOptions { enable_fault_injection, ..LocalClusterOptions::default() };
-    let mut cluster = LocalCluster::start(cluster.get_directory(), options)?;
+    let directory = cluster.get_directory();
+    // Otherwise some processes would upgrade their stores while others refuse to start.
+    check_stopped_processes(&directory, &list_local_processes(&directory)?, None, A::SERVICE)?;
+    let mut cluster = LocalCluster::start(directory, options)?;
     let path = cluster.directory().path().display().to_string();
     println!(
         "Started {} processes, which log to {path}/replica-*/process.log.",

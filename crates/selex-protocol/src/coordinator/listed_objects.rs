@@ -112,7 +112,7 @@ impl ListedObjects {
     }
 }
 
-/// Returns the newest version of each listed object for which a rejection from before the listing
+/// Returns the newest version of each listed object for which a skipped request from before the listing
 /// waits, as after a restart.
 fn list_awaited_versions(
     losses: &OrderedLosses,
@@ -120,7 +120,7 @@ fn list_awaited_versions(
     lost: &LostVersions,
 ) -> Vec<ObjectVersion> {
     let mut versions = BTreeMap::new();
-    for stored in log.iter_open().filter(|stored| stored.is_rejected_for_loss) {
+    for stored in log.iter_open().filter(|stored| stored.keeps_objects) {
         let is_awaited = |&input: &ObjectVersion| {
             losses.find_listing(input.object) >= Some(stored.sequence) && !lost.contains(input)
         };
@@ -158,8 +158,8 @@ fn find_original_version(
         && !lost.contains(previous)
         && match find_digest(key).zip(find_digest(previous)) {
             Some((digest, previous_digest)) => digest == previous_digest,
-            None if key.object.is_key_table() => producer.is_key_table_lost,
-            None => producer.is_rejected_for_loss,
+            None if key.object.is_key_table() => producer.keeps_key_tables,
+            None => producer.keeps_objects,
         }
     {
         key = previous;

@@ -98,9 +98,15 @@ impl LostVersions {
     /// Returns the input of `stored` that was lost first, and the last request that a replica may
     /// have executed with it.
     pub fn find_lost_input(&self, stored: &StoredRequest) -> Option<(ObjectId, Sequence)> {
-        let lost = stored
-            .iter_inputs()
-            .filter_map(|input| Some((input.object, self.find_last_applied(input)?)));
+        self.find_first_loss(stored.iter_inputs())
+    }
+
+    /// Like [`Self::find_lost_input`], among `inputs`.
+    pub fn find_first_loss(
+        &self,
+        inputs: impl Iterator<Item = ObjectVersion>,
+    ) -> Option<(ObjectId, Sequence)> {
+        let lost = inputs.filter_map(|input| Some((input.object, self.find_last_applied(input)?)));
         lost.min_by_key(|&(_, last_applied)| last_applied)
     }
 

@@ -84,6 +84,7 @@ use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
 pub use state::{RecordReplayer, ReplayTask, check_outcome};
 use state_sync::StateSync;
+pub use tracker::list_block_tasks;
 use tracker::{RequestLog, RequestTracker};
 
 /// The state machine that has ordered requests executed, certified and checkpointed.

@@ -5,9 +5,9 @@ use selex_service::{
     run_request,
 };
 use selex_types::{
-    BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry,
-    ObjectId, ObjectPatch, ObjectVersion, Outcome, Revision, Sequence, SizeClass, SizeClasses,
-    Task, TaskMode, VotedInput, WorkerAddress, WorkerCommand, WorkerEvent,
+    BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, IndexChange, Object,
+    ObjectEntry, ObjectId, ObjectPatch, ObjectVersion, Outcome, Plan, Revision, Sequence,
+    SizeClass, SizeClasses, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 use crate::outcome_checksum::compute_checksum;
@@ -178,7 +178,7 @@ pub struct ExecutionOutput {
     pub(super) versions: Vec<(ObjectVersion, Object)>,
     /// The written objects that `versions` lacks.
     pub(super) omitted_objects: Vec<ObjectId>,
-    /// See [`TaskMode::is_imposed`].
+    /// See [`WorkerEvent::Executed`].
     pub(super) is_imposed: bool,
 }
 
@@ -190,33 +190,21 @@ impl Execution {
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
         let context = Context::from_task(&self.task);
-        let lost_objects = self.lost_inputs.iter().map(|&(object, _)| object);
         let failure = match &self.task.mode {
             TaskMode::Fail(failure) => match **failure {
                 Failure::OutcomeLost => return self.lose_outputs(service, &context),
                 // A lost table may have the key's first outcome, which an abort must not contradict.
                 Failure::Aborted if self.may_lack_key(service, &context) => {
-                    find_loss_failure(&context, lost_objects)
+                    return self.skip_request(service, &context, IndexChange::Keep);
                 }
                 _ => Some(Failure::clone(failure)),
             },
-            // Copies can return, so the inputs that the block names precede `lost_objects`.
-            TaskMode::FailForLoss(input) | TaskMode::FailOrLose(input) => match *input {
-                VotedInput::Confirmed(object) => {
-                    find_loss_failure(&context, std::iter::once(object).chain(lost_objects))
-                }
-                VotedInput::Fallback(object) => {
-                    find_loss_failure(&context, lost_objects).or(Some(Failure::ObjectLost(object)))
-                }
-            },
             TaskMode::FailWithout(omitted) => {
-                let objects = omitted.iter().copied().chain(lost_objects);
-                Some(find_loss_failure(&context, objects).expect("the mode names an input"))
+                let failure = find_loss_failure(&context, omitted.iter().copied());
+                Some(failure.expect("the mode names an input"))
             }
-            &TaskMode::Reproduce { checksum } => {
-                let (outcome, _) =
-                    abort_request(service, &context, payload, plan, &self.inputs, Failure::Aborted);
-                (compute_checksum(plan, &outcome) == checksum).then_some(Failure::Aborted)
+            &TaskMode::Skip(change) => {
+                return self.skip_request(service, &context, change);
             }
             &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)
@@ -230,14 +218,10 @@ impl Execution {
             Some(failure) => abort_request(service, &context, payload, plan, &self.inputs, failure),
             None => run_request(service, &context, payload, plan, &self.inputs),
         };
-        if let (TaskMode::FailOrLose(_), Err(Failure::ObjectLost(_))) =
-            (&self.task.mode, &outcome.result)
-            && self.writes_only_lost_objects()
-        {
-            return self.lose_outputs(service, &context);
-        }
         if self.task.mode.is_imposed() {
-            return self.omit_lost_outputs(outcome, outputs);
+            // A block can still replace a rejection, as it can the result of an execution.
+            let is_imposed = !matches!(self.task.mode, TaskMode::FailWithout(_));
+            return ExecutionOutput { is_imposed, ..self.omit_lost_outputs(outcome, outputs) };
         }
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput {
@@ -262,12 +246,28 @@ impl Execution {
         !matches!(outcome.result, Err(Failure::Repeated { .. }))
     }
 
-    /// Companions and tables are of no use without their parents, so they do not count.
-    fn writes_only_lost_objects(&self) -> bool {
-        let mut writes =
-            self.task.plan.iter_writes().filter(|object| !object.exists_implicitly()).peekable();
-        writes.peek().is_some()
-            && writes.all(|object| self.lost_inputs.iter().any(|&(lost, _)| lost == object))
+    /// See [`TaskMode::Skip`]. Only with [`IndexChange::MarkKey`] does the outcome depend on a loss.
+    fn skip_request(
+        &self,
+        service: &dyn Service,
+        context: &Context,
+        change: IndexChange,
+    ) -> ExecutionOutput {
+        let (outcome, outputs) = keep_inputs(&self.task.plan, &self.inputs, Failure::InputLost);
+        let ExecutionOutput { mut outcome, mut versions, .. } =
+            self.omit_lost_outputs(outcome, outputs);
+        let index = self.task.plan.iter_writes().position(ObjectId::is_key_index_node);
+        if let Some(index) = index.filter(|_| change != IndexChange::Keep) {
+            outcome.write_digests[index] = Digest::LOST;
+            versions.retain(|(key, _)| !key.object.is_key_index_node());
+            if change == IndexChange::MarkKey {
+                let marked = self.lose_outputs(service, context);
+                outcome.write_digests[index] = marked.outcome.write_digests[index];
+                outcome.size_classes = marked.outcome.size_classes;
+                versions.extend(marked.versions);
+            }
+        }
+        self.create_imposed_output(outcome, versions)
     }
 
     /// An output with another digest contradicts `outcome`, as a wrong execution would.
@@ -280,6 +280,7 @@ impl Execution {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
         let execution = match outcome.result.clone() {
             _ if matches!(self.task.mode, TaskMode::RebuildUnchanged(_)) => None,
+            Err(Failure::InputLost) => None,
             Err(failure) => {
                 Some(abort_request(service, context, payload, plan, &self.inputs, failure))
             }
@@ -343,14 +344,7 @@ impl Execution {
                 }
             }
             CertifiedResult::Failure => {
-                let accesses = plan.accesses.iter().zip(&self.inputs);
-                let writes = accesses.filter(|(access, _)| access.is_write());
-                let outputs: Vec<_> = writes.map(|(_, input)| input.clone()).collect();
-                let write_digests = outputs.iter().map(Object::digest).collect();
-                (
-                    Outcome { write_digests, ..Outcome::from_result(Err(Failure::OutcomeLost)) },
-                    outputs,
-                )
+                keep_inputs(&self.task.plan, &self.inputs, Failure::OutcomeLost)
             }
         };
         let nodes = plan.iter_writes().filter(|object| object.is_table_node());
@@ -417,4 +411,12 @@ impl Execution {
         }
         self.create_imposed_output(outcome, versions)
     }
+}
+
+/// Returns an outcome with `failure` whose outputs are the `inputs` that `plan` writes, key tables included.
+pub fn keep_inputs(plan: &Plan, inputs: &[Object], failure: Failure) -> (Outcome, Vec<Object>) {
+    let writes = plan.accesses.iter().zip(inputs).filter(|(access, _)| access.is_write());
+    let outputs: Vec<_> = writes.map(|(_, input)| input.clone()).collect();
+    let write_digests = outputs.iter().map(Object::digest).collect();
+    (Outcome { write_digests, ..Outcome::from_result(Err(failure)) }, outputs)
 }

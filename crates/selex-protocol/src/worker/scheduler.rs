@@ -332,7 +332,7 @@ impl Scheduler {
         let mode = &pending.task.mode;
         let is_lost = context.lost.contains(&key) || mode.omits_input(key.object);
         if digest.is_some() && is_lost {
-            if mode.is_imposed() {
+            if mode.may_lack_input(key.object) {
                 let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
                 pending.omitted_objects.push(key.object);
                 self.set_input(context.now, sequence, key, Object::default());
@@ -392,7 +392,9 @@ impl Scheduler {
                 // It has no location if this worker has just rebuilt it from a returned copy.
                 let copy = std::mem::take(object);
                 lost_inputs.push((key.object, digest.unwrap_or_else(|| copy.digest())));
-            } else if context.lost.contains(&key) || omitted_objects.contains(&key.object) {
+            } else if omitted_objects.contains(&key.object)
+                || (context.lost.contains(&key) && task.mode.may_lack_input(key.object))
+            {
                 lost_inputs.extend(digest.map(|digest| (key.object, digest)));
             }
         }

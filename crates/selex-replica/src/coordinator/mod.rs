@@ -35,6 +35,7 @@ use selex_transport::{Endpoint, Listener};
 use selex_types::{Activity, ActivityRecorder};
 
 use crate::ReplicaArguments;
+use crate::earlier_outcomes::check_data;
 use crate::layout::AGREEMENT_DIRECTORY;
 use crate::listening::select_listen_address;
 use crate::monitoring::MonitoringServer;
@@ -51,6 +52,7 @@ pub(crate) use stores::check_cluster;
 use tracking::TrackingDriver;
 use verifier::Verifier;
 use vote_file::VoteFile;
+pub(crate) use vote_file::has_votes_of_release_0_4;
 
 /// How many cores of execution one protocol thread serves in a process that embeds its worker.
 const CORES_PER_PROTOCOL_THREAD: u16 = 16;
@@ -96,6 +98,15 @@ async fn start_drivers(
     let endpoint = Endpoint::new(cluster.id, Some(&process.key));
     let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
+    let worker_path = (settings.embedded_worker.as_ref())
+        .map(|worker| process.directory.resolve_path(process.id, &worker.data_directory));
+    check_data(
+        &process.directory,
+        process.id,
+        Some(&data_directory),
+        worker_path,
+        process.service_factory,
+    )?;
     let CoordinatorStores { checkpoint_store, stable, history_store, history } =
         CoordinatorStores::open(&data_directory, &process)?;
     let (vote_file, abort_votes) = VoteFile::open(&data_directory, cluster.id)?;

@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, ensure};
 use selex_filesystem::{read_durable_file, replace_durable_file};
-use selex_types::{AbortVoteState, ClusterId, Digest, decode, encode};
+use selex_types::{AbortVoteState, ClusterId, Digest, ObjectId, Sequence, decode, encode};
 
 use crate::layout::ABORT_VOTES_FILE;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone)]
 pub(super) struct VoteFile {
@@ -40,10 +40,16 @@ impl VoteFile {
                 if checksum == file.compute_checksum(version, &payload) =>
             {
                 ensure!(
-                    version == FORMAT_VERSION,
-                    "{path} has the format version {version}; this release reads {FORMAT_VERSION}"
+                    version <= FORMAT_VERSION,
+                    "{path} has the format version {version}; this release reads up to {FORMAT_VERSION}"
                 );
-                decode(&payload).with_context(|| format!("cannot decode {path}"))?
+                let state = match version {
+                    // The state is followed by a list of lost objects, which is no longer needed.
+                    1 => decode::<(_, Vec<(ObjectId, Digest, Sequence)>)>(&payload)
+                        .map(|pair| pair.0),
+                    _ => decode(&payload),
+                };
+                state.with_context(|| format!("cannot decode {path}"))?
             }
             _ => {
                 tracing::warn!("ignoring {path}, which is damaged or belongs to another cluster");
@@ -79,9 +85,20 @@ impl VoteFile {
     }
 }
 
+/// Returns whether release 0.4 was the last to start on `data_directory`. Each start rewrites the file.
+pub(crate) fn has_votes_of_release_0_4(data_directory: &Path) -> anyhow::Result<bool> {
+    let path = data_directory.join(ABORT_VOTES_FILE);
+    match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        bytes => Ok(bytes
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .starts_with(&encode(&1u32))),
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use selex_types::{ObjectId, Sequence, Timestamp};
+    use selex_types::Timestamp;
 
     use super::*;
 
@@ -95,13 +112,16 @@ mod tests {
             deadlines,
             loss_deadlines: [(Sequence(6), Timestamp(9))].into(),
             first_unanswered: Some(Sequence(8)),
-            lost_objects: [(ObjectId(3), (Digest::ZERO, Sequence(5)))].into(),
         };
         let (file, _) = open_file(1);
         file.save_state(&state).unwrap();
         let bytes = std::fs::read(&file.path).unwrap();
         assert_eq!(open_file(1).1, state);
         assert_eq!(open_file(2).1, AbortVoteState::default());
+        let payload = encode(&(&state, vec![(ObjectId(3), Digest::ZERO, Sequence(5))]));
+        let version_1 = encode(&(1u32, file.compute_checksum(1, &payload), &payload[..]));
+        std::fs::write(&file.path, version_1).unwrap();
+        assert_eq!(open_file(1).1, state);
         for offset in (0..bytes.len()).step_by(11) {
             let mut damaged = bytes.clone();
             damaged[offset] ^= 1;

@@ -1,7 +1,7 @@
 //! The file of a worker's [`AttemptRecord`]s.
 //!
-//! An entry has 8 bytes: a task's fingerprint, with the record in its lowest bits. Earlier releases
-//! wrote a fingerprint of a part of the task, which stands for a crash.
+//! An entry has 8 bytes: a task's fingerprint, with the record in its lowest bits. Release 0.2
+//! wrote a digest of a part of the task, which stands for a crash.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -92,12 +92,7 @@ impl CrashLog {
         if self.is_empty() {
             return AttemptHistory::default();
         }
-        let mut history =
-            self.histories.get(&compute_fingerprint(task)).copied().unwrap_or_default();
-        if self.histories.contains_key(&compute_legacy_fingerprint(task)) {
-            history.add_record(AttemptRecord::LegacyCrash);
-        }
-        history
+        self.histories.get(&compute_fingerprint(task)).copied().unwrap_or_default()
     }
 
     fn append_record(&mut self, fingerprint: u64, record: AttemptRecord) -> io::Result<()> {
@@ -157,8 +152,23 @@ pub fn compute_fingerprint(task: &Task) -> u64 {
     truncate_digest(Digest::of_value("selex whole task", &fields))
 }
 
-fn compute_legacy_fingerprint(task: &Task) -> u64 {
-    truncate_digest(Digest::of_value("selex task", &(task.sequence, task.time, &task.payload)))
+/// Returns the entries of the crash log at `path`, which may be absent, without changing it.
+pub fn read_crash_entries(path: &Path) -> io::Result<Vec<u64>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => Ok(bytes?.as_chunks().0.iter().map(|&entry| u64::from_le_bytes(entry)).collect()),
+    }
+}
+
+/// Returns whether one of `entries` has made release 0.2 or 0.3 count this replica for an abort of `task`.
+pub fn is_aborted_by_earlier_release(entries: &HashSet<u64>, task: &Task) -> bool {
+    let has_record = |fingerprint, record| entries.contains(&create_entry(fingerprint, record));
+    let partial_fingerprint =
+        truncate_digest(Digest::of_value("selex task", &(task.sequence, task.time, &task.payload)));
+    let fingerprint = compute_fingerprint(task);
+    AttemptRecord::ALL.into_iter().any(|record| has_record(partial_fingerprint, record))
+        || has_record(fingerprint, AttemptRecord::LegacyCrash)
+        || has_record(fingerprint, AttemptRecord::Abandoned)
 }
 
 fn truncate_digest(digest: Digest) -> u64 {
@@ -194,20 +204,24 @@ mod tests {
     }
 
     #[test]
-    fn entry_of_an_earlier_release_is_a_crash() {
+    fn entry_of_release_0_2_may_have_aborted_only_its_task() {
         for task in (1..40).map(create_task) {
             let digest = Digest::of_value("selex task", &(task.sequence, task.time, &task.payload));
-            let log = open_log(u64::from_le_bytes(*digest.0.first_chunk().unwrap()));
-            assert!(log.get_history(&task).is_refused(&TaskMode::Retry));
+            let entries = [u64::from_le_bytes(*digest.0.first_chunk().unwrap())].into();
+            assert!(is_aborted_by_earlier_release(&entries, &task));
+            assert!(!is_aborted_by_earlier_release(&entries, &create_task(40)));
         }
     }
 
     #[test]
-    fn task_that_release_0_3_may_have_aborted_is_never_retried() {
+    fn only_final_records_of_release_0_3_may_have_aborted_a_task() {
         let task = create_task(1);
         for stored_record in 0..6 {
-            let history = open_log(compute_fingerprint(&task) | stored_record).get_history(&task);
-            assert_eq!(history.is_refused(&TaskMode::Retry), [0, 4].contains(&stored_record));
+            let entries = [compute_fingerprint(&task) | stored_record].into();
+            assert_eq!(
+                is_aborted_by_earlier_release(&entries, &task),
+                [0, 4].contains(&stored_record)
+            );
         }
     }
 

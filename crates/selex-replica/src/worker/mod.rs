@@ -36,6 +36,7 @@ use crate::listening::select_listen_address;
 pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
 pub(crate) use crash_handlers::{FATAL_SIGNALS, abort_with_message};
 use crash_log::CrashLog;
+pub(crate) use crash_log::{is_aborted_by_earlier_release, read_crash_entries};
 use disk::DiskThreads;
 use session::Session;
 

@@ -50,20 +50,10 @@ impl ExecutionGuard {
 
     /// Calls `run`, and records `task` if the service ends the process.
     pub fn run_task<T>(&self, task: &Task, attempt: Attempt, run: impl FnOnce() -> T) -> T {
-        let is_first = match task.mode {
-            TaskMode::Fail(_)
-            | TaskMode::FailForLoss(_)
-            | TaskMode::FailOrLose(_)
-            | TaskMode::FailWithout(_)
-            | TaskMode::Recover(_)
-            | TaskMode::RebuildUnchanged(_)
-            | TaskMode::RebuildFailure(_)
-            | TaskMode::RebuildSuccess(_) => {
-                return run();
-            }
-            TaskMode::Execute => true,
-            TaskMode::Repeat | TaskMode::Retry | TaskMode::Reproduce { .. } => false,
-        };
+        if task.mode.is_imposed() {
+            return run();
+        }
+        let is_first = task.mode == TaskMode::Execute;
         let fingerprint = compute_fingerprint(task);
         if task.mode == TaskMode::Retry
             && let Err(error) =

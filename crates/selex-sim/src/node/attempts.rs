@@ -101,20 +101,11 @@ impl Cluster {
 
     /// Lets the service crash in the oldest stalled execution, and restarts `replica`.
     pub fn crash_execution(&mut self, replica: ReplicaId) {
-        self.record_crash(replica, AttemptRecord::Crashed);
-        self.resume_replica(replica);
-    }
-
-    /// Records a crash in the oldest stalled execution as release 0.3 did, and stops `replica`.
-    pub fn abandon_execution(&mut self, replica: ReplicaId) {
-        self.record_crash(replica, AttemptRecord::LegacyCrash);
-    }
-
-    fn record_crash(&mut self, replica: ReplicaId, record: AttemptRecord) {
         let key =
             *self.get_node(replica).attempts.stalled.first().expect("an execution is stalled");
-        self.record_timeout(replica, key, record);
+        self.record_timeout(replica, key, AttemptRecord::Crashed);
         self.crash_replica(replica, DataLoss::None);
+        self.resume_replica(replica);
     }
 
     /// Makes the stalled executions of `replica` exceed their limit on CPU time instead.

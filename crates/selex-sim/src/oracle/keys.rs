@@ -8,13 +8,13 @@ use selex_types::{Command, Failure, RequestResult, Sequence};
 use super::Oracle;
 use crate::service::DigestService;
 
-struct FirstUse<'a> {
+struct FirstUse {
     sequence: Sequence,
     operation: Vec<u8>,
-    result: &'a RequestResult,
+    result: RequestResult,
 }
 
-impl FirstUse<'_> {
+impl FirstUse {
     fn predict_repeat(&self, operation: &[u8]) -> Failure {
         let sequence = self.sequence;
         match self.result.clone() {
@@ -67,6 +67,13 @@ impl Oracle {
             let operation =
                 DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
             let identity = (client, key.0.0[..12].to_vec());
+            if *result == Err(Failure::InputLost) {
+                if self.model.marked_requests.contains(&sequence) {
+                    let result = Err(Failure::IdempotencyKeyUnresolved { sequence });
+                    first_uses.entry(identity).or_insert(FirstUse { sequence, operation, result });
+                }
+                continue;
+            }
             if let Some(first_use) = first_uses.get(&identity) {
                 // It contradicts no outcome. The model checks that an input is lost.
                 if *result == Err(Failure::OutcomeLost)
@@ -93,7 +100,8 @@ impl Oracle {
                     ),
                     "request {sequence} has {result:?}, but its idempotency key is new"
                 );
-                first_uses.insert(identity, FirstUse { sequence, operation, result });
+                first_uses
+                    .insert(identity, FirstUse { sequence, operation, result: result.clone() });
             }
         }
     }

@@ -7,7 +7,7 @@
 
 mod keys;
 mod model;
-mod returns;
+mod rejections;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -23,7 +23,7 @@ use selex_types::{
 };
 
 use self::model::Model;
-use self::returns::OrderedReturns;
+use self::rejections::OrderedRejections;
 use crate::genesis::{CLUSTER, Genesis};
 use crate::service::DigestService;
 
@@ -67,7 +67,7 @@ pub(crate) struct Oracle {
     /// The requests for which a vote in a final block states that a result may have existed. Only
     /// for these can a block impose [`Failure::OutcomeLost`].
     uncertain_requests: BTreeSet<Sequence>,
-    returns: OrderedReturns,
+    rejections: OrderedRejections,
     /// The last sequence of each block.
     positions: BTreeMap<Height, Sequence>,
     roots: BTreeMap<Height, Option<Digest>>,
@@ -104,7 +104,7 @@ impl Oracle {
             call_timeouts: BTreeMap::new(),
             expiries: BTreeMap::new(),
             uncertain_requests: BTreeSet::new(),
-            returns: OrderedReturns::default(),
+            rejections: OrderedRejections::default(),
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
@@ -120,17 +120,16 @@ impl Oracle {
 
     pub fn record_lost_object(&mut self, object: ObjectId) {
         // A failure for an earlier loss is checked against the losses of its own time.
-        let is_loss_failure =
-            |record: &Record| matches!(record.result, Some(Err(Failure::ObjectLost(_))));
-        while self.records.get(&self.modeled_sequence.next()).is_some_and(is_loss_failure) {
+        let is_loss_failure = |record: &Record| {
+            matches!(record.result, Some(Err(Failure::ObjectLost(_) | Failure::InputLost)))
+        };
+        // The loss of a key table can still make a rejection unknown.
+        while !object.is_key_table()
+            && self.records.get(&self.modeled_sequence.next()).is_some_and(is_loss_failure)
+        {
             self.advance_model();
         }
         self.model.lost_objects.insert(object);
-        self.returns.record_lost_object(object);
-    }
-
-    pub fn record_restored_object(&mut self, object: ObjectId) {
-        self.returns.record_restored_object(object);
     }
 
     pub fn record_timeout(&mut self, sequence: Sequence) {
@@ -211,7 +210,7 @@ impl Oracle {
         let votes = (payload.abort_votes.into_iter())
             .filter(|vote| vote.is_valid(CLUSTER, membership, block.time))
             .map(|vote| vote.body);
-        self.returns.apply_votes(membership.quorums(), position, &Vec::from_iter(votes));
+        self.rejections.apply_votes(membership.quorums(), position, &Vec::from_iter(votes));
     }
 
     pub fn record_task(&mut self, task: &Task) {
@@ -251,8 +250,21 @@ impl Oracle {
         }
     }
 
+    /// Returns whether a block has rejected the request of `record`, and no replica has skipped it yet.
+    fn is_rejected(&self, sequence: Sequence, record: &Record) -> bool {
+        let accesses = record.task.iter().flat_map(|task| &task.plan.accesses);
+        let inputs = Vec::from_iter(accesses.map(|access| access.object));
+        record.result != Some(Err(Failure::InputLost))
+            && !self.rejections.get_rejection(sequence, &inputs).is_empty()
+    }
+
     pub fn record_outcome(&mut self, sequence: Sequence, outcome: &Outcome) {
-        if outcome.result == Err(Failure::OutcomeLost) {
+        // A rejection becomes unknown if a key table is lost before a checkpoint covers it.
+        let is_rejection_replaced = outcome.result == Err(Failure::InputLost)
+            && sequence > self.modeled_sequence
+            && self.uncertain_requests.contains(&sequence)
+            && self.records.get(&sequence).is_some_and(|record| self.is_rejected(sequence, record));
+        if outcome.result == Err(Failure::OutcomeLost) || is_rejection_replaced {
             self.permit_index_changes(sequence);
         }
         let record = self.records.entry(sequence).or_default();
@@ -260,6 +272,9 @@ impl Oracle {
             record.changed_write_index.take().zip(record.write_digests.as_mut())
         {
             digests[index] = outcome.write_digests[index];
+        }
+        if is_rejection_replaced {
+            (record.result, record.write_digests, record.receipt_digest) = (None, None, None);
         }
         // It contradicts no outcome. The model checks that an input is lost.
         if outcome.result == Err(Failure::OutcomeLost) && sequence > self.modeled_sequence {
@@ -419,7 +434,7 @@ impl Oracle {
                 task,
                 stated_failure,
                 stated_digests.unwrap_or_default(),
-                &self.returns.get_rejection(self.modeled_sequence, &inputs),
+                &self.rejections.get_rejection(self.modeled_sequence, &inputs),
             );
             self.record_outcome(self.modeled_sequence, &outcome);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use selex_protocol::worker::keep_inputs;
 use selex_service::{
     Context, abort_request, add_key_tables, find_loss_failure, insert_unresolved_key, plan_request,
     resolve_tables, restrict_to_key_tables, run_request,
@@ -11,7 +12,6 @@ use selex_types::{
     Task, TaskInput,
 };
 
-use super::returns::OrderedRejection;
 use crate::service::DigestService;
 
 pub(crate) struct Model {
@@ -23,6 +23,8 @@ pub(crate) struct Model {
     pub derived_objects: BTreeSet<ObjectId>,
     /// Only these can be aborted, since the service never crashes.
     pub timed_out_requests: BTreeSet<Sequence>,
+    /// The requests with [`Failure::InputLost`] that have listed their keys as unresolved.
+    pub marked_requests: BTreeSet<Sequence>,
     /// The first version of each object that has [`Digest::LOST`].
     first_unknown_versions: BTreeMap<ObjectId, Sequence>,
 }
@@ -35,6 +37,7 @@ impl Model {
             lost_objects: BTreeSet::new(),
             derived_objects: BTreeSet::new(),
             timed_out_requests: BTreeSet::new(),
+            marked_requests: BTreeSet::new(),
             first_unknown_versions: BTreeMap::new(),
         }
     }
@@ -42,12 +45,13 @@ impl Model {
     /// Executes the next task on the latest versions, which must be the ones that it names.
     /// `stated_failure` tells whether the replicas gave an outcome without a call of the service.
     /// `stated_digests` tell whether they recovered it without a lost key index.
+    /// `listed_inputs` are those for which a block has rejected the request.
     pub fn execute_task(
         &mut self,
         task: &Task,
         stated_failure: Option<&Failure>,
         stated_digests: &[Digest],
-        rejection: &OrderedRejection,
+        listed_inputs: &[ObjectId],
     ) -> Outcome {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
@@ -88,27 +92,19 @@ impl Model {
                 }
             });
         }
-        let objects = plan.accesses.iter().map(|access| access.object);
-        let lost = objects.filter(|object| self.lost_objects.contains(object));
-        let named = rejection.named_objects.iter().copied();
-        let named = named.filter(|object| self.lost_objects.contains(object));
-        let loss_failure = find_loss_failure(&context, named.clone().chain(lost.clone()));
-        let remaining = lost.filter(|object| !rejection.returned_objects.contains(object));
-        let remaining_failure = find_loss_failure(&context, named.chain(remaining));
-        let may_lack_input = loss_failure.is_some()
-            || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
+        let is_lost =
+            |object| self.lost_objects.contains(object) || self.derived_objects.contains(object);
+        let may_lack_input = plan.accesses.iter().any(|access| is_lost(&access.object));
         let imposed_failure = stated_failure.filter(|&failure| match failure {
             Failure::Aborted => self.timed_out_requests.contains(&sequence),
-            Failure::OutcomeLost => may_lack_input,
-            // Objects that were in use when they were destroyed may survive in memory.
-            Failure::ObjectLost(object) if !self.derived_objects.is_empty() => {
-                may_lack_input
-                    && (self.derived_objects.contains(object) || self.lost_objects.contains(object))
+            Failure::OutcomeLost => may_lack_input && listed_inputs.is_empty(),
+            Failure::InputLost => may_lack_input,
+            Failure::ObjectLost(object) => {
+                is_lost(object)
+                    && find_loss_failure(&context, listed_inputs.iter().copied()).as_ref()
+                        == Some(failure)
             }
-            _ => [&loss_failure, &remaining_failure]
-                .into_iter()
-                .flatten()
-                .any(|loss| loss == failure),
+            _ => false,
         });
         let lacks_key_index = plan.accesses.iter().any(|access| {
             access.object.is_key_index_node() && self.lost_objects.contains(&access.object)
@@ -124,6 +120,7 @@ impl Model {
         }
         let (mut outcome, mut outputs) =
             match imposed_failure.or(task.rejection.as_deref()).cloned() {
+                Some(Failure::InputLost) => keep_inputs(&plan, &inputs, Failure::InputLost),
                 Some(failure) => {
                     abort_request(&DigestService, &context, &task.payload, &plan, &inputs, failure)
                 }
@@ -134,7 +131,16 @@ impl Model {
             // Unlike other imposed failures, it does not yield to its key's earlier outcome.
             outcome.result = Err(Failure::OutcomeLost);
         }
-        if is_outcome_lost
+        // Only the key of a rejected request may be marked, since only it can have had a result.
+        let has_marked_key = imposed_failure == Some(&Failure::InputLost)
+            && !listed_inputs.is_empty()
+            && (plan.iter_writes().zip(stated_digests)).any(|(object, &stated)| {
+                let previous = self.find_version(object, sequence);
+                object.is_key_index_node()
+                    && previous.map_or(Object::default().digest(), |(_, digest)| digest) != stated
+            });
+        self.marked_requests.extend(has_marked_key.then_some(sequence));
+        if (is_outcome_lost || has_marked_key)
             && let Some((index, node)) =
                 insert_unresolved_key(&DigestService, &context, &task.payload, &plan, &inputs)
         {
@@ -149,7 +155,10 @@ impl Model {
             plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)
         {
             let is_lost = match object.is_key_index_node() {
-                true => (is_outcome_lost || is_recovered) && self.lost_objects.contains(&object),
+                true => {
+                    (is_outcome_lost || is_recovered || has_marked_key)
+                        && self.lost_objects.contains(&object)
+                }
                 false => is_outcome_lost && !is_recovered,
             };
             let versions = self.objects.entry(object).or_default();

@@ -225,7 +225,7 @@ fn request_for_a_lost_object_loses_nothing_else_across_a_restart() {
         let restarted = get_ranked(&cluster, 0..restarted_count);
         restart_replicas(&mut cluster, restarted, DataLoss::UnsyncedWrites);
         let result = cluster.wait_for_answer(request).get_result();
-        assert_eq!(*result, Err(Failure::ObjectLost(OBJECT)));
+        assert_eq!(*result, Err(Failure::InputLost));
         cluster.call_operation(CLIENT, Operation::write(ObjectId(8))).unwrap();
     }
 }
@@ -240,7 +240,7 @@ fn hang_is_aborted_and_loss_is_detected_after_a_worker_was_removed() {
         if !is_hang {
             cluster.lose_object(OBJECT);
             let result = cluster.call_operation(CLIENT, Operation::read(OBJECT));
-            assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+            assert_eq!(result, Err(Failure::InputLost));
             continue;
         }
         set_stalling(&mut cluster, replicas, true);

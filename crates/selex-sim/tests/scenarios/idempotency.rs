@@ -97,8 +97,9 @@ fn key_keeps_its_reply_after_the_loss_of_the_object() {
     cluster.wait_until_settled();
     cluster.lose_object(OBJECT);
     cut_power(&mut cluster);
-    let result = call_with_key(&mut cluster, Operation::write(OBJECT), "b");
-    assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+    for expected in [Failure::InputLost, Failure::ObjectLost(OBJECT)] {
+        assert_eq!(call_with_key(&mut cluster, Operation::write(OBJECT), "b"), Err(expected));
+    }
     let result = call_with_key(&mut cluster, Operation::write(OBJECT), "a");
     assert!(
         matches!(&result, Err(Failure::Repeated { reply: actual, .. }) if *actual == reply),

@@ -71,7 +71,7 @@ fn write_of_an_intact_object_has_one_outcome_despite_equivocal_statements_and_a_
         cluster.run_for(SECOND);
         restart_replicas(&mut cluster, restarted, DataLoss::None);
         match cluster.wait_for_answer(request).get_result().clone() {
-            Err(Failure::ObjectLost(OBJECT)) => assert_only_lost(&mut cluster, &[OBJECT]),
+            Err(Failure::InputLost) => assert_only_lost(&mut cluster, &[OBJECT]),
             Err(Failure::OutcomeLost) => assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT]),
             result => panic!("seed {seed} gives {result:?}"),
         }
@@ -156,12 +156,14 @@ fn voter_certifies_no_replaced_result_with_the_late_receipt_of_a_liar() {
         let ranking = cluster.rank_replicas(OBJECT);
         let (receipt, has_voted) = Default::default();
         cluster.add_behavior(ranking[0], LateReceipt { recipient: ranking[3], receipt, has_voted });
+        let others = crate::lost_outcomes::crash_other_workers(&mut cluster);
         cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
         let has_executed = |&replica: &_| cluster.get_status(replica).counters.execution_count > 0;
         let executors: ReplicaSet = ranking.iter().copied().filter(has_executed).collect();
         executors.iter().for_each(|executor| cluster.allow_overruling(executor));
         // The executors keep their outcomes, but not the new version.
         cluster.lose_object(OBJECT);
+        others.iter().for_each(|other| cluster.resume_replica(other));
         restart_all_workers(&mut cluster);
         cluster.run_for(5 * SECOND);
         // Only they have exited.

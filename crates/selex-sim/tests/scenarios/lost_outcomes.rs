@@ -8,7 +8,7 @@ use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_on
 use selex_sim::{Ending, Operation, RequestHandle};
 use selex_types::{
     AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, LossEvidence, NoResultCause,
-    PeerMessage, Plan, RequestOptions, Revision, Sequence,
+    PeerMessage, Plan, Revision, Sequence,
 };
 
 use crate::stalls::{expire_watchdogs, set_stalling};
@@ -75,15 +75,15 @@ fn certified_request_keeps_its_outcome_when_its_input_and_its_output_are_lost() 
 }
 
 #[test]
-fn rejection_for_a_lost_object_is_repeated_after_a_restart() {
+fn failures_for_a_lost_object_are_repeated_after_a_restart() {
     let mut cluster = start_cluster_after_checkpoint(1);
     cluster.lose_object(OBJECT);
     let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
-    let idempotency_key = Some(IdempotencyKey::from_text("key"));
-    let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
-    let request = cluster.prepare_operation(CLIENT, transfer, options);
-    let handle = cluster.send_request(&request, Duration::MAX);
-    assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(Failure::ObjectLost(OBJECT)));
+    // Only the repeat is ordered after the listing.
+    for expected in [Failure::InputLost, Failure::ObjectLost(OBJECT)] {
+        let handle = cluster.submit_with_key(CLIENT, transfer.clone(), "key");
+        assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(expected));
+    }
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_stable_snapshot().position().sequence.0, 0);
     cut_power(&mut cluster);
@@ -97,9 +97,8 @@ fn requests_for_a_known_loss_lose_nothing_else_across_an_immediate_power_loss() 
         cluster.wait_for_checkpoint();
         cluster.lose_object(OBJECT);
         let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
-        for _ in 0..2 {
-            let result = cluster.call_operation(CLIENT, transfer.clone());
-            assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+        for expected in [Failure::InputLost, Failure::ObjectLost(OBJECT)] {
+            assert_eq!(cluster.call_operation(CLIENT, transfer.clone()), Err(expected));
         }
         for _ in 0..2 {
             for _ in 0..100 {
@@ -353,15 +352,22 @@ fn lost_outcome_does_not_replace_a_lost_node_of_the_key_index_by_an_empty_one() 
 
 #[test]
 fn certified_failure_is_unchanged_after_the_loss_of_another_input() {
-    for (is_keyed, is_index_lost) in [(false, false), (true, false), (true, true)] {
+    let cases = [(false, false), (true, false), (true, true)];
+    for ((is_keyed, is_index_lost), is_listed) in
+        cases.into_iter().flat_map(|case| [(case, false), (case, true)])
+    {
         let (mut cluster, index_node) = start_cluster_with_key_index("key");
         cluster.lose_object(OBJECT);
+        if is_listed {
+            cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        }
         let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT, DEPENDENT_OBJECT]);
         let handle = match is_keyed {
             true => cluster.submit_with_key(CLIENT, transfer, "key"),
             false => cluster.submit_operation(CLIENT, transfer),
         };
-        assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(Failure::ObjectLost(OBJECT)));
+        let expected = if is_listed { Failure::ObjectLost(OBJECT) } else { Failure::InputLost };
+        assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(expected));
         cluster.run_for(SECOND);
         cluster.lose_object(if is_index_lost { index_node } else { OTHER_OBJECT });
         restart_in_two_halves(&mut cluster);
@@ -404,6 +410,13 @@ impl Behavior for HiddenResults {
     }
 }
 
+/// Lets only the maintainers of [`OBJECT`] execute requests, and returns the other replicas.
+pub fn crash_other_workers(cluster: &mut Cluster) -> ReplicaSet {
+    let others = cluster.get_replicas().difference(cluster.get_maintainers(OBJECT));
+    others.iter().for_each(|other| cluster.crash_worker(other, cluster.get_workers(other)[0]));
+    others
+}
+
 /// Returns the result of a repeat of an accepted keyed write, whose executors have lost
 /// their receipts and [`OBJECT`], and have restarted. With `is_lying`, one denies its result.
 fn repeat_after_loss_of_receipts(
@@ -418,11 +431,18 @@ fn repeat_after_loss_of_receipts(
     let write = Operation::new(AccessMode::Write, [OBJECT].into_iter().chain(second_object));
     let faulty = cluster.rank_replicas(OBJECT)[0];
     cluster.add_behavior(faulty, HiddenResults { is_lying });
-    cluster.cut_links(maintainers.without(faulty), cluster.get_replicas().difference(maintainers));
+    let others = crash_other_workers(&mut cluster);
     let first = cluster.submit_with_key(CLIENT, write.clone(), "key");
+    // The correct executor gets the block, but its receipt reaches no other correct replica.
+    let correct = cluster.rank_replicas(OBJECT)[1];
+    while cluster.get_status(correct).applied_sequence == Sequence(0) {
+        cluster.run_for(MILLISECOND / 100);
+    }
+    cluster.cut_links(ReplicaSet::single(correct), others);
     assert!(cluster.wait_for_answer(first).get_result().is_ok());
     cluster.lose_object(OBJECT);
     restart_replicas(&mut cluster, maintainers, DataLoss::None);
+    others.iter().for_each(|replica| cluster.resume_replica(replica));
     cluster.restore_links();
     let repeat = cluster.submit_with_key(CLIENT, write, "key");
     cluster.wait_for_answer(repeat).get_result().clone()
@@ -430,20 +450,56 @@ fn repeat_after_loss_of_receipts(
 
 #[test]
 fn repeat_has_an_unknown_outcome_after_the_loss_of_all_receipts() {
-    for (has_second_object, is_lying) in [(false, false), (true, false), (false, true)] {
+    for (has_second_object, is_lying) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let result = repeat_after_loss_of_receipts(has_second_object, is_lying);
-        let is_unknown = matches!(result, Err(Failure::OutcomeLost))
+        let is_unknown = matches!(result, Err(Failure::OutcomeLost | Failure::InputLost))
             || matches!(result, Err(Failure::ObjectLost(table)) if table.is_key_table());
         assert!(is_unknown, "{result:?}");
     }
 }
 
-/// Shows the open part of journal/keys-1-denied-result-of-a-lost-object.md. The oracle compares the
-/// outcomes.
+/// A block has rejected the request, so it keeps its objects. The key may have retained that rejection.
 #[test]
-#[should_panic(expected = "contradiction about")]
-fn accepted_write_of_an_intact_object_is_not_rejected_if_an_executor_denies_its_result() {
-    assert_ne!(repeat_after_loss_of_receipts(true, true), Err(Failure::ObjectLost(OBJECT)));
+fn rejected_key_is_never_executed_after_the_loss_and_the_return_of_its_tables() {
+    for is_index_lost in [false, true] {
+        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+        let first = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "first");
+        assert!(cluster.wait_for_answer(first).get_result().is_ok());
+        cluster.wait_for_checkpoint();
+        cluster.run_for(SECOND);
+        let replicas = cluster.get_replicas();
+        replicas.iter().for_each(|replica| cluster.back_up(replica));
+        cluster.lose_object(OBJECT);
+        cut_power(&mut cluster);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+        let rejected = cluster.submit_with_key(CLIENT, transfer.clone(), "key");
+        assert_eq!(
+            *cluster.wait_for_answer(rejected).get_result(),
+            Err(Failure::ObjectLost(OBJECT))
+        );
+        let table = match is_index_lost {
+            true => index_node,
+            false => ObjectId::table(OBJECT, Digest::ZERO).get_root_node(),
+        };
+        cluster.lose_object(table);
+        cut_power(&mut cluster);
+        cluster.wait_for_checkpoint();
+        for replica in replicas.iter() {
+            [OBJECT, table].into_iter().for_each(|object| cluster.restore_object(replica, object));
+        }
+        cut_power(&mut cluster);
+        cluster.wait_for_checkpoint();
+        let repeat = cluster.submit_with_key(CLIENT, transfer.clone(), "key");
+        match cluster.wait_for_answer(repeat).get_result() {
+            Err(Failure::IdempotencyKeyUnresolved { .. }) if !is_index_lost => {}
+            Err(Failure::ObjectLost(node)) if is_index_lost && *node == index_node => {}
+            result => panic!("the repeat gives {result:?} after the loss of {table}"),
+        }
+        cluster.call_operation(CLIENT, transfer).unwrap();
+    }
 }
 
 /// Returns the repeat of a keyed write, which has stalled on all replicas and has the sequence number
@@ -490,7 +546,7 @@ fn aborted_repeat_is_not_rejected_if_its_key_table_is_lost() {
         cluster.lose_object(table);
         cut_power(&mut cluster);
         cluster.submit_admin(ADMINISTRATOR, AdminCommand::AbortRequest { sequence });
-        assert_eq!(*cluster.wait_for_answer(repeat).get_result(), Err(Failure::ObjectLost(table)));
+        assert_eq!(*cluster.wait_for_answer(repeat).get_result(), Err(Failure::InputLost));
         cluster.wait_for_checkpoint();
     }
 }

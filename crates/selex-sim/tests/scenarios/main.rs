@@ -16,7 +16,6 @@ mod history;
 mod idempotency;
 mod known_issues;
 mod late_certificates;
-mod legacy_crashes;
 mod long_links;
 mod loss_votes;
 mod lost_key_index;

@@ -270,7 +270,7 @@ fn execute_again_after_return(cluster: &mut Cluster, object: ObjectId) {
 }
 
 #[test]
-fn rejection_from_before_a_listing_names_the_same_object_after_its_return() {
+fn request_from_before_a_listing_keeps_its_outcome_after_a_return() {
     let lost = [OBJECT, OTHER_OBJECT];
     for mode in [AccessMode::Read, AccessMode::Write] {
         for returned in lost {
@@ -321,8 +321,8 @@ fn rejections_from_before_the_listing_of_a_key_table_are_repeated_while_a_replic
     cluster.wait_for_checkpoint();
 }
 
-/// Loses [`OBJECT`] and its key table, rejects a keyed write, and restores the table.
-fn restore_key_table_after_rejection(is_object_listed: bool) {
+/// Loses [`OBJECT`] and its key table, lets a keyed write fail, and restores the table.
+fn restore_key_table_after_failure(is_object_listed: bool) {
     let (mut cluster, table) = start_cluster_with_key_table();
     back_up_and_lose_objects(&mut cluster, &[OBJECT]);
     if is_object_listed {
@@ -331,20 +331,18 @@ fn restore_key_table_after_rejection(is_object_listed: bool) {
     }
     cluster.lose_object(table);
     let request = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "second");
-    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::ObjectLost(table)));
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::InputLost));
     execute_again_after_return(&mut cluster, table);
 }
 
 #[test]
-fn rejection_from_before_a_listing_names_the_key_table_after_its_return() {
-    restore_key_table_after_rejection(false);
+fn request_from_before_a_listing_keeps_its_outcome_after_the_return_of_its_key_table() {
+    restore_key_table_after_failure(false);
 }
 
-/// Known issue: journal/returns-3-rejection-names-another-object.md.
 #[test]
-#[should_panic(expected = "))) and Err(ObjectLost(ObjectId(7)))")]
-fn rejection_of_a_suspended_request_names_an_unlisted_key_table_after_its_return() {
-    restore_key_table_after_rejection(true);
+fn suspended_request_keeps_its_outcome_after_the_return_of_an_unlisted_key_table() {
+    restore_key_table_after_failure(true);
 }
 
 /// Answers each replica's search only for the object at that replica's index.
@@ -365,10 +363,8 @@ impl Behavior for PartialSearchAnswers {
     }
 }
 
-/// Known issue: journal/returns-3-rejection-names-another-object.md.
 #[test]
-#[should_panic(expected = "Err(ObjectLost(ObjectId(7))) and Err(ObjectLost(ObjectId(8)))")]
-fn rejection_by_votes_for_different_inputs_names_the_same_object_after_its_return() {
+fn request_with_votes_for_different_inputs_keeps_its_outcome_after_a_return() {
     for mode in [AccessMode::Read, AccessMode::Write] {
         let mut cluster = start_cluster_after_checkpoint(10_000);
         let lost = [7, 8, 9, 10].map(ObjectId);
@@ -378,7 +374,7 @@ fn rejection_by_votes_for_different_inputs_names_the_same_object_after_its_retur
         cluster.run_for(5 * SECOND);
         cluster.make_correct(ReplicaId(0));
         let result = cluster.wait_for_answer(request).get_result();
-        assert_eq!(*result, Err(Failure::ObjectLost(lost[0])));
+        assert_eq!(*result, Err(Failure::InputLost));
         execute_again_after_return(&mut cluster, lost[0]);
     }
 }

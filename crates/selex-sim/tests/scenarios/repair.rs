@@ -120,6 +120,7 @@ fn lost_object_stops_only_the_requests_that_name_it() {
     let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
     let other = find_distant_object(&cluster);
     cluster.lose_object(OBJECT);
+    assert_eq!(cluster.call_operation(CLIENT, Operation::read(OBJECT)), Err(Failure::InputLost));
     // The second pass starts from a checkpoint in which a failed write is the object's version.
     for _ in 0..2 {
         let transfer = Operation::new(AccessMode::Write, [other, OBJECT]);
@@ -189,6 +190,7 @@ fn leased_version_stays_confirmed_as_lost_after_failed_writes() {
     let mut cluster = start_cluster(1);
     cluster.wait_for_checkpoint();
     cluster.lose_object(OBJECT);
+    assert_eq!(cluster.call_operation(CLIENT, Operation::write(OBJECT)), Err(Failure::InputLost));
     let send_failing_write = |cluster: &mut Cluster| {
         let result = cluster.call_operation(CLIENT, Operation::write(OBJECT));
         assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));

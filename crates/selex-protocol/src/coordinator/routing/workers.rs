@@ -64,7 +64,7 @@ impl TrackingHalf {
     pub(crate) fn advance_loss_detection(&mut self) {
         self.loss_detector.prune_losses(self.replicator.get_pruned_sequence());
         let Self { context, outbox, tracker, loss_detector, .. } = self;
-        loss_detector.voted_inputs = tracker.list_voted_inputs(context);
+        loss_detector.voted_inputs = tracker.list_voted_inputs();
         let has_new_losses = loss_detector.handle_tick(context, outbox, tracker.get_log());
         let (lost, returned) =
             (loss_detector.get_lost_versions(), loss_detector.get_returned_objects());

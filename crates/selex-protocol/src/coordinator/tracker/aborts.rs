@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use selex_types::{
     AbortEvidence, AbortVote, AdminCommand, Failure, LocalTime, NoResultCause, PeerMessage,
-    Quorums, ReplicaId, ReplicaSet, Revision, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
+    Quorums, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
 };
 
 use super::RequestTracker;
-use super::log::{Execution, Purpose};
+use super::log::Purpose;
 use super::loss_votes::LossDecision;
 use super::vote_state::halt_for_abort;
 use crate::PeerError;
@@ -22,8 +22,6 @@ use crate::coordinator::{Context, Outbox};
 /// The block time for which a first vote is valid. It lets the peers restart and vote too.
 pub(super) const VOTE_TTL: Duration = Duration::from_secs(5);
 const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
-/// How long a request that an earlier release may have aborted waits for the receipts of that abort.
-const LEGACY_ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Each of the `expired_count` earlier votes doubles the duration, in case ordering takes longer.
 pub(super) fn compute_vote_deadline(context: &Context, expired_count: u32) -> Timestamp {
@@ -93,16 +91,9 @@ pub(super) struct Aborts {
     /// Each voter's latest vote, with a verified signature.
     pool: BTreeMap<Subject, BTreeMap<ReplicaId, Signed<AbortVote>>>,
     has_new_loss_vote: bool,
-    /// The requests without a fingerprint that an earlier release was told to abort, which it did outside
-    /// the order. Each has the time since which peers can reproduce their outcomes.
-    delayed: BTreeMap<Sequence, Option<LocalTime>>,
 }
 
 impl Aborts {
-    pub fn is_delayed(&self, sequence: Sequence) -> bool {
-        self.delayed.contains_key(&sequence)
-    }
-
     pub fn is_ordered(&self, sequence: Sequence) -> bool {
         self.ordered.contains_key(&sequence)
     }
@@ -186,7 +177,8 @@ impl RequestTracker {
         let (time, membership) = (context.state.position.time, &context.state.control.membership);
         let valid = (votes.iter().filter(|vote| !vote.body.statements.is_empty()))
             .filter(|vote| vote.is_valid(context.config.cluster, membership, time));
-        for (sequence, decision) in self.list_decisions(context, valid) {
+        let valid = Vec::from_iter(valid);
+        for (sequence, decision) in self.list_decisions(context, valid.iter().copied()) {
             self.aborts.ordered.insert(sequence, decision);
             match decision {
                 Decision::Abort => self.abort_request(context, outbox, sequence),
@@ -195,12 +187,15 @@ impl RequestTracker {
                 }
             }
         }
+        for sequence in self.list_rejections(context, valid.into_iter()) {
+            self.reject_request(context, outbox, sequence);
+        }
         self.vote_state.expire_votes(time, |sequence| self.aborts.is_ordered(sequence));
         self.release_receipts(context, outbox);
     }
 
     /// Applies an administrator's command that has succeeded, if it concerns an abort.
-    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand, revision: Revision) {
+    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand) {
         let (AdminCommand::AbortRequest { sequence }
         | AdminCommand::ExcludeFromAbort { sequence, .. }) = *command
         else {
@@ -212,12 +207,6 @@ impl RequestTracker {
                 stored.abort_rule.excluded = replicas
             }
             _ => stored.abort_rule.is_forced = true,
-        }
-        if revision < Revision::R3
-            && !stored.assignment.executors.is_empty()
-            && !self.fingerprints.is_recorded(sequence)
-        {
-            self.aborts.delayed.insert(sequence, None);
         }
         self.stop_retry(sequence);
     }
@@ -237,24 +226,6 @@ impl RequestTracker {
         });
         self.aborts.pool = pool;
         self.propose_quorums(context, outbox);
-        self.advance_delayed_requests(context, outbox);
-    }
-
-    fn advance_delayed_requests(&mut self, context: &Context, outbox: &mut Outbox) {
-        for (sequence, ready_at) in self.aborts.delayed.clone() {
-            self.aborts.delayed.remove(&sequence);
-            let stored = self.log.get(sequence);
-            let Some(stored) = stored.filter(|stored| stored.tally.get_trusted().is_none()) else {
-                continue;
-            };
-            let is_ready = self.is_start_ordered() && self.log.are_inputs_certified(stored);
-            let ready_at = ready_at.or(is_ready.then_some(context.now));
-            if ready_at.is_none_or(|ready_at| context.now < ready_at + LEGACY_ABORT_TIMEOUT) {
-                self.aborts.delayed.insert(sequence, ready_at);
-            } else if stored.execution == Execution::NotStarted {
-                self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
-            }
-        }
     }
 
     /// Proposes a quorum for a lost input at once, since each request in a chain needs its own.
@@ -268,6 +239,7 @@ impl RequestTracker {
         let quorums = (self.aborts.pool.values())
             .filter(|votes| {
                 !self.list_decisions(context, votes.values()).is_empty()
+                    || !self.list_rejections(context, votes.values()).is_empty()
                     || !context.state.control.list_loss_changes(votes.values()).is_empty()
             })
             .take(AbortVote::MAX_COUNT_PER_VOTER);
@@ -301,19 +273,7 @@ impl RequestTracker {
             if stored.abort_rule.has_quorum(context.quorums, interruptions) {
                 return Some((sequence, Decision::Abort));
             }
-            let is_input = |object| stored.iter_inputs().any(|input| input.object == object);
-            let losses = statements.iter().filter_map(|&(voter, cause)| match cause {
-                NoResultCause::InputLost(object, evidence) if is_input(object) => {
-                    Some((voter, object, evidence))
-                }
-                _ => None,
-            });
-            let decision = LossDecision::from_statements(
-                context.quorums,
-                &Vec::from_iter(losses),
-                stored.is_suspended(context),
-                stored.request.request.body.get_revision(),
-            )?;
+            let decision = stored.decide_loss(context, &statements)?;
             Some((sequence, Decision::Loss(decision)))
         };
         group_statements(votes).into_iter().filter_map(decide_request).collect()
@@ -348,58 +308,5 @@ impl RequestTracker {
 pub(super) fn interrupt_executions(context: &Context, outbox: &mut Outbox, sequence: Sequence) {
     for worker in context.workers.iter_ids() {
         outbox.send_to_worker(worker, WorkerCommand::Interrupt(sequence));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use selex_types::{
-        Caller, ClientId, LogicVersion, ObjectId, OutcomeFingerprint, RequestNumber,
-    };
-
-    use super::*;
-    use crate::coordinator::state::{Assignment, OrderedRequest};
-    use crate::coordinator::testing::{create_context, create_planned_request};
-
-    /// Returns after how many seconds a request without a crash record is executed, if an abort command
-    /// of `revision` names it.
-    fn measure_delay_s(revision: Revision, checksum: Option<u32>) -> Option<u64> {
-        let (mut context, mut outbox, sequence) =
-            (create_context(1), Outbox::default(), Sequence(1));
-        let fingerprint =
-            checksum.map(|checksum| OutcomeFingerprint { sequence, checksum, is_success: None });
-        let mut tracker = RequestTracker::new(&context, Vec::from_iter(fingerprint));
-        let request = create_planned_request(ClientId(1), RequestNumber(1), ObjectId(1)).into();
-        let ordered = OrderedRequest {
-            sequence,
-            caller: Caller { client: ClientId(1), roles: 0 },
-            logic_version: LogicVersion::INITIAL,
-            running_time: Timestamp(0),
-            result_slot: Default::default(),
-            decision: Ok(Assignment { executors: context.quorums.all(), ..Assignment::default() }),
-        };
-        tracker.store_request(&context, &mut outbox, request, ordered, Default::default(), true);
-        tracker.apply_abort_command(&AdminCommand::AbortRequest { sequence }, revision);
-        tracker.record_ordered_start();
-        (0..60).find(|_| {
-            tracker.advance_interruptions(&context, &mut outbox);
-            assert!(!tracker.vote_state.has_valid_vote(sequence));
-            context.now = context.now + Duration::from_secs(1);
-            tracker.select_task_mode(&context, sequence) == Some(TaskMode::Repeat)
-        })
-    }
-
-    #[test]
-    fn request_that_an_earlier_release_was_told_to_abort_waits_for_receipts_without_a_vote() {
-        assert_eq!(measure_delay_s(Revision::R2, None), Some(LEGACY_ABORT_TIMEOUT.as_secs()));
-        assert_eq!(measure_delay_s(Revision::R2, Some(7)), Some(0));
-        assert_eq!(measure_delay_s(Revision::R3, None), Some(0));
-    }
-
-    /// Known issue archives-2.
-    #[test]
-    #[should_panic(expected = "it is executed")]
-    fn request_that_an_earlier_release_may_have_aborted_is_never_executed() {
-        assert_eq!(measure_delay_s(Revision::R2, None), None, "it is executed");
     }
 }

@@ -11,9 +11,6 @@ use selex_types::{CertifiedResult, Failure, Outcome, OutcomeFingerprint, Plan, S
 
 use crate::outcome_checksum::compute_checksum;
 
-/// Of every outcome with [`Failure::ObjectLost`], so that one is recognized without an execution.
-const OBJECT_LOST_CHECKSUM: u32 = u32::from_le_bytes(*b"lost");
-
 #[derive(Default)]
 pub(super) struct Fingerprints {
     /// The fingerprints from before this start that are not yet compared.
@@ -39,16 +36,6 @@ impl Fingerprints {
             .is_some_and(|entry| entry.checksum == compute_checksum(plan, outcome))
     }
 
-    /// Returns whether this release certified [`Failure::ObjectLost`] before this start.
-    pub fn is_object_lost(&self, sequence: Sequence) -> bool {
-        self.recorded.get(&sequence).is_some_and(|entry| entry.checksum == OBJECT_LOST_CHECKSUM)
-    }
-
-    /// Returns the checksum of the outcome that was certified before this start, unless it is a loss.
-    pub fn find_checksum(&self, sequence: Sequence) -> Option<u32> {
-        Some(self.recorded.get(&sequence)?.checksum).filter(|_| !self.is_object_lost(sequence))
-    }
-
     /// Returns the result that was certified before this start, if its fingerprint shows its kind.
     pub fn find_result(&self, sequence: Sequence) -> Option<CertifiedResult> {
         let &OutcomeFingerprint { checksum, is_success, .. } = self.recorded.get(&sequence)?;
@@ -60,10 +47,7 @@ impl Fingerprints {
     }
 
     pub fn record_certified(&mut self, sequence: Sequence, plan: &Plan, outcome: &Outcome) {
-        let checksum = match outcome.result {
-            Err(Failure::ObjectLost(_)) => OBJECT_LOST_CHECKSUM,
-            _ => compute_checksum(plan, outcome),
-        };
+        let checksum = compute_checksum(plan, outcome);
         let is_lost = matches!(outcome.result, Err(Failure::OutcomeLost));
         let is_success = (!is_lost).then_some(outcome.result.is_ok());
         let fingerprint = OutcomeFingerprint { sequence, checksum, is_success };

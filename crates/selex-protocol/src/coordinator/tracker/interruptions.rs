@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, Failure, LocalTime,
-    NoResultCause, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause,
+    Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -41,10 +41,6 @@ impl Interruption {
         self.histories.values().map(|history| history.retry_count).sum()
     }
 
-    fn is_abandoned(&self) -> bool {
-        self.histories.values().any(|history| history.is_abandoned)
-    }
-
     /// Returns whether the only record is one crash.
     fn has_crashed_once(&self) -> bool {
         let records = self.histories.values().filter_map(|history| history.latest_record);
@@ -54,7 +50,7 @@ impl Interruption {
     fn is_reproducible(&self) -> bool {
         let failure_count: u32 =
             self.histories.values().map(AttemptHistory::get_failure_count).sum();
-        failure_count >= AttemptHistory::REPRODUCIBLE_FAILURE_COUNT || self.is_abandoned()
+        failure_count >= AttemptHistory::REPRODUCIBLE_FAILURE_COUNT
     }
 }
 
@@ -132,7 +128,11 @@ impl RequestTracker {
         let trusted = stored.tally.get_trusted();
         let imposed_mode = match trusted.map(|outcome| &outcome.result) {
             // Under an idempotency key, an abort yields to the key's earlier outcome.
-            Some(Err(failure)) if failure.is_imposed() || self.aborts.is_ordered(sequence) => {
+            Some(Err(failure))
+                if failure.is_imposed()
+                    || self.aborts.is_ordered(sequence)
+                    || stored.rejection_mode.is_some() =>
+            {
                 trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
             }
             Some(Ok(_))
@@ -141,15 +141,16 @@ impl RequestTracker {
                 Some(TaskMode::RebuildSuccess(Box::new(outcome.clone())))
             }
             None if let Some(decision) = self.aborts.find_decision(sequence) => {
-                Some(self.loss_votes.get_task_mode(sequence, decision))
+                Some(decision.get_task_mode())
             }
             _ if self.vote_state.has_valid_vote(sequence) => return None,
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
-            None if stored.is_suspended(context) || self.aborts.is_delayed(sequence) => {
-                return None;
+            None if let Some(mode) = &stored.rejection_mode => {
+                return (!self.is_blocked_by_loss(sequence)).then(|| TaskMode::clone(mode));
             }
+            None if stored.is_suspended(context) => return None,
             None => None,
         };
         if imposed_mode.is_some() {
@@ -160,10 +161,7 @@ impl RequestTracker {
                 trusted.map(|outcome| TaskMode::RebuildUnchanged(Box::new(outcome.clone())))
             }
             Some(interruption) if interruption.phase != Phase::Retrying => None,
-            Some(_) => Some(match self.find_unverified_checksum(context, sequence) {
-                Some(checksum) => TaskMode::Reproduce { checksum },
-                None => TaskMode::Retry,
-            }),
+            Some(_) => Some(TaskMode::Retry),
             None if trusted.is_some() || stored.has_lost_worker || !self.is_new(sequence) => {
                 Some(TaskMode::Repeat)
             }
@@ -179,8 +177,7 @@ impl RequestTracker {
         self.interruptions.retain(|&sequence, _| self.log.get(sequence).is_some());
         let listed = self.list_interrupted_requests();
         for sequence in self.interruptions.keys().copied().collect::<Vec<_>>() {
-            let evidence =
-                self.find_evidence(context, sequence).filter(|_| listed.contains(&sequence));
+            let evidence = self.find_evidence(sequence).filter(|_| listed.contains(&sequence));
             if let Some(evidence) = evidence {
                 let cause = NoResultCause::Interrupted(evidence);
                 self.statements.set_own_cause(context, sequence, cause);
@@ -191,14 +188,12 @@ impl RequestTracker {
                 entry.has_retried |= phase == Phase::Retrying;
             });
             let is_idle = self.log[sequence].execution == Execution::NotStarted;
-            let is_unverified = listed.contains(&sequence)
-                && self.find_unverified_checksum(context, sequence).is_some();
             match (phase, evidence) {
                 (Phase::Stopping, _) => interrupt_executions(context, outbox, sequence),
                 (Phase::Voting { deadline, .. }, Some(evidence)) => {
                     self.send_vote(context, outbox, sequence, evidence, deadline)
                 }
-                (Phase::Retrying, _) if is_idle && (evidence.is_some() || is_unverified) => {
+                (Phase::Retrying, _) if is_idle && evidence.is_some() => {
                     self.start_execution(context, outbox, sequence, Purpose::Substitute, None)
                 }
                 _ => {}
@@ -209,24 +204,12 @@ impl RequestTracker {
         self.vote_state.start_save(outbox);
     }
 
-    /// Returns the certified checksum of an abandoned request, until a worker has found it to be that of
-    /// an abort. The coordinator cannot compute that, since an abort writes the request's key.
-    fn find_unverified_checksum(&self, context: &Context, sequence: Sequence) -> Option<u32> {
-        let tally = &self.log[sequence].tally;
-        let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
-        self.fingerprints.find_checksum(sequence).filter(|_| {
-            self.interruptions[&sequence].is_abandoned()
-                && !aborters.contains(context.config.replica)
-        })
-    }
-
     /// Returns `None` if this replica does not vote on a request without a trusted outcome.
-    fn find_evidence(&self, context: &Context, sequence: Sequence) -> Option<AbortEvidence> {
+    fn find_evidence(&self, sequence: Sequence) -> Option<AbortEvidence> {
         let interruption = &self.interruptions[&sequence];
         let is_decided = self.aborts.is_ordered(sequence)
             || self.lost_inputs.contains_key(&sequence)
-            || (self.fingerprints.is_recorded(sequence) && !interruption.is_abandoned())
-            || self.find_unverified_checksum(context, sequence).is_some();
+            || self.fingerprints.is_recorded(sequence);
         (!is_decided).then(|| AbortEvidence {
             is_unanswered: self.is_unanswered(sequence),
             is_reproducible: interruption.is_reproducible(),
@@ -242,13 +225,6 @@ impl RequestTracker {
         let (stored, interruption) = (&self.log[sequence], &self.interruptions[&sequence]);
         let (time, retry_count) = (context.state.position.time, interruption.count_retries());
         let started_at = match interruption.phase {
-            _ if self.find_unverified_checksum(context, sequence).is_some() => {
-                return Phase::Retrying;
-            }
-            // Peers without a fingerprint need this replica's vote.
-            Phase::Retrying if interruption.is_abandoned() && evidence.is_some() => {
-                return Phase::Stopping;
-            }
             Phase::Stopping
                 if !stored.is_running() && self.silent_workers.find_backup(sequence).is_none() =>
             {
@@ -273,9 +249,7 @@ impl RequestTracker {
                     evidence.is_reproducible
                         || stored.abort_rule.has_quorum(context.quorums, announced)
                 });
-                if !interruption.is_abandoned()
-                    && (!is_abort_expected || context.now > started_at + timeout)
-                {
+                if !is_abort_expected || context.now > started_at + timeout {
                     return Phase::Retrying;
                 }
                 started_at

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use selex_types::{
     Caller, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion, Receipt,
-    ReceiptContent, ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
+    ReceiptContent, ReplicaId, ReplicaSet, ResultSlot, Sequence, TaskMode, Timestamp, WorkerId,
 };
 
 use super::aborts::AbortRule;
@@ -47,10 +47,12 @@ pub(crate) struct StoredRequest {
     pub(super) abort_rule: AbortRule,
     /// A worker has left while it had the task.
     pub(super) has_lost_worker: bool,
-    /// A block has rejected it for a lost input, so it changes at most key tables.
-    pub is_rejected_for_loss: bool,
-    /// A block has named a key table for its rejection, so it inserts no key.
-    pub is_key_table_lost: bool,
+    /// Once a block has rejected the request, the [`TaskMode::FailWithout`] that replaces its execution.
+    pub(super) rejection_mode: Option<Box<TaskMode>>,
+    /// A block has decided that the request changes no object other than key tables.
+    pub keeps_objects: bool,
+    /// The same for key tables.
+    pub keeps_key_tables: bool,
     /// How many requests are executed again if an output of this one is unavailable.
     pub(super) rebuild_count: u32,
     pub request: Arc<PlannedRequest>,

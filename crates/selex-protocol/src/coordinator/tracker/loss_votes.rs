@@ -1,23 +1,20 @@
 //! Votes on the requests with a lost input, and keeps this replica to the block that decides them.
 //!
-//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
-//! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
-//! [`Failure::OutcomeLost`], which loses the objects that it writes. If those are lost anyway, one such
-//! replica suffices for that, since the other f may deny their results. If only the key index is lost,
-//! f + 1 equal fingerprints show what the request did to its objects.
+//! Only a request that is ordered after the listing of a lost input is rejected with
+//! [`Failure::ObjectLost`]. Any other gets an unknown outcome. If no replica ever had a result, it
+//! changes nothing. Otherwise a client may have accepted one, so the objects that it writes are lost.
+//! If only the key index is lost, f + 1 equal fingerprints show what the request did to its objects.
 //!
 //! A faulty replica can sign several votes, but all replicas decide from those in one block.
 //! docs/poison-requests.md has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use selex_types::LossEvidence::{
-    Answered, Certified, MaybeAnswered, ReceiptSeen, Suspended, Unexecuted,
-};
+use selex_types::LossEvidence::{Answered, Certified, Suspended, Unanswered, Unexecuted};
 use selex_types::{
-    AbortVote, CertifiedResult, Failure, LocalTime, LossEvidence, NoResultCause, ObjectId, Outcome,
-    Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Revision, Sequence, TaskMode,
-    Timestamp, VotedInput,
+    AbortVote, CertifiedResult, Failure, IndexChange, LocalTime, LossEvidence, NoResultCause,
+    ObjectId, Outcome, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode,
+    Timestamp,
 };
 
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
@@ -26,71 +23,21 @@ use super::tally::Tally;
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
 
+/// How the votes of all replicas end a request that has no result without a lost input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LossDecision {
-    /// No replica had a result.
-    Reject(VotedInput),
-    /// Only these replicas, which are at most f, may have had one.
-    RejectOrLose(VotedInput, ReplicaSet),
+    /// With [`IndexChange::Keep`], no correct replica had a result. Otherwise a block has rejected the
+    /// request, and its key may have retained that before a table was lost.
+    Skip(IndexChange),
     Lose,
     /// A correct replica had certified this result, and lacks only the key index.
     Recover(CertifiedResult),
 }
 
 impl LossDecision {
-    /// Returns `None` without a quorum. A faulty voter may have several `statements`.
-    pub fn from_statements(
-        quorums: Quorums,
-        statements: &[(ReplicaId, ObjectId, LossEvidence)],
-        is_suspended: bool,
-        revision: Revision,
-    ) -> Option<Self> {
-        let find_voters = |selected: &[LossEvidence]| -> ReplicaSet {
-            let matching = statements.iter().filter(|statement| selected.contains(&statement.2));
-            matching.map(|statement| statement.0).collect()
-        };
-        // Before this revision, each worker named the first input that it lacked.
-        let input = match find_confirmed_input(quorums, statements) {
-            Some(object) if revision >= Revision::R3 => VotedInput::Confirmed(object),
-            _ => VotedInput::Fallback(statements.first()?.1),
-        };
-        let valid = statements.iter().filter(|statement| is_suspended || statement.2 != Suspended);
-        let voters = ReplicaSet::from_iter(valid.map(|statement| statement.0));
-        // The order shows that no correct replica has executed a suspended request.
-        let rejecters = if is_suspended { voters } else { find_voters(&[Unexecuted]) };
-        if rejecters.len() >= quorums.weak() {
-            return Some(Self::Reject(input));
-        }
-        // With f + 1 results, their receipts certify the request.
-        if voters != quorums.all() || find_voters(&[Answered]).len() >= quorums.weak() {
-            return None;
-        }
-        let mut certified = statements
-            .iter()
-            .filter_map(|statement| match statement.2 {
-                Certified(result) => Some(result),
-                _ => None,
-            })
-            .peekable();
-        if certified.peek().is_some() {
-            let is_confirmed =
-                |&result: &_| find_voters(&[Certified(result)]).len() >= quorums.weak();
-            return Some(certified.find(is_confirmed).map_or(Self::Lose, Self::Recover));
-        }
-        let uncertain = find_voters(&[MaybeAnswered]);
-        if uncertain.len() >= quorums.weak() || !find_voters(&[ReceiptSeen, Answered]).is_empty() {
-            return Some(Self::Lose);
-        }
-        Some(match uncertain.is_empty() {
-            true => Self::Reject(input),
-            false => Self::RejectOrLose(input, uncertain),
-        })
-    }
-
     pub fn get_task_mode(self) -> TaskMode {
         match self {
-            Self::Reject(input) => TaskMode::FailForLoss(input),
-            Self::RejectOrLose(input, _) => TaskMode::FailOrLose(input),
+            Self::Skip(change) => TaskMode::Skip(change),
             Self::Lose => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
             Self::Recover(result) => TaskMode::Recover(result),
         }
@@ -99,36 +46,88 @@ impl LossDecision {
     /// Returns whether up to f replicas may trust `outcome`, although this replaces it.
     fn replaces_outcome(self, outcome: &Outcome) -> bool {
         match self {
-            Self::Reject(_) | Self::RejectOrLose(..) => false,
+            Self::Skip(_) => outcome.result != Err(Failure::InputLost),
             Self::Lose => outcome.result != Err(Failure::OutcomeLost),
             Self::Recover(_) => !outcome.has_lost_output(),
         }
     }
 
-    /// Returns whether a correct `sender` may have sent `content` for a result that this replaces.
-    fn may_replace(self, sender: ReplicaId, content: &ReceiptContent) -> bool {
-        match (self, content) {
-            (Self::Reject(_), _) => false,
-            (Self::RejectOrLose(_, uncertain), _) => uncertain.contains(sender),
-            (_, ReceiptContent::Full { outcome, .. }) => self.replaces_outcome(outcome),
-            (_, ReceiptContent::Abbreviated(_)) => true,
+    /// Returns whether a correct replica may have sent `content` for a result that this replaces.
+    fn may_replace(self, content: &ReceiptContent) -> bool {
+        match content {
+            _ if self == Self::Skip(IndexChange::Keep) => false,
+            ReceiptContent::Full { outcome, .. } => self.replaces_outcome(outcome),
+            ReceiptContent::Abbreviated(_) => true,
         }
     }
 }
 
-/// Returns an input that f + 1 voters state to be lost, preferably a key table.
-fn find_confirmed_input(
-    quorums: Quorums,
-    statements: &[(ReplicaId, ObjectId, LossEvidence)],
-) -> Option<ObjectId> {
-    let mut voters = BTreeMap::<_, ReplicaSet>::new();
-    for &(voter, object, evidence) in statements {
-        if evidence.is_loss_known() {
-            voters.entry(object).or_default().insert(voter);
-        }
+impl StoredRequest {
+    /// Returns whether the request is suspended, and no block has rejected it yet.
+    pub(super) fn awaits_rejection(&self, context: &Context) -> bool {
+        self.rejection_mode.is_none() && self.is_suspended(context)
     }
-    voters.retain(|_, voters| voters.len() >= quorums.weak());
-    voters.into_keys().min_by_key(|object| !object.is_key_table())
+
+    /// Returns the voters of the `statements` that name an input, and have evidence with `is_selected`.
+    fn find_loss_voters(
+        &self,
+        statements: &[(ReplicaId, NoResultCause)],
+        is_selected: impl Fn(LossEvidence) -> bool,
+    ) -> ReplicaSet {
+        let is_input = |object| self.iter_inputs().any(|input| input.object == object);
+        let selected = statements.iter().filter(|(_, cause)| {
+            matches!(*cause, NoResultCause::InputLost(object, evidence) if is_selected(evidence) && is_input(object))
+        });
+        selected.map(|&(voter, _)| voter).collect()
+    }
+
+    /// Returns `None` without a quorum. A faulty voter may have several `statements`.
+    pub(super) fn decide_loss(
+        &self,
+        context: &Context,
+        statements: &[(ReplicaId, NoResultCause)],
+    ) -> Option<LossDecision> {
+        let quorums = context.quorums;
+        let find_voters = |is_selected: fn(_) -> _| self.find_loss_voters(statements, is_selected);
+        let has_weak_quorum = |stated| {
+            self.find_loss_voters(statements, |evidence| evidence == stated).len() >= quorums.weak()
+        };
+        // With f + 1 results, their receipts certify the request.
+        if find_voters(|evidence| evidence != Suspended) != quorums.all()
+            || has_weak_quorum(Answered)
+            || self.awaits_rejection(context)
+        {
+            return None;
+        }
+        // A client accepts a result from f + 1 replicas, of which f may deny theirs.
+        if find_voters(|evidence| matches!(evidence, Unanswered | Unexecuted)) == quorums.all() {
+            return Some(LossDecision::Skip(IndexChange::Keep));
+        }
+        if self.rejection_mode.is_some() {
+            let lacks_index = |&(voter, cause): &(_, _)| match cause {
+                NoResultCause::InputLost(node, evidence) => {
+                    (node.is_key_index_node() && evidence.is_loss_known()).then_some(voter)
+                }
+                NoResultCause::Interrupted(_) => None,
+            };
+            let lacking = ReplicaSet::from_iter(statements.iter().filter_map(lacks_index));
+            let is_lost = lacking.len() >= quorums.weak();
+            return Some(LossDecision::Skip(if is_lost {
+                IndexChange::Lose
+            } else {
+                IndexChange::MarkKey
+            }));
+        }
+        let confirmed = statements.iter().find_map(|&(_, cause)| match cause {
+            NoResultCause::InputLost(_, Certified(result))
+                if has_weak_quorum(Certified(result)) =>
+            {
+                Some(result)
+            }
+            _ => None,
+        });
+        Some(confirmed.map_or(LossDecision::Lose, LossDecision::Recover))
+    }
 }
 
 #[derive(Default)]
@@ -143,16 +142,6 @@ pub(super) struct LossVotes {
     deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt>,
     /// See [`RequestTracker::count_lost_outcome`].
     lost_outcome_senders: BTreeMap<Sequence, ReplicaSet>,
-    /// The objects that suspended each request when a block rejected it.
-    omitted_inputs: BTreeMap<Sequence, Box<[ObjectId]>>,
-}
-
-impl LossVotes {
-    /// Returns the mode that gives the request `sequence` the outcome of its `decision`.
-    pub fn get_task_mode(&self, sequence: Sequence, decision: Decision) -> TaskMode {
-        let omitted = self.omitted_inputs.get(&sequence).cloned();
-        omitted.map_or_else(|| decision.get_task_mode(), TaskMode::FailWithout)
-    }
 }
 
 impl RequestTracker {
@@ -181,7 +170,7 @@ impl RequestTracker {
         });
         let oldest = statements.into_iter().take(AbortVote::MAX_STATEMENT_COUNT);
         let saved = oldest.filter(|&(sequence, (_, evidence))| {
-            !evidence.needs_promise() || self.vote_state.record_loss_vote(sequence, deadline)
+            !evidence.is_loss_known() || self.vote_state.record_loss_vote(sequence, deadline)
         });
         let saved: Vec<_> = saved
             .map(|(sequence, (object, evidence))| {
@@ -204,12 +193,10 @@ impl RequestTracker {
     }
 
     /// Returns the objects on whose absence a decision can depend: the inputs of the requests with a
-    /// decision or a promise, except suspended ones. `None` until all earlier blocks are applied.
-    pub fn list_voted_inputs(&self, context: &Context) -> Option<BTreeSet<ObjectId>> {
+    /// decision or a promise. `None` until all earlier blocks are applied.
+    pub fn list_voted_inputs(&self) -> Option<BTreeSet<ObjectId>> {
         let inputs = (self.aborts.iter_loss_decisions().chain(self.vote_state.iter_loss_votes()))
-            .filter(|sequence| !self.loss_votes.omitted_inputs.contains_key(sequence))
             .filter_map(|sequence| self.log.get(sequence))
-            .filter(|stored| !stored.is_suspended(context))
             .flat_map(StoredRequest::iter_inputs);
         self.is_start_ordered().then(|| inputs.map(|input| input.object).collect())
     }
@@ -233,6 +220,42 @@ impl RequestTracker {
         statements.into_iter().filter_map(create_statement).collect()
     }
 
+    /// Returns the suspended requests that a block with the valid `votes` rejects. The order shows that
+    /// no correct replica has executed them.
+    pub(super) fn list_rejections<'a>(
+        &self,
+        context: &Context,
+        votes: impl Iterator<Item = &'a Signed<AbortVote>>,
+    ) -> Vec<Sequence> {
+        let find_rejection = |(sequence, statements): (Sequence, Vec<_>)| {
+            let stored =
+                self.log.get(sequence).filter(|stored| stored.awaits_rejection(context))?;
+            let voters = stored.find_loss_voters(&statements, |evidence| evidence == Suspended);
+            (voters.len() >= context.quorums.weak() && !self.aborts.is_ordered(sequence))
+                .then_some(sequence)
+        };
+        group_statements(votes).into_iter().filter_map(find_rejection).collect()
+    }
+
+    pub(super) fn reject_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
+        let stored = &mut self.log[sequence];
+        let listed: Box<[_]> =
+            stored.iter_suspending_inputs(context).map(|input| input.object).collect();
+        stored.keeps_objects = true;
+        stored.keeps_key_tables = listed.iter().any(|object| object.is_key_table());
+        stored.rejection_mode = Some(TaskMode::FailWithout(listed).into());
+        if stored.tally.get_trusted().is_none() {
+            // Its entry was computed for an execution, which needs every input.
+            self.lost_inputs.remove(&sequence);
+            self.execute_decision(context, outbox, sequence);
+        }
+    }
+
     pub(super) fn apply_loss_decision(
         &mut self,
         context: &Context,
@@ -240,27 +263,17 @@ impl RequestTracker {
         sequence: Sequence,
         decision: LossDecision,
     ) {
-        let omitted: Box<[_]> =
-            self.log[sequence].iter_suspending_inputs(context).map(|input| input.object).collect();
-        if !omitted.is_empty() {
-            self.loss_votes.omitted_inputs.insert(sequence, omitted);
-        }
-        self.log[sequence].is_rejected_for_loss = matches!(decision, LossDecision::Reject(_));
-        let mode = self.loss_votes.get_task_mode(sequence, Decision::Loss(decision));
-        self.log[sequence].is_key_table_lost = match mode {
-            TaskMode::FailWithout(omitted) => omitted.into_iter().any(ObjectId::is_key_table),
-            TaskMode::FailForLoss(VotedInput::Confirmed(object)) => object.is_key_table(),
-            _ => false,
-        };
-        let tally = &mut self.log[sequence].tally;
+        let StoredRequest { keeps_objects, keeps_key_tables, tally, .. } = &mut self.log[sequence];
+        *keeps_key_tables = decision == LossDecision::Skip(IndexChange::Keep);
+        *keeps_objects |= *keeps_key_tables;
         match (tally.get_trusted(), decision) {
             (Some(outcome), _) if decision.replaces_outcome(outcome) => {
                 return discard_outcome(outbox, sequence);
             }
             (Some(_), _) => return,
+            (None, LossDecision::Skip(IndexChange::Keep)) => {}
             // Its receipts may be for the replaced result. A query repeats the others.
-            (None, LossDecision::Lose | LossDecision::Recover(_)) => *tally = Tally::default(),
-            (None, _) => {}
+            (None, _) => *tally = Tally::default(),
         }
         self.execute_decision(context, outbox, sequence);
     }
@@ -274,9 +287,7 @@ impl RequestTracker {
         receipt: Receipt,
     ) -> Option<Receipt> {
         match self.aborts.find_decision(receipt.sequence) {
-            Some(Decision::Loss(decision)) if decision.may_replace(sender, &receipt.content) => {
-                None
-            }
+            Some(Decision::Loss(decision)) if decision.may_replace(&receipt.content) => None,
             Some(Decision::Loss(_)) => self.count_lost_outcome(context, outbox, sender, receipt),
             None if self.vote_state.has_loss_vote(receipt.sequence) => {
                 let key = (receipt.sequence, sender);
@@ -314,7 +325,6 @@ impl RequestTracker {
     pub(super) fn release_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
         (self.loss_votes.lost_outcome_senders)
             .retain(|&sequence, _| self.aborts.is_ordered(sequence));
-        self.loss_votes.omitted_inputs.retain(|&sequence, _| self.aborts.is_ordered(sequence));
         for ((_, sender), receipt) in std::mem::take(&mut self.loss_votes.deferred_receipts) {
             self.handle_receipt(context, outbox, sender, receipt);
         }
@@ -326,37 +336,4 @@ fn discard_outcome(outbox: &mut Outbox, sequence: Sequence) {
         "request {sequence} has lost an input, and at most f replicas have its outcome; \
          a restart discards this replica's"
     )));
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn input_is_confirmed_by_f_plus_1_distinct_voters_from_revision_3() {
-        use VotedInput::{Confirmed, Fallback};
-        for (objects, revision, expected) in [
-            ([1, 1, 2, 3, 3], Revision::R3, Confirmed(ObjectId(3))),
-            ([1, 1, 2, 3, 4], Revision::R3, Fallback(ObjectId(1))),
-            ([1, 1, 2, 3, 3], Revision::R2, Fallback(ObjectId(1))),
-        ] {
-            let pairs = [0, 0, 1, 2, 3].map(ReplicaId).into_iter().zip(objects.map(ObjectId));
-            let statements =
-                Vec::from_iter(pairs.map(|(voter, id)| (voter, id, LossEvidence::Unanswered)));
-            let quorums = Quorums { replica_count: 4 };
-            let decision = LossDecision::from_statements(quorums, &statements, false, revision);
-            assert_eq!(decision, Some(LossDecision::Reject(expected)));
-        }
-    }
-
-    /// A faulty leader could otherwise delay them, and lose the request's intact objects.
-    #[test]
-    fn votes_on_a_suspended_request_do_not_count_after_the_removal_of_its_listing() {
-        let (quorums, object) = (Quorums { replica_count: 4 }, ObjectId(1));
-        let voters = quorums.all().iter().zip([ReceiptSeen, Suspended, Suspended, Suspended]);
-        let statements = Vec::from_iter(voters.map(|(voter, evidence)| (voter, object, evidence)));
-        let decision = LossDecision::from_statements(quorums, &statements, true, Revision::R3);
-        assert_eq!(decision, Some(LossDecision::Reject(VotedInput::Fallback(object))));
-        assert_eq!(LossDecision::from_statements(quorums, &statements, false, Revision::R3), None);
-    }
 }

@@ -3,10 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{
-    Digest, Failure, LossEvidence, Object, ObjectId, ObjectVersion, Outcome, Revision, Sequence,
-    TaskMode,
-};
+use selex_types::{Digest, Failure, LossEvidence, Object, ObjectId, Revision, Sequence, TaskMode};
 
 use super::log::{Execution, Purpose};
 use super::{RequestLog, RequestTracker, StoredRequest};
@@ -15,8 +12,9 @@ use crate::coordinator::{Action, Context, Outbox};
 
 #[derive(Clone, Copy)]
 pub(super) struct LostInput {
-    object: ObjectId,
-    /// Every replica lacked the input before it had the request.
+    /// The first lost input without which the request has no result. A rejection needs only key tables.
+    blocking_object: Option<ObjectId>,
+    /// Every replica lacked that input before it had the request.
     precedes_request: bool,
     /// See [`LostVersions::lacks_service_input`].
     lacks_service_input: bool,
@@ -74,8 +72,7 @@ impl RequestTracker {
         has_new_losses: bool,
     ) {
         let lost = detector.get_lost_versions();
-        let mut statements = self.list_overdue_suspensions(context, detector);
-        self.record_failed_writes(outbox);
+        let mut statements = self.list_suspensions(context, detector);
         if lost.is_empty() {
             // A peer may know of a loss that this replica does not need to search for.
             return self.send_loss_vote(context, outbox, statements);
@@ -84,10 +81,18 @@ impl RequestTracker {
         self.lost_inputs =
             self.lost_inputs.split_off(&context.state.base.position().sequence.next());
         let find_lost_input = |stored: &StoredRequest| {
-            let (object, last_applied) = lost.find_lost_input(stored)?;
-            let precedes_request = last_applied < stored.sequence && self.is_new(stored.sequence);
-            let lacks_service_input = lost.lacks_service_input(stored);
-            Some((stored.sequence, LostInput { object, precedes_request, lacks_service_input }))
+            lost.find_lost_input(stored)?;
+            let mode = stored.rejection_mode.as_ref();
+            let needed = (stored.iter_inputs())
+                .filter(|input| mode.is_none_or(|mode| !mode.may_lack_input(input.object)));
+            let blocking = lost.find_first_loss(needed);
+            let input = LostInput {
+                blocking_object: blocking.map(|(object, _)| object),
+                precedes_request: self.is_new(stored.sequence)
+                    && blocking.is_some_and(|(_, last_applied)| last_applied < stored.sequence),
+                lacks_service_input: lost.lacks_service_input(stored),
+            };
+            Some((stored.sequence, input))
         };
         let affected: Vec<_> = if has_new_losses {
             self.log.iter().filter_map(find_lost_input).collect()
@@ -95,48 +100,38 @@ impl RequestTracker {
             self.log.iter_open().filter_map(find_lost_input).collect()
         };
         for (sequence, input) in affected {
-            if self.lost_inputs.insert(sequence, input).is_none() {
+            let was_blocked = self.is_blocked_by_loss(sequence);
+            let is_new = self.lost_inputs.insert(sequence, input).is_none();
+            if is_new || (!was_blocked && input.blocking_object.is_some()) {
                 self.cancel_execution(context, outbox, sequence);
             }
             let stored = &self.log[sequence];
             if stored.tally.get_trusted().is_some() || stored.execution != Execution::NotStarted {
                 continue;
             }
-            // The failure names a lost key table before any other input.
-            let lost_table =
-                stored.iter_inputs().find(|&key| key.object.is_key_table() && lost.contains(key));
-            let voted_object = lost_table.map_or(input.object, |key| key.object);
-            // A chain of such writes would otherwise need one block for each.
-            if input.precedes_request {
-                statements.insert(sequence, (voted_object, LossEvidence::Unanswered));
-            }
-            if !self.log.are_inputs_certified(stored) {
-                continue;
-            }
-            let evidence =
-                (!input.precedes_request).then(|| self.find_loss_evidence(context, stored, input));
-            if let Some(evidence) = evidence {
-                let has_receipt = evidence.needs_promise()
-                    && !matches!(evidence, LossEvidence::Certified(_))
-                    && !stored.tally.get_senders().is_empty();
-                let evidence = if has_receipt { LossEvidence::ReceiptSeen } else { evidence };
-                statements.insert(sequence, (voted_object, evidence));
-            }
-            if evidence.is_none_or(|evidence| evidence == LossEvidence::Unanswered)
-                && stored.request.plan.iter_writes().any(|object| object == input.object)
-                && let Some(key) = stored.iter_inputs().find(|key| key.object == input.object)
-                && let Some(entry) = self.log.find_entry(context, key)
+            let are_inputs_certified = self.log.are_inputs_certified(stored);
+            // With `precedes_request`, a chain of writes does not need one block for each.
+            if let Some(object) = input.blocking_object
+                && !stored.awaits_rejection(context)
+                && (are_inputs_certified || input.precedes_request)
             {
-                self.vote_state.unexecuted_writes.insert(sequence, entry);
+                statements.insert(sequence, (object, self.find_loss_evidence(stored, input)));
             }
-            self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+            if are_inputs_certified {
+                self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+            }
         }
         self.send_loss_vote(context, outbox, statements);
     }
 
-    /// Returns the statements for the suspended requests that have waited too long for a copy. So each
-    /// correct replica votes for a rejection or for the return of all inputs, and one has a quorum.
-    fn list_overdue_suspensions(
+    pub(super) fn is_blocked_by_loss(&self, sequence: Sequence) -> bool {
+        self.lost_inputs.get(&sequence).is_some_and(|input| input.blocking_object.is_some())
+    }
+
+    /// Returns the statements for the suspended requests that lack a listed input, or have waited too
+    /// long for a copy. So each correct replica votes for a rejection or for the return of all inputs,
+    /// and one has a quorum.
+    fn list_suspensions(
         &self,
         context: &Context,
         detector: &LossDetector,
@@ -145,11 +140,15 @@ impl RequestTracker {
             return BTreeMap::new();
         }
         let create_statement = |stored: &StoredRequest| {
-            let mut inputs = stored.iter_suspending_inputs(context);
-            let input = inputs.find(|input| detector.is_return_overdue(context, input.object))?;
+            let input = stored.iter_suspending_inputs(context).find(|&input| {
+                detector.get_lost_versions().contains(input)
+                    || detector.is_return_overdue(context, input.object)
+            })?;
             Some((stored.sequence, (input.object, LossEvidence::Suspended)))
         };
-        let undecided = self.log.iter_open().filter(|stored| stored.tally.get_trusted().is_none());
+        let undecided = (self.log.iter_open()).filter(|stored| {
+            stored.rejection_mode.is_none() && stored.tally.get_trusted().is_none()
+        });
         undecided.filter_map(create_statement).collect()
     }
 
@@ -186,68 +185,24 @@ impl RequestTracker {
         }
     }
 
-    /// A write of a lost object that has failed leaves no version on which a later request can be
-    /// executed. The disk says so, since a restart would otherwise lose the outcomes of those in flight.
-    fn record_failed_writes(&mut self, outbox: &mut Outbox) {
-        for (sequence, input) in std::mem::take(&mut self.vote_state.unexecuted_writes) {
-            let Some(stored) = self.log.get(sequence) else { continue };
-            match stored.tally.get_trusted().filter(|_| stored.tally.is_certified()) {
-                Some(Outcome { result: Err(Failure::ObjectLost(_)), .. }) => {
-                    self.vote_state.record_lost_input(input, sequence);
-                    self.vote_state.start_save(outbox);
-                }
-                Some(_) => {}
-                None => drop(self.vote_state.unexecuted_writes.insert(sequence, input)),
-            }
-        }
-    }
-
     /// See [`StoredRequest::find_rebuild_mode`]. Returns `None` if no input is known to be lost.
     pub(super) fn find_rebuild_mode(&self, sequence: Sequence) -> Option<TaskMode> {
         self.log[sequence].find_rebuild_mode(self.lost_inputs.get(&sequence)?.lacks_service_input)
     }
 
-    fn find_loss_evidence(
-        &self,
-        context: &Context,
-        stored: &StoredRequest,
-        input: LostInput,
-    ) -> LossEvidence {
-        let mut inputs = stored.iter_inputs().filter_map(|key| self.log.find_entry(context, key));
-        let follows_loss = inputs
-            .any(|input| self.vote_state.is_lost_before(input, stored.sequence))
-            && !self.fingerprints.is_recorded(stored.sequence);
-        if follows_loss || self.is_unanswered(stored.sequence) {
+    fn find_loss_evidence(&self, stored: &StoredRequest, input: LostInput) -> LossEvidence {
+        if input.precedes_request {
             return LossEvidence::Unanswered;
-        }
-        if self.fingerprints.is_object_lost(stored.sequence) {
-            return LossEvidence::Unexecuted;
-        }
-        // Release 0.2 recorded the checksum of the whole outcome.
-        let write_digests = self.list_overwritten_digests(context, stored);
-        let is_recorded_failure = |input: ObjectVersion| {
-            let result = Err(Failure::ObjectLost(input.object));
-            let outcome =
-                Outcome { write_digests: write_digests.clone(), ..Outcome::from_result(result) };
-            self.fingerprints.is_equal(stored.sequence, &stored.request.plan, &outcome)
-        };
-        if stored.iter_inputs().any(is_recorded_failure) {
-            return LossEvidence::Unexecuted;
         }
         let plan = &stored.request.plan;
         let is_recoverable = !input.lacks_service_input
             && plan.iter_writes().any(ObjectId::is_key_index_node)
             && !plan.iter_writes().all(ObjectId::is_key_index_node);
-        let result = self.fingerprints.find_result(stored.sequence).filter(|_| is_recoverable);
-        result.map_or(LossEvidence::MaybeAnswered, LossEvidence::Certified)
-    }
-
-    /// Returns the write digests of an outcome that changes nothing. The inputs are certified.
-    fn list_overwritten_digests(&self, context: &Context, stored: &StoredRequest) -> Vec<Digest> {
-        let find_digest = |object| {
-            let digest = self.log.find_overwritten_digest(context, stored, object);
-            digest.unwrap_or_else(|| Object::default().digest())
-        };
-        stored.request.plan.iter_writes().map(find_digest).collect()
+        match self.fingerprints.find_result(stored.sequence).filter(|_| is_recoverable) {
+            Some(result) => LossEvidence::Certified(result),
+            None if !stored.tally.get_senders().is_empty() => LossEvidence::ReceiptSeen,
+            None if self.is_unanswered(stored.sequence) => LossEvidence::Unanswered,
+            None => LossEvidence::MaybeAnswered,
+        }
     }
 }

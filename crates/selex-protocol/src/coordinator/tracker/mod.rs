@@ -22,6 +22,7 @@ mod sequence_set;
 mod silent_workers;
 mod speculation;
 mod statements;
+mod stored_blocks;
 mod substitution;
 mod tally;
 mod task;
@@ -40,6 +41,7 @@ use early_receipts::EarlyReceipts;
 use fingerprints::Fingerprints;
 pub(super) use log::{RequestLog, StoredRequest};
 pub(super) use prefetching::prefetch_history;
+pub use stored_blocks::list_block_tasks;
 
 /// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
 /// would take the time that is needed to drain it.

@@ -71,14 +71,6 @@ impl Default for Speculations {
     }
 }
 
-impl Speculations {
-    /// Returns the request of speculation `id`, unless that has been discarded.
-    pub fn find_request(&self, id: SpeculationId, sequence: Sequence) -> Option<&PlannedRequest> {
-        let speculation = self.by_sequence.get(&sequence)?;
-        (speculation.id == id).then_some(&speculation.definition.request)
-    }
-}
-
 impl RequestTracker {
     /// Starts a verified request of a proposed block, if this replica is to execute it and that
     /// would save time.

@@ -63,6 +63,8 @@ impl Statements {
 impl RequestTracker {
     pub fn handle_statements(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         sender: ReplicaId,
         statements: Vec<(Sequence, NoResultCause)>,
     ) -> Result<(), PeerError> {
@@ -71,11 +73,18 @@ impl RequestTracker {
             statements.len(),
             MAX_STATEMENTS_PER_MESSAGE,
         )?;
+        let mut blocked = Vec::new();
         for (sequence, cause) in statements {
             if self.log.get(sequence).is_some_and(|stored| !stored.tally.is_certified()) {
-                self.statements.by_request.entry(sequence).or_default().insert(sender, cause);
+                let causes = self.statements.by_request.entry(sequence).or_default();
+                causes.insert(sender, cause);
+                // With fewer, a faulty replica could make results wait for the disk.
+                let lacking =
+                    causes.values().filter(|cause| matches!(cause, NoResultCause::InputLost(..)));
+                blocked.extend((lacking.count() >= context.quorums.weak()).then_some(sequence));
             }
         }
+        self.list_requests(context, outbox, blocked);
         Ok(())
     }
 }

@@ -26,7 +26,7 @@ impl RequestTracker {
         let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
             ordered;
         if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision) {
-            self.apply_abort_command(command, request.request.body.get_revision());
+            self.apply_abort_command(command);
         }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),
@@ -54,8 +54,9 @@ impl RequestTracker {
             caller,
             abort_rule: AbortRule::default(),
             has_lost_worker: false,
-            is_rejected_for_loss: false,
-            is_key_table_lost: false,
+            rejection_mode: None,
+            keeps_objects: false,
+            keeps_key_tables: false,
             rebuild_count: 1,
             logic_version,
             charge: request.get_charge(assignment.input_bytes),

@@ -10,17 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    AbortVoteState, LocalTime, ObjectEntry, ObjectId, Sequence, Timestamp, WorkerEvent, WorkerId,
+    AbortVoteState, LocalTime, LossEvidence, NoResultCause, ObjectId, Sequence, Timestamp,
+    WorkerEvent, WorkerId,
 };
 
 use super::{RequestTracker, StoredRequest};
-use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::{Action, Context, Outbox};
 
 /// The age at which a request is listed, and the least time between two listings.
 const LISTING_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_COUNT: usize = 4096;
-const MAX_LOST_OBJECT_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct VoteState {
@@ -31,8 +30,6 @@ pub(super) struct VoteState {
     first_unanswered: Option<Sequence>,
     /// The unanswered requests before `first_unanswered`.
     inherited: BTreeSet<Sequence>,
-    /// The undecided writes of a lost object of which this replica never had a result, with that input.
-    pub unexecuted_writes: BTreeMap<Sequence, ObjectEntry>,
     current: AbortVoteState,
     /// The disk has one of these two.
     saved: AbortVoteState,
@@ -74,49 +71,6 @@ impl VoteState {
         self.current.deadlines.retain(|_, deadline| *deadline >= block_time);
         (self.current.loss_deadlines)
             .retain(|&sequence, deadline| *deadline >= block_time || is_decided(sequence));
-    }
-
-    /// Records that this replica has executed no request on the lost `input` from `sequence` on.
-    /// [`Self::unlist_returned_objects`] keeps that true.
-    pub fn record_lost_input(&mut self, input: ObjectEntry, sequence: Sequence) {
-        let lost_objects = &self.current.lost_objects;
-        if !self.is_lost_before(input, sequence)
-            && (lost_objects.len() < MAX_LOST_OBJECT_COUNT
-                || lost_objects.contains_key(&input.object))
-        {
-            self.current.lost_objects.insert(input.object, (input.digest, sequence));
-        }
-    }
-
-    /// Returns whether some process of this replica has recorded that for `sequence` or an earlier
-    /// request. Failed writes keep the digest, and an object that was brought back soon has another.
-    pub fn is_lost_before(&self, input: ObjectEntry, sequence: Sequence) -> bool {
-        let recorded = self.current.lost_objects.get(&input.object);
-        recorded.is_some_and(|&(digest, first)| digest == input.digest && first <= sequence)
-    }
-
-    /// Forgets the losses that a result of `request` at `sequence` disproves, because copies have
-    /// returned. Returns whether the disk allows taking that result.
-    fn unlist_returned_objects(
-        &mut self,
-        outbox: &mut Outbox,
-        request: &PlannedRequest,
-        sequence: Sequence,
-    ) -> bool {
-        let mut is_listed = false;
-        for object in request.plan.accesses.iter().map(|access| access.object) {
-            let is_disproved = |state: &AbortVoteState| {
-                state.lost_objects.get(&object).is_some_and(|&(_, first)| first <= sequence)
-            };
-            if is_disproved(&self.current) {
-                self.current.lost_objects.remove(&object);
-            }
-            is_listed |= self.saving.iter().chain([&self.saved]).any(is_disproved);
-        }
-        if is_listed {
-            self.start_save(outbox);
-        }
-        !is_listed
     }
 
     pub fn remove_worker(&mut self, departed: WorkerId) {
@@ -194,16 +148,10 @@ impl RequestTracker {
             WorkerEvent::Executed { .. } | WorkerEvent::Speculated { .. } if is_waiting => true,
             WorkerEvent::Executed { sequence, is_imposed: false, .. } => {
                 !self.admit_result(context, outbox, sequence)
-                    || self.log.get(sequence).is_some_and(|stored| {
-                        !self.vote_state.unlist_returned_objects(outbox, &stored.request, sequence)
-                    })
             }
             // Its outputs are versions if the speculation was confirmed meanwhile.
-            WorkerEvent::Speculated { id, sequence, .. } => {
+            WorkerEvent::Speculated { sequence, .. } => {
                 !self.unlist_request(context, outbox, sequence)
-                    || self.speculations.find_request(id, sequence).is_some_and(|request| {
-                        !self.vote_state.unlist_returned_objects(outbox, request, sequence)
-                    })
             }
             _ => false,
         };
@@ -285,19 +233,34 @@ impl RequestTracker {
         outbox: &mut Outbox,
         object: ObjectId,
     ) {
-        if context.now < self.vote_state.next_listing_at
-            || !self.vote_state.deferred_results.is_empty()
-        {
-            return;
-        }
         let open = self.log.iter_open().take(MAX_UNANSWERED_COUNT);
         let blocked =
             open.filter(|stored| stored.iter_inputs().any(|input| input.object == object));
-        let sequences = blocked.map(|stored| stored.sequence);
-        let unanswered: Vec<_> =
-            sequences.filter(|&sequence| self.is_unanswered(sequence)).collect();
-        self.vote_state.current.unanswered.extend(unanswered);
-        self.vote_state.start_save(outbox);
+        let mut sequences = Vec::from_iter(blocked.map(|stored| stored.sequence));
+        sequences.retain(|&sequence| {
+            self.is_unanswered(sequence) && !self.interruptions.contains_key(&sequence)
+        });
+        // Replicas that have not tried to execute them must list them too.
+        for &sequence in &sequences {
+            let cause = NoResultCause::InputLost(object, LossEvidence::Unanswered);
+            self.statements.set_own_cause(context, sequence, cause);
+        }
+        self.list_requests(context, outbox, sequences);
+    }
+
+    /// Lists those of `sequences`, which are in the log, that are unanswered.
+    pub(super) fn list_requests(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        mut sequences: Vec<Sequence>,
+    ) {
+        sequences.retain(|&sequence| self.is_unanswered(sequence));
+        let state = &mut self.vote_state;
+        if context.now >= state.next_listing_at && state.deferred_results.is_empty() {
+            state.current.unanswered.extend(sequences);
+            state.start_save(outbox);
+        }
     }
 
     /// Prepares for the drop of the log, whose requests will be stored again without their results.

@@ -107,7 +107,7 @@ fn omitted_input_of_a_queued_task_keeps_its_digest_after_the_loss_is_cleared() {
     let input =
         TaskInput::Version { version: key.version, location: Some(create_location(5, &[])) };
     let mut task = create_increment_task(4, key.object, input, 4000);
-    task.mode = selex_types::TaskMode::FailForLoss(selex_types::VotedInput::Confirmed(key.object));
+    task.mode = selex_types::TaskMode::Skip(selex_types::IndexChange::Keep);
     harness.send_commands([WorkerCommand::DeclareLost(key), WorkerCommand::Execute(task)]);
     harness.send_command(WorkerCommand::ClearLoss(key.object));
     harness.assert_executions(&[(2, 1), (3, 1), (4, 5)]);

@@ -153,10 +153,6 @@ class _BaseClient:
     def _get_timeout(self, timeout: float | None) -> float:
         return self.timeout if timeout is None else timeout
 
-    def _get_watch_timeout(self, position: str | None) -> float:
-        # A second call without a position would start later, and omit the changes in between.
-        return math.inf if position is None else self.timeout
-
 
 class Client(_BaseClient):
     """A blocking client. Threads may share it."""
@@ -198,6 +194,14 @@ class Client(_BaseClient):
         finally:
             prepared._finish_call()
 
+    def fetch_position(self, timeout: float | None = None) -> str:
+        """Opens a feed, and returns its `from_position`.
+
+        The feed has every change that is requested after this call returns, and none that was
+        accepted before it began. So read the state after this call.
+        """
+        return self.fetch_changes(timeout=timeout).next_position
+
     def fetch_changes(
         self,
         from_sequence: int | None = None,
@@ -208,8 +212,8 @@ class Client(_BaseClient):
         """Returns this client's next changes as soon as there are any, or none after `timeout`.
 
         `from_position` is an earlier `next_position`. Unlike a stored `from_sequence`, it also
-        works in a restored cluster. Without either, it returns no changes, and the present
-        position. It raises `TimeoutError` if too few replicas answer.
+        works in a restored cluster. Without either, it returns no changes, and the result of
+        `fetch_position`. It raises `TimeoutError` if too few replicas answer.
         """
         completions, poller = _native.Completions(), select.poll()
         poller.register(completions, select.POLLIN)
@@ -225,21 +229,26 @@ class Client(_BaseClient):
         """Yields batches of this client's changes forever, and waits through outages.
 
         Store the `next_position` of empty batches too, so that it stays within the replicas'
-        history. Without `from_position`, it starts at the position of the first iteration.
+        history. Without `from_position`, it opens the feed like `fetch_position` before it returns.
         """
+        if from_position is not None:
+            return self._iterate_batches(from_position)
+        first_batch = self.fetch_changes(timeout=math.inf)
+        return itertools.chain([first_batch], self._iterate_batches(first_batch.next_position))
+
+    def _iterate_batches(self, position: str) -> Iterator[ChangeBatch]:
         while True:
             with suppress(TimeoutError):
-                timeout = self._get_watch_timeout(from_position)
-                batch = self.fetch_changes(timeout=timeout, from_position=from_position)
-                from_position = batch.next_position
+                batch = self.fetch_changes(from_position=position)
+                position = batch.next_position
                 yield batch
 
     def watch(
         self, from_sequence: int | None = None, *, from_position: str | None = None
     ) -> Iterator[Change]:
         """Yields the changes of `watch_batches`."""
-        for batch in self.watch_batches(select_position(from_sequence, from_position)):
-            yield from batch.changes
+        batches = self.watch_batches(select_position(from_sequence, from_position))
+        return (change for batch in batches for change in batch.changes)
 
 
 class _Dispatcher:
@@ -324,6 +333,10 @@ class AsyncClient(_BaseClient):
         finally:
             prepared._finish_call()
 
+    async def fetch_position(self, timeout: float | None = None) -> str:
+        """Like `Client.fetch_position`."""
+        return (await self.fetch_changes(timeout=timeout)).next_position
+
     async def fetch_changes(
         self,
         from_sequence: int | None = None,
@@ -337,10 +350,10 @@ class AsyncClient(_BaseClient):
         return decode_batch(await _wait_for_outcome(start))
 
     async def watch_batches(self, from_position: str | None = None) -> AsyncIterator[ChangeBatch]:
-        """Like `Client.watch_batches`."""
+        """Like `Client.watch_batches`, but a new feed is open only once its first batch arrives."""
         while True:
             with suppress(TimeoutError):
-                timeout = self._get_watch_timeout(from_position)
+                timeout = math.inf if from_position is None else self.timeout
                 batch = await self.fetch_changes(timeout=timeout, from_position=from_position)
                 from_position = batch.next_position
                 yield batch
@@ -348,7 +361,7 @@ class AsyncClient(_BaseClient):
     async def watch(
         self, from_sequence: int | None = None, *, from_position: str | None = None
     ) -> AsyncIterator[Change]:
-        """Like `Client.watch`."""
+        """Yields the changes of `watch_batches`. To know where they start, use `fetch_position`."""
         async for batch in self.watch_batches(select_position(from_sequence, from_position)):
             for change in batch.changes:
                 yield change

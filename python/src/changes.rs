@@ -25,7 +25,7 @@ pub async fn fetch_changes(
         WatchError::ClusterMismatch { .. }
         | WatchError::UnknownSequence(_)
         | WatchError::AmbiguousSequence { .. } => "foreign_position",
-        WatchError::Discarded { .. } | WatchError::UnknownStart => "discarded",
+        WatchError::Discarded { .. } => "discarded",
         WatchError::Timeout(_) => "timeout",
     };
     json!({"error": kind, "message": error.to_string()}).to_string()

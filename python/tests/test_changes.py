@@ -3,19 +3,16 @@
 import asyncio
 import dataclasses
 import itertools
-import json
-import os
 import re
-import signal
+import threading
 import time
 from contextlib import closing, suppress
 from functools import partial
-from http.client import HTTPConnection
 from pathlib import Path
 
 import jsonschema
 import pytest
-from harness import AUTHORIZATION, Cluster
+from harness import Cluster
 from test_gateway import send_request
 
 import selex
@@ -89,7 +86,21 @@ async def start_proxies(cluster: Cluster, directory: Path, is_connected: asyncio
     (directory / "cluster.toml").write_text(text)
 
 
-def test_iterators_that_begin_during_an_outage_omit_no_change(
+def test_watch_has_exactly_the_changes_after_it_returns(
+    cluster: Cluster, client: selex.Client
+) -> None:
+    deposit = selex.AdjustCollateral(portfolio=3, amount=5)
+    with selex.Client(cluster.directory, cluster.get_key_path("firm-103")) as firm:
+        client.call(deposit)
+        changes = firm.watch()
+        expected = client.call(deposit).sequence
+        # A feed that opened at its first iteration would have only this deposit.
+        time.sleep(2)
+        threading.Timer(1, client.call, [deposit]).start()
+        assert [next(changes).sequence, next(changes).sequence > expected] == [expected, True]
+
+
+def test_feeds_that_open_during_an_outage_have_exactly_the_later_changes(
     cluster: Cluster, client: selex.Client, tmp_path: Path
 ) -> None:
     key_path = cluster.get_key_path("firm-102")
@@ -98,34 +109,31 @@ def test_iterators_that_begin_during_an_outage_omit_no_change(
     async def check_first_changes() -> None:
         is_connected = asyncio.Event()
         await start_proxies(cluster, tmp_path, is_connected)
+        client.call(deposit)
         async with selex.AsyncClient(tmp_path, key_path, timeout=1) as async_firm:
             with selex.Client(tmp_path, key_path, timeout=1) as firm:
-                first_changes = asyncio.gather(
-                    anext(async_firm.watch()), asyncio.to_thread(lambda: next(firm.watch()))
+                with pytest.raises(TimeoutError):
+                    await async_firm.fetch_position()
+                openings = asyncio.gather(
+                    async_firm.fetch_position(60), asyncio.to_thread(firm.watch)
                 )
-                await asyncio.sleep(2)
-                expected = client.call(deposit).sequence
-                await asyncio.sleep(4)
+                await asyncio.sleep(3)
                 is_connected.set()
-                changes = await asyncio.wait_for(first_changes, 60)
-        assert [change.sequence for change in changes] == [expected] * 2
+                position, changes = await asyncio.wait_for(openings, 60)
+                expected = client.call(deposit).sequence
+                first_changes = await asyncio.gather(
+                    anext(async_firm.watch(from_position=position)),
+                    asyncio.to_thread(lambda: next(changes)),
+                )
+        assert [change.sequence for change in first_changes] == [expected] * 2
 
     asyncio.run(check_first_changes())
 
 
-def test_paused_gateway_returns_the_position_at_the_arrival_of_the_request(
-    cluster: Cluster, client: selex.Client
-) -> None:
+def test_gateway_opens_a_feed_between_two_calls(cluster: Cluster, client: selex.Client) -> None:
+    deposit = selex.AdjustCollateral(portfolio=3, amount=5)
     with cluster.start_server("gateway", "--key-file", cluster.get_key_path("firm-103")) as port:
-        gateway = cluster.servers_by_port[port]
-        with closing(HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
-            connection.request("GET", "/v1/changes", headers=AUTHORIZATION)
-            connection.getresponse().read()
-            gateway.send_signal(signal.SIGSTOP)
-            os.waitid(os.P_PID, gateway.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-            connection.request("GET", "/v1/changes", headers=AUTHORIZATION)
-            time.sleep(1)
-            sequence = client.call(selex.AdjustCollateral(portfolio=3, amount=5)).sequence
-            time.sleep(3)
-            gateway.send_signal(signal.SIGCONT)
-            assert json.load(connection.getresponse())["next_sequence"] <= sequence
+        earlier = client.call(deposit).sequence
+        status, batch = send_request(port, "/v1/changes", None, {})
+        assert (status, batch["changes"]) == (200, [])
+        assert earlier < batch["next_sequence"] <= client.call(deposit).sequence

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use selex_client::{Client, ClientOptions, ClusterStatus, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
-use selex_types::{AdminCommand, Query, Sequence};
+use selex_types::{Query, Sequence};
 
 const DEFAULT_TIMEOUT_S: u32 = 10;
 /// The timeout of a command without `--timeout`.
@@ -89,16 +89,14 @@ pub struct AdministratorArguments {
 }
 
 impl AdministratorArguments {
-    /// Returns a sequence above that of every request accepted so far, by ordering a command that
-    /// changes nothing. Replicas' reports give no such bound, since f + 1 of them can be outdated.
+    /// Returns a sequence above that of every request accepted so far, by ordering a barrier.
+    /// Replicas' reports give no such bound, since f + 1 of them can be outdated.
     pub async fn get_latest_sequence(&self) -> anyhow::Result<Sequence> {
         let connection = Connection::open(self.cluster.get_directory(), self.get_timeout())?;
         let ClientKey { client, key } = self.load_key()?;
         let identity = Identity::new(connection.cluster.id, client, key);
-        let command =
-            AdminCommand::UpdateClient { client, roles: None, weight: None, object_quota: None };
-        let result = connection.client.call_admin(&identity, command).await;
-        Ok(result.context("the cluster did not confirm its latest request")?.sequence)
+        let result = connection.client.order_barrier(&identity, self.get_timeout()).await;
+        result.context("the cluster did not confirm its latest request")
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {

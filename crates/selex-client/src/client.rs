@@ -135,6 +135,18 @@ impl Client {
         self.send_request(&identity.prepare_admin_request(command), self.timeout).await
     }
 
+    /// Orders a request without effect, and returns its sequence number. That is above the number of
+    /// every request accepted before this call, and below that of every request sent after it returns.
+    pub async fn order_barrier(
+        &self,
+        identity: &Identity,
+        timeout: Duration,
+    ) -> Result<Sequence, CallError> {
+        let (command, options) = (selex_types::Command::Barrier, RequestOptions::default());
+        let request = identity.prepare_command(command, options, Instant::now());
+        Ok(self.send_request(&request, timeout).await?.sequence)
+    }
+
     /// Sends `request`, and retries until it is answered or `timeout` has passed. It is never
     /// ordered later. [`Duration::MAX`] never passes. Dropping the future ends the retries, and the
     /// request then expires within 10 s. With an idempotency key, an error describes

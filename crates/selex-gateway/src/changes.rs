@@ -40,10 +40,11 @@ impl Changes {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Parameters {
-    /// An earlier `next_position`. Without a parameter, the response has no changes, and the
-    /// present position.
+    /// An earlier `next_position`. Without a parameter, the call opens a feed: the response has no
+    /// changes, and a position that precedes every request sent after that response.
     from_position: Option<String>,
-    /// The first request to cover, instead of `from_position`. A restored cluster refuses it.
+    /// The first request to cover, instead of `from_position`. A cluster that may have been
+    /// restored refuses it.
     from_sequence: Option<u64>,
 }
 
@@ -125,14 +126,7 @@ pub(crate) async fn get_changes(
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
     let timeout = parse_timeout(&headers)?.min(changes.timeout);
-    let fetch = async {
-        if position.is_some() {
-            return feed.fetch_changes_from(position, timeout).await;
-        }
-        // The gateway may have been paused since the request arrived.
-        let through = feed.fetch_position_at(caller.received_at, timeout).await?;
-        Ok(selex_types::ChangeBatch { changes: Vec::new(), through })
-    };
+    let fetch = feed.fetch_changes_from(position, timeout);
     match caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)? {
         Ok(batch) => {
             let body = batch.format_json(feed.cluster_id()).into();
@@ -146,9 +140,7 @@ pub(crate) async fn get_changes(
             | WatchError::UnknownSequence(_)
             | WatchError::AmbiguousSequence { .. }),
         ) => Err(ErrorCode::ForeignPosition.with_message(error)),
-        Err(error @ (WatchError::Discarded { .. } | WatchError::UnknownStart)) => {
-            Err(ErrorCode::Discarded.with_message(error))
-        }
+        Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
         Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
     }
 }

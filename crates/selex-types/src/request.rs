@@ -177,6 +177,10 @@ pub enum Command {
     /// Only delivers [`RequestBody::acknowledged`], and uses neither its number nor a sequence
     /// number. It is valid only in the legacy format, which had one attempt per request.
     Acknowledge,
+    /// Has no effect, and an empty reply. Its sequence number is above that of every request accepted
+    /// before it was sent, and below that of every request sent after it was accepted. Any client may
+    /// send it, from [`Revision::R4`] on.
+    Barrier,
 }
 
 /// A change to the registry, the membership or the rules. It needs [`ClientProfile::is_administrator`].

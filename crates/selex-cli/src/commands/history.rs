@@ -53,7 +53,7 @@ struct Line<'a, A: Application> {
     #[serde(skip_serializing_if = "Option::is_none")]
     operation: Option<A::Operation>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    command: Option<&'a AdminCommand>,
+    command: Option<EngineCommand<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reply: Option<A::Reply>,
     /// The earlier request with the same idempotency key, whose reply this one got.
@@ -61,6 +61,14 @@ struct Line<'a, A: Application> {
     repeats_sequence: Option<Sequence>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+enum EngineCommand<'a> {
+    Barrier,
+    #[serde(untagged)]
+    Admin(&'a AdminCommand),
 }
 
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
@@ -152,9 +160,10 @@ fn create_line<A: Application>(record: &HistoryRecord) -> Result<Line<'_, A>, St
             }
         }
         Command::Admin(command) => {
-            line.command = Some(command);
+            line.command = Some(EngineCommand::Admin(command));
             line.error = result.as_ref().err().map(Failure::to_string);
         }
+        Command::Barrier => line.command = Some(EngineCommand::Barrier),
         Command::Acknowledge => {}
     }
     Ok(line)

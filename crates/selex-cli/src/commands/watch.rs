@@ -15,7 +15,7 @@ use crate::runtime::block_on_until_signal;
 /// How often the position advances while there are no changes.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// Covers the handshakes and the two consecutive queries for the first position.
+/// Covers the handshakes and the barrier that gives the first position.
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use selex_types::{ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryResponse, Sequence};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::poll::ChangePoll;
 use crate::waiter::MAX_TIMEOUT;
@@ -24,8 +24,6 @@ use crate::{Client, ClientOptions, Identity, QueryError};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica may queue a query for older changes behind those of other clients.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a feed waits for further replicas if fewer than f + 1 confirm its start position.
-const START_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// One per caller that follows the feed from its own position.
 const MAX_SUSPENDED_POLL_COUNT: usize = 16;
 
@@ -77,22 +75,19 @@ pub enum WatchError {
         /// The first request whose changes were asked for and are not available.
         first_missing: Sequence,
     },
-    /// The replicas no longer know the position at the time when the feed began.
-    #[error(
-        "the replicas were unreachable when the feed began, and no longer know the position at that \
-         time; watch from the present, then read the state again"
-    )]
-    UnknownStart,
     /// Too few replicas sent matching responses within this timeout.
-    #[error("fewer than f + 1 replicas confirmed any changes in {0:?}")]
+    #[error("fewer than f + 1 replicas confirmed any changes or a position in {0:?}")]
     Timeout(Duration),
 }
 
 /// Connections to all replicas that are authenticated with one client's key. Cloning is cheap.
 #[derive(Clone)]
 pub struct ChangeFeed {
+    /// They carry the queries.
     connections: Client,
-    client: ClientId,
+    /// It carries the barriers, since replicas serve calls apart from authenticated connections.
+    client: Client,
+    identity: Identity,
     /// Replicas cannot tell a restore that kept no request from a new cluster.
     is_restored: bool,
     state: Arc<Mutex<FeedState>>,
@@ -114,7 +109,13 @@ impl ChangeFeed {
             ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
         let connections = Client::with_options(client.cluster_id(), membership, options);
         let is_restored = !client.get_source_clusters().is_empty();
-        Self { connections, client: identity.client_id(), is_restored, state: Arc::default() }
+        Self {
+            connections,
+            client: client.clone(),
+            identity: identity.clone(),
+            is_restored,
+            state: Arc::default(),
+        }
     }
 
     /// Returns the cluster to name in the [`FeedPosition`] of a change or a batch.
@@ -122,44 +123,34 @@ impl ChangeFeed {
         self.connections.cluster_id()
     }
 
-    /// Returns a position from which to follow new changes. It precedes every request that is sent
-    /// after this call began, however late the replicas respond. A repeated call has a later position.
+    /// Opens a feed by [ordering a barrier](Client::order_barrier), and returns its position. The feed
+    /// has every change that is requested after this call returns, and none that was accepted before
+    /// it began. So read the state after this call.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
-        self.fetch_position_at(std::time::Instant::now(), timeout).await
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        // No change follows this position, so the responses show only whether the client may watch.
+        let mut poll = self.create_poll(Sequence(u64::MAX), true);
+        let is_authorized =
+            |poll: &ChangePoll| poll.iter_batches().count() >= self.get_quorums().weak();
+        let open_feed = async {
+            let position = tokio::select! {
+                position = self.order_barrier(deadline) => position,
+                Err(refusal) = poll.run_until(|_| false) => return Err(refusal),
+            };
+            poll.run_until(is_authorized).await?;
+            Ok(*self.state.lock().last_position.insert(position))
+        };
+        timeout_at(deadline, open_feed).await.unwrap_or(Err(WatchError::Timeout(timeout)))
     }
 
-    /// Returns what [`Self::fetch_position`] would if it had been called at `started_at`.
-    pub async fn fetch_position_at(
-        &self,
-        started_at: std::time::Instant,
-        timeout: Duration,
-    ) -> Result<Sequence, WatchError> {
-        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
-        let mut poll =
-            ChangePoll::for_feed_start(self.connections.clone(), self.client, started_at.into());
-        let mut unknown_since = None;
-        let mut grace_deadline = None;
-        while Instant::now() < deadline {
-            poll.run_round(deadline, |poll| poll.find_confirmed_start_position().is_some()).await?;
-            if let Some(position) = poll.find_start_position() {
-                // An unconfirmed position omits nothing, but the remaining replicas may have a later one.
-                let now = Instant::now();
-                let grace_deadline = *grace_deadline.get_or_insert(now + START_GRACE_PERIOD);
-                if poll.find_confirmed_start_position().is_some()
-                    || now >= deadline.min(grace_deadline)
-                {
-                    return Ok(*self.state.lock().last_position.insert(position));
-                }
-                continue;
-            }
-            // A correct replica has no position, but those that have yet to respond may have one.
-            let is_unknown = poll.count_discards() >= self.get_quorums().weak();
-            unknown_since = is_unknown.then(|| unknown_since.unwrap_or_else(Instant::now));
-            if unknown_since.is_some_and(|since| since.elapsed() >= QUERY_TIMEOUT) {
-                return Err(WatchError::UnknownStart);
+    /// Repeats a barrier until one is accepted. None is ordered after `deadline`.
+    async fn order_barrier(&self, deadline: Instant) -> Sequence {
+        loop {
+            match self.client.order_barrier(&self.identity, deadline - Instant::now()).await {
+                Ok(sequence) => return sequence,
+                Err(_) => sleep(POLL_INTERVAL).await,
             }
         }
-        Err(WatchError::Timeout(timeout))
     }
 
     /// Returns the next changes after the request `after`, as soon as there are any. After `timeout`
@@ -232,9 +223,16 @@ impl ChangeFeed {
         let polls = &mut self.state.lock().suspended_polls;
         let index = polls.iter().position(|poll| poll.is_resumable(after, is_cluster_known));
         let poll = index.and_then(|index| polls.remove(index)).map(ChangePoll::resume);
-        poll.unwrap_or_else(|| {
-            ChangePoll::new(self.connections.clone(), self.client, after, is_cluster_known)
-        })
+        poll.unwrap_or_else(|| self.create_poll(after, is_cluster_known))
+    }
+
+    fn create_poll(&self, after: Sequence, is_cluster_known: bool) -> ChangePoll {
+        ChangePoll::new(
+            self.connections.clone(),
+            self.identity.client_id(),
+            after,
+            is_cluster_known,
+        )
     }
 
     /// Fails if `position` is from another cluster, or may be from one that this one was restored from.

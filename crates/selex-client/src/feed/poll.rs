@@ -9,8 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use selex_types::{
-    BLOCK_CLOCK_SLEW_DIVISOR, Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse,
-    Quorums, ReplicaId, Sequence,
+    Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse, Quorums, ReplicaId, Sequence,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -35,8 +34,6 @@ pub(super) struct ChangePoll {
     client: ClientId,
     after: Sequence,
     is_cluster_known: bool,
-    /// If set, the poll asks for the position of a feed that began at this instant.
-    feed_started_at: Option<Instant>,
     quorums: Quorums,
     epoch: u64,
     sources: Vec<Source>,
@@ -60,7 +57,6 @@ impl ChangePoll {
             client,
             after,
             is_cluster_known,
-            feed_started_at: None,
             quorums: membership.quorums(),
             epoch: membership.epoch,
             sources: membership.members.iter().map(create_source).collect(),
@@ -68,12 +64,6 @@ impl ChangePoll {
             started_at: now,
             polled_at: now,
         }
-    }
-
-    /// Returns a poll whose batches are empty, and end where a feed began at `started_at`.
-    pub fn for_feed_start(connections: Client, client: ClientId, started_at: Instant) -> Self {
-        let poll = Self::new(connections, client, Sequence(u64::MAX), true);
-        Self { feed_started_at: Some(started_at), ..poll }
     }
 
     /// Returns whether a call for the position `after` may continue this poll.
@@ -93,6 +83,14 @@ impl ChangePoll {
         self
     }
 
+    /// Runs rounds until `is_done`, or until the replicas refuse the queries.
+    pub async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<(), WatchError> {
+        while !is_done(self) {
+            self.run_round(Instant::now() + POLL_INTERVAL, &is_done).await?;
+        }
+        Ok(())
+    }
+
     /// Sends the due queries, and collects responses for one interval, or until `is_done`.
     pub async fn run_round(
         &mut self,
@@ -100,9 +98,8 @@ impl ChangePoll {
         is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), WatchError> {
         if self.connections.watch_membership().borrow().epoch != self.epoch {
-            let poll =
+            *self =
                 Self::new(self.connections.clone(), self.client, self.after, self.is_cluster_known);
-            *self = Self { feed_started_at: self.feed_started_at, ..poll };
         }
         self.polled_at = Instant::now();
         self.send_due_queries();
@@ -128,16 +125,8 @@ impl ChangePoll {
                     is_cluster_known: self.is_cluster_known,
                 };
                 let (connections, timeout) = (self.connections.clone(), source.timeout);
-                let (client, feed_started_at) = (self.client, self.feed_started_at);
                 let response = async move {
-                    let response = match feed_started_at {
-                        Some(started_at) => {
-                            query_feed_start(&connections, replica, client, started_at, timeout)
-                                .await
-                        }
-                        None => connections.query_replica(replica, query, timeout).await,
-                    };
-                    (replica, response)
+                    (replica, connections.query_replica(replica, query, timeout).await)
                 };
                 self.queries.push(response.boxed());
             }
@@ -170,7 +159,7 @@ impl ChangePoll {
             let position = FeedPosition::new(self.connections.cluster_id(), self.after);
             return Err(WatchError::AmbiguousSequence { position });
         }
-        if self.feed_started_at.is_none() && self.is_discarded() {
+        if self.is_discarded() {
             return Err(WatchError::Discarded {
                 first_missing: Sequence(self.after.0.saturating_add(1)),
             });
@@ -208,24 +197,6 @@ impl ChangePoll {
         confirm_batch(&Vec::from_iter(self.iter_batches()), self.after, self.quorums.weak())
     }
 
-    /// Returns the median of at least 2f + 1 positions, which is not later than that of a correct
-    /// replica. A replica that has no position counts as the earliest.
-    pub fn find_start_position(&self) -> Option<Sequence> {
-        let mut positions = vec![None; self.count_discards()];
-        positions.extend(self.iter_batches().map(|batch| Some(batch.through)));
-        positions.sort_unstable();
-        (positions.len() >= self.quorums.strong()).then(|| positions[positions.len() / 2])?
-    }
-
-    /// Returns the start position if f + 1 replicas report it or an earlier one, so that f outdated
-    /// or faulty replicas cannot have selected it.
-    pub fn find_confirmed_start_position(&self) -> Option<Sequence> {
-        self.find_start_position().filter(|&position| {
-            self.iter_batches().filter(|batch| batch.through <= position).count()
-                >= self.quorums.weak()
-        })
-    }
-
     pub fn iter_batches(&self) -> impl Iterator<Item = &ChangeBatch> {
         self.sources.iter().filter_map(|source| match &source.response {
             Some(Ok(QueryResponse::Changes(batch))) => Some(batch),
@@ -233,7 +204,7 @@ impl ChangePoll {
         })
     }
 
-    pub fn count_discards(&self) -> usize {
+    fn count_discards(&self) -> usize {
         self.count_responses(|response| matches!(response, Ok(QueryResponse::ChangesDiscarded)))
     }
 
@@ -243,24 +214,6 @@ impl ChangePoll {
             .filter(|source| source.response.as_ref().is_some_and(&is_counted))
             .count()
     }
-}
-
-/// Asks `replica` where a feed began at `started_at`. The query names a time of that replica's own
-/// clock, so neither a delay nor the skew between replicas makes the position later.
-async fn query_feed_start(
-    connections: &Client,
-    replica: ReplicaId,
-    client: ClientId,
-    started_at: Instant,
-    timeout: Duration,
-) -> Response {
-    let response = connections.query_replica(replica, Query::FeedClock, timeout).await?;
-    let QueryResponse::Clock(block_clock) = response else {
-        return Err(QueryError::UnexpectedResponse { replica });
-    };
-    let elapsed = started_at.elapsed();
-    let time = block_clock - (elapsed + elapsed / BLOCK_CLOCK_SLEW_DIVISOR);
-    connections.query_replica(replica, Query::FeedStart { client, time }, timeout).await
 }
 
 /// Returns how many of `batches` cover `batch`, with the same changes.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use selex_client::{ChangeFeed, WatchError};
-use selex_types::QueryResponse::{Changes, ChangesDiscarded, Clock};
+use selex_types::QueryResponse::{Changes, ChangesDiscarded};
 use selex_types::*;
 
 use crate::mock::*;
@@ -18,12 +18,8 @@ async fn start_feed(
     respond: impl Fn(usize) -> Response + Send + 'static,
 ) -> (MockCluster, ChangeFeed) {
     let cluster = MockCluster::start(move |index, message| match message {
-        ClientMessage::Query { query: Query::Changes { .. } | Query::FeedStart { .. }, .. } => {
-            respond(index)
-        }
-        ClientMessage::Query { query: Query::FeedClock, .. } => {
-            Response::Query(Clock(get_cluster_time()))
-        }
+        ClientMessage::Query { query: Query::Changes { .. }, .. } => respond(index),
+        ClientMessage::Submit(..) => reply_with(""),
         _ => Response::Nothing,
     })
     .await;
@@ -35,78 +31,36 @@ async fn start_feed(
 async fn timeout_may_be_unlimited() {
     let (_cluster, feed) = start_feed(|_| Response::Query(Changes(create_batch("1")))).await;
     assert_eq!(feed.fetch_changes(Sequence(0), Duration::MAX).await, Ok(create_batch("1")));
-    assert_eq!(feed.fetch_position(Duration::MAX).await, Ok(Sequence(1)));
+    assert_eq!(feed.fetch_position(Duration::MAX).await, Ok(Sequence(7)));
 }
 
-fn respond_with_position(sequence: u64) -> Response {
-    Response::Query(Changes(ChangeBatch { changes: Vec::new(), through: Sequence(sequence) }))
-}
-
-/// The replicas' clocks are hours apart, each orders one request per second, and replica 0 lies.
 #[tokio::test]
-async fn feed_that_begins_during_an_outage_starts_before_it() {
-    let origin = get_cluster_time() - 100 * SECOND;
-    let get_position = move |time: Timestamp| time.duration_since(origin).as_secs();
-    let (sender, receiver) = std::sync::mpsc::channel();
-    let mut first_query_time = None;
-    let cluster = MockCluster::start(move |index, message| {
-        let (now, skew) = (get_cluster_time(), 3600 * index as u32 * SECOND);
-        match *message {
-            ClientMessage::Query { query: Query::FeedClock, .. } => {
-                let _ = sender.send(get_position(now));
-                match now < *first_query_time.get_or_insert(now) + 2 * SECOND {
-                    true => Response::Disconnect,
-                    false => Response::Query(Clock(now + skew)),
-                }
+async fn feed_opens_at_a_new_barrier_after_a_failed_one() {
+    let mut first_id = None;
+    let cluster = MockCluster::start(move |_, message| match message {
+        ClientMessage::Submit(request, _) => {
+            assert_eq!(request.body.command, Command::Barrier);
+            match *first_id.get_or_insert(request.body.id) == request.body.id {
+                true => Response::Answers(vec![Answer::SessionExpired]),
+                false => reply_with(""),
             }
-            ClientMessage::Query { query: Query::FeedStart { time, .. }, .. } => {
-                respond_with_position(if index == 0 { u64::MAX } else { get_position(time - skew) })
-            }
-            _ => Response::Nothing,
         }
-    })
-    .await;
-    let feed = ChangeFeed::connect(&cluster.client, &cluster.identity);
-    let position = feed.fetch_position(LONG_TIMEOUT).await.unwrap();
-    let position_at_first_query = receiver.recv().unwrap();
-    assert!((80..=position_at_first_query).contains(&position.0), "{position}");
-}
-
-#[tokio::test]
-async fn feed_starts_if_two_replicas_know_its_position() {
-    let (_cluster, feed) = start_feed(|index| match index {
-        0 | 1 => Response::Query(ChangesDiscarded),
-        2 => respond_with_position(1),
-        _ => Response::DelayedQuery(SECOND, Changes(create_batch("1"))),
-    })
-    .await;
-    assert_eq!(feed.fetch_position(LONG_TIMEOUT).await, Ok(Sequence(1)));
-}
-
-#[tokio::test]
-async fn outdated_start_position_applies_only_if_no_further_replica_responds() {
-    for (is_responding, expected) in [(true, Sequence(1)), (false, Sequence(0))] {
-        let (_cluster, feed) = start_feed(move |index| match index {
-            0 => respond_with_position(0),
-            1 => Response::Query(ChangesDiscarded),
-            2 => respond_with_position(1),
-            _ if is_responding => Response::DelayedQuery(SECOND / 2, Changes(create_batch("1"))),
-            _ => Response::Nothing,
-        })
-        .await;
-        assert_eq!(feed.fetch_position(Duration::MAX).await, Ok(expected));
-    }
-}
-
-#[tokio::test]
-async fn start_position_that_only_one_replica_reports_is_an_error() {
-    let (_cluster, feed) = start_feed(|index| match index {
-        0 | 1 => Response::Query(ChangesDiscarded),
-        2 => respond_with_position(9),
+        ClientMessage::Query { query: Query::Changes { .. }, .. } => {
+            Response::Query(Changes(create_batch("1")))
+        }
         _ => Response::Nothing,
     })
     .await;
-    assert_eq!(feed.fetch_position(Duration::MAX).await, Err(WatchError::UnknownStart));
+    let feed = ChangeFeed::connect(&cluster.client, &cluster.identity);
+    assert_eq!(feed.fetch_position(LONG_TIMEOUT).await, Ok(Sequence(7)));
+}
+
+#[tokio::test]
+async fn client_that_may_not_watch_gets_no_position_from_its_barrier() {
+    let (_cluster, feed) =
+        start_feed(|_| Response::DelayedQuery(SECOND, QueryResponse::Unauthorized)).await;
+    let result = feed.fetch_position(Duration::MAX).await;
+    assert!(matches!(result, Err(WatchError::Unauthorized(_))), "{result:?}");
 }
 
 #[tokio::test]

@@ -348,7 +348,7 @@ fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
     destroy_replicas(&workspace);
 
     let mut lines = read_history(&workspace, "");
-    assert_eq!(lines.remove(0)["command"]["command"], "update_client", "the backup's request");
+    assert_eq!(lines.remove(0)["command"]["command"], "barrier", "the backup's request");
     assert_eq!(lines.len(), 8);
     assert_eq!(lines[0]["reply"]["margin"], deposit["margin"]);
     assert_eq!(lines[1]["repeats_sequence"], deposit["sequence"]);

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use selex_client::{Client, ClientOptions, QueryError};
 use selex_replica::{Faults, set_faults};
-use selex_types::{ClientId, Query, ReplicaId, Sequence};
+use selex_types::{ClientId, FeedPosition, Query, ReplicaId, Sequence};
 use serde_json::{Value, json};
 
 use crate::backup::destroy_replicas;
@@ -61,7 +61,7 @@ fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
     set_faults(cluster.directory(), ReplicaId(0), faults).unwrap();
     let mut watcher = start_watcher(&workspace, "");
     let mut messages = BufReader::new(watcher.0.stderr.take().unwrap()).lines();
-    assert_eq!(messages.next().unwrap().unwrap(), "Watching as client 100 from request 1.");
+    assert_eq!(messages.next().unwrap().unwrap(), "Watching as client 100 from request 2.");
 
     // Portfolio 0 belongs to firm 100, and portfolio 1 to firm 101.
     let keyed_deposit = "adjust_collateral 0 --amount 7 --idempotency-key first";
@@ -97,7 +97,7 @@ fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
     replicas[1..].iter().for_each(|&replica| cluster.restart(replica).unwrap());
     let last = &trade["sequence"];
     assert_eq!(read_changes(&workspace, 100, &json!(1), last), changes);
-    assert_eq!(read_changes(&workspace, 100, &json!(2), last), changes[1..]);
+    assert_eq!(read_changes(&workspace, 100, &json!(3), last), changes[1..]);
     let purchase =
         create_trade(json!({"portfolio": 1, "quantity": 2, "margin": trade["buyer_margin"]}));
     assert_eq!(read_changes(&workspace, 101, last, last), [purchase]);
@@ -105,6 +105,42 @@ fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
 
     workspace.run_command("client revoke 101");
     workspace.assert_error("watch --as firm-101 --from-sequence 1", "unauthorized");
+    workspace.assert_error("watch --as firm-101", "unauthorized");
+}
+
+/// Asserts that `watcher` starts after the request `last`, and reports a deposit that follows its
+/// first line.
+#[track_caller]
+fn assert_feed_starts_after(workspace: &Workspace, watcher: &mut ChildGuard, last: u64) {
+    let mut lines = iter_lines(watcher);
+    let first_line = lines.next().unwrap();
+    let position: FeedPosition = first_line["next_position"].as_str().unwrap().parse().unwrap();
+    assert!(first_line["change"].is_null() && position.after.0 >= last, "{first_line}");
+    let expected = make_deposit(workspace, 0);
+    assert_eq!(lines.find(|line| line["change"].is_object()).unwrap()["sequence"], expected);
+}
+
+#[test]
+fn feed_from_the_present_repeats_no_accepted_change() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    for _ in 0..4 {
+        let last = make_deposit(&workspace, 0);
+        let mut watcher = start_watcher(&workspace, "--from-position now");
+        assert_feed_starts_after(&workspace, &mut watcher, last);
+    }
+}
+
+#[test]
+fn feed_that_opens_while_the_cluster_is_stopped_repeats_no_accepted_change() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let last = make_deposit(&workspace, 0);
+    let replicas = [0, 1, 2, 3].map(ReplicaId);
+    replicas.iter().for_each(|&replica| cluster.kill(replica).unwrap());
+    let mut watcher = start_watcher(&workspace, "--from-position now");
+    replicas.iter().for_each(|&replica| cluster.restart(replica).unwrap());
+    assert_feed_starts_after(&workspace, &mut watcher, last);
 }
 
 #[tokio::test]
@@ -207,6 +243,7 @@ fn suspended_firm_gets_no_changes_until_it_is_reinstated() {
     assert_eq!(iter_lines(&mut watcher).next(), None);
     let gateway = Gateway::start(&workspace, "firm-100", "");
     assert_eq!(gateway.get_page("/v1/changes?from_sequence=1").0, 403);
+    assert_eq!(gateway.get_page("/v1/changes").0, 403);
 
     workspace.run_command("client update 100 --roles firm");
     assert_eq!(read_next_change(&workspace, line["next_position"].as_str().unwrap()).0, sequence);

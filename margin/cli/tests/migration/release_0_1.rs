@@ -45,7 +45,9 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
     workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
 
     // That release's replies name no owners, so a feed cannot describe its writes.
-    let range = format!("--from-sequence {last_deposit} --until-sequence {last_deposit}");
+    let cluster_id = workspace.get_directory().load_cluster().unwrap().id;
+    let range =
+        format!("--from-position {last_deposit}@{cluster_id} --until-sequence {last_deposit}");
     workspace.assert_error(&format!("watch --as firm-100 {range}"), "no longer retain");
 
     // The old lots are marked at the prices in force now, and the new rules apply to what follows.

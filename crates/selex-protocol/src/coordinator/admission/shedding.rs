@@ -50,7 +50,9 @@ impl Admission {
     ) -> Demand {
         let (body, profile) = (&request.request.body, &record.profile);
         let class = match (&body.command, body.get_options().priority) {
-            (Command::Admin(_), _) if profile.is_administrator => Class::Administration,
+            (Command::Admin(_) | Command::Barrier, _) if profile.is_administrator => {
+                Class::Administration
+            }
             (_, RequestPriority::Normal) => Class::Normal,
             (_, RequestPriority::Low) => Class::Low,
         };
@@ -134,6 +136,9 @@ impl Admission {
         match &body.command {
             Command::Service(payload) => {
                 call_service(|| self.service.authorize(caller, payload)).is_ok()
+            }
+            Command::Barrier if !record.profile.is_administrator => {
+                call_service(|| self.service.authorize_watch(caller)).is_ok()
             }
             _ => record.profile.is_administrator,
         }

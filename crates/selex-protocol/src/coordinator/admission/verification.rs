@@ -83,7 +83,13 @@ impl PlannedRequest {
             Command::Acknowledge if !request.body.is_legacy_format() => {
                 Err("only the legacy format has separate acknowledgements".into())
             }
-            Command::Admin(_) | Command::Acknowledge => {
+            Command::Barrier if revision < Revision::R4 => {
+                Err(format!("revision {revision:?} has no barriers"))
+            }
+            Command::Barrier if request.body.get_idempotency_key().is_some() => {
+                Err("a barrier cannot have an idempotency key".into())
+            }
+            Command::Admin(_) | Command::Acknowledge | Command::Barrier => {
                 Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 })
             }
         };

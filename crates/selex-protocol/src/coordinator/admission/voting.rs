@@ -129,6 +129,6 @@ fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String>
 /// Returns whether `request` is a command with an administrator's key, which no overload delays.
 pub(super) fn is_administration(context: &Context, request: &PlannedRequest) -> bool {
     let body = &request.request.body;
-    matches!(body.command, Command::Admin(_))
+    matches!(body.command, Command::Admin(_) | Command::Barrier)
         && context.state.registry.get_administrator_keys().contains(&body.key)
 }

@@ -194,6 +194,7 @@ impl ReplicatedState {
         let body = &request.request.body;
         match &body.command {
             Command::Service(_) => self.assign_with_tables(service, caller, request).map_err(Err),
+            Command::Barrier => Err(Ok(Bytes::new())),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;

@@ -187,7 +187,7 @@ pub(super) fn record_request(
     let result = ResultSlot::default();
     let request_digest = request.digest;
     let is_repeatable = body.get_revision() >= Revision::R3
-        && matches!(body.command, Command::Service(_))
+        && matches!(body.command, Command::Service(_) | Command::Barrier)
         && (body.get_idempotency_key().is_some() || request.plan.iter_writes().next().is_none());
     let reply = RetainedReply {
         request_digest,

@@ -176,10 +176,11 @@ def measure_sweep(run: Run) -> None:
         Phase("saturated", 4, 2200),
     ]
     run.start_load("peak", 8000, phases)
-    for index in [0, 5]:
+    for sweep_number, index in enumerate([0, 5], start=1):
         run.wait_for_phases(index)
+        flags = ["--id", str(sweep_number)] if run.arguments.kind == "settle" else []
         run.start_process(
-            f"sweep-{index}.log", run.selex, run.arguments.kind, "--cluster", run.cluster
+            f"sweep-{index}.log", run.selex, run.arguments.kind, "--cluster", run.cluster, *flags
         )
     run.print_report()
     for path in sorted(run.directory.glob("sweep-*.log")):

@@ -93,6 +93,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [outdated-copies](outdated-copies.md) | Standbys' outdated copies: verification, pruning and full disks |
 | [checkpoint-reader](checkpoint-reader.md) | Reading a checkpoint and the history from replicas that may lie |
 | [verified-loss](verified-loss.md) | Why a backup asks the cluster whether an object is lost |
+| [silent-rollback](silent-rollback.md) | Refusing a restore, an import or a settlement that would undo or repeat accepted requests |
 | [history-on-disk](history-on-disk.md) | Keeping the history on every replica's disk |
 | [history-completeness](history-completeness.md) | How a replica knows that it has the history and the certificates, and the refill rate |
 | [stored-data](stored-data.md) | Opening the data of release 0.1 |

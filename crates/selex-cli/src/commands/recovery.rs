@@ -67,6 +67,17 @@ impl SourceArgument {
             directory.path().canonicalize().ok() != path.canonicalize().ok(),
             describe_refusal()
         );
+        // This only explains a mistake: the signatures decide, also without that cluster file.
+        if let Ok(actual) = ClusterDirectory::new(path).load_cluster() {
+            ensure!(
+                actual.id == config.id,
+                "{} is of cluster {}, but {} has cluster {}; pass --source-cluster with the directory of the cluster that wrote it",
+                path.display(),
+                actual.id,
+                directory.path().display(),
+                config.id
+            );
+        }
         Ok(Some(config))
     }
 }

@@ -84,11 +84,17 @@ fn backup_and_archive_are_read_only_with_a_verified_origin_or_the_flag_that_skip
     for flags in ["--source-cluster backup", "--source-cluster backup --archive archive"] {
         assert_refused(&workspace, &format!("{RESTORE} {flags}"), "cannot be verified");
     }
-    // To the members of this cluster, the archive is a forgery.
     workspace.run_command("init --replicas 4");
+    workspace.assert_error("audit --archive archive", "the cluster that wrote it");
+    // The archive is now a forgery of that cluster's.
+    let [trusted, own] =
+        ["cluster", "archive"].map(|name| workspace.get_path(name).join("cluster.toml"));
+    fs::copy(trusted, &own).unwrap();
     for command in ["audit --archive archive", "history --archive archive"] {
-        let output = workspace.create_command(command).output().unwrap();
-        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        workspace.assert_error(command, "0 votes of the certificate are signed by members");
+    }
+    fs::copy(workspace.get_path("source/cluster.toml"), own).unwrap();
+    for command in ["audit --archive archive", "history --archive archive"] {
         let output =
             workspace.create_command(command).env_remove("SELEX_CLUSTER").output().unwrap();
         assert!(

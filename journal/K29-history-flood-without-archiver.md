@@ -1,5 +1,7 @@
 # K29: without an archiver, one client could push out everyone's history
 
+[history-limits](history-limits.md) has replaced this rule.
+
 **Found by** a model tester, from the documents.
 
 **Symptom.** In the simulator, 12 s of large requests from one client released another client's record within its retention. A feed that lags that far fails with an error.

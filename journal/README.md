@@ -95,6 +95,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [verified-loss](verified-loss.md) | Why a backup asks the cluster whether an object is lost |
 | [silent-rollback](silent-rollback.md) | Refusing a restore, an import or a settlement that would undo or repeat accepted requests |
 | [history-on-disk](history-on-disk.md) | Keeping the history on every replica's disk |
+| [history-limits](history-limits.md) | Refusing clients before their records displace others, with and without an archiver |
 | [history-completeness](history-completeness.md) | How a replica knows that it has the history and the certificates, and the refill rate |
 | [stored-data](stored-data.md) | Opening the data of release 0.1 |
 

@@ -153,14 +153,6 @@ pub enum Query {
     Clock,
     /// Makes the replica verify all its stored objects at once.
     Scrub,
-    /// Asks for the block clock by which the replica answers [`Self::FeedStart`]. It needs no key.
-    FeedClock,
-    /// Asks for an empty batch that ends where a feed began at `time`. It needs a connection
-    /// authenticated with the key of `client`.
-    FeedStart {
-        client: ClientId,
-        time: Timestamp,
-    },
 }
 
 /// The requests of an archive: those after `base` up to `last`.
@@ -195,7 +187,7 @@ pub enum QueryResponse {
     ArchiveAcknowledged(Option<Sequence>),
     /// It ends at the latest certified request at most, also if that precedes the requested one.
     Changes(ChangeBatch),
-    /// The replica has released the next request or never had it, or has no position for a feed's start time.
+    /// The replica has released the next request or never had it.
     ChangesDiscarded,
     /// The position names no cluster, and the replica cannot rule out that this one was restored.
     ChangesAmbiguous,

@@ -280,8 +280,6 @@ impl MockState {
             | Query::Status
             | Query::Membership
             | Query::Clock
-            | Query::FeedClock
-            | Query::FeedStart { .. }
             | Query::Scrub => {
                 return None;
             }

@@ -41,8 +41,6 @@ pub(crate) enum OrderingEvent {
     /// A query that its sender may ask.
     Query(Requester, Query),
     ChangeQuery(ChangeQuery),
-    /// Asks for the position of a feed that began at this time. The query's own position is unused.
-    FeedStartQuery(ChangeQuery, selex_types::Timestamp),
     Voting(bool),
     Status(Box<OrderingStatus>),
     Broadcast(PeerMessage),

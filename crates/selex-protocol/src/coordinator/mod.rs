@@ -29,7 +29,6 @@ mod common_checkpoint;
 mod context;
 mod detector;
 mod exchange;
-mod feed_starts;
 mod history;
 mod interface;
 mod job;
@@ -71,7 +70,6 @@ use context::{Context, TrackedState};
 use detector::{FailureDetector, Observation, Prober, VoteReviewer};
 pub use exchange::{OrderingEvents, TrackingEvents};
 use exchange::{OrderingStatus, Progress, TrackingEvent};
-use feed_starts::FeedStarts;
 use history::History;
 pub use history::{HistoryRead, HistoryReadOutput, HistoryRetention};
 pub use interface::*;
@@ -103,7 +101,6 @@ pub struct TrackingHalf {
     checkpointer: Checkpointer,
     common_checkpoint: CommonCheckpoint,
     history: History,
-    feed_starts: FeedStarts,
     replicator: Replicator,
     scrubs: ScrubTracker,
     loss_detector: LossDetector,
@@ -149,7 +146,6 @@ impl TrackingHalf {
                 history.entries,
                 history.free_bytes,
             ),
-            feed_starts: FeedStarts::default(),
             replicator: Replicator::new(&context),
             scrubs: ScrubTracker::default(),
             loss_detector: LossDetector::default(),

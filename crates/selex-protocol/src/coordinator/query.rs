@@ -15,9 +15,7 @@ impl TrackingHalf {
         Some(match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
-            Query::Changes { .. } | Query::FeedStart { .. } => {
-                unreachable!("it arrives as a ChangeQuery")
-            }
+            Query::Changes { .. } => unreachable!("it arrives as a ChangeQuery"),
             Query::Sync(request) => QueryResponse::Sync(self.replicator.serve_sync(
                 &self.context,
                 self.checkpointer.get_stable(),
@@ -34,9 +32,7 @@ impl TrackingHalf {
                     key,
                 ),
             },
-            // The block clock can step widely while the process starts.
-            Query::FeedClock if !self.tracker.is_start_ordered() => QueryResponse::NotReady,
-            Query::Clock | Query::FeedClock => QueryResponse::Clock(self.context.block_clock),
+            Query::Clock => QueryResponse::Clock(self.context.block_clock),
             Query::Scrub => QueryResponse::ScrubStarted {
                 request_number: self.scrubs.request_scrub(
                     &self.context,

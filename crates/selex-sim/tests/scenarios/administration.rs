@@ -2,9 +2,7 @@
 
 use selex_faults::Faults;
 use selex_sim::{Operation, create_profile};
-use selex_types::{
-    AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence, Timestamp,
-};
+use selex_types::{AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence};
 
 use crate::*;
 
@@ -130,103 +128,4 @@ fn restarted_replica_does_not_refuse_a_key_that_it_has_yet_to_register_again() {
         assert_ne!(response, QueryResponse::ChangesDiscarded);
         cluster.run_for(MILLISECOND);
     }
-}
-
-#[test]
-fn restarted_replica_reports_no_outdated_position_as_the_present() {
-    let mut cluster = start_cluster(1);
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.wait_for_checkpoint();
-    cluster.crash_replica(ReplicaId(0), DataLoss::UnsyncedWrites);
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.run_for(5000 * MILLISECOND);
-    cluster.resume_replica(ReplicaId(0));
-    assert_eq!(wait_for_present(&mut cluster), Some(Sequence(2)));
-}
-
-/// A feed that waited for its position would omit the changes of the calls that are accepted meanwhile.
-#[test]
-fn restarted_replica_reports_the_present_as_soon_as_it_is_ready() {
-    let mut cluster = start_cluster(1);
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cut_power(&mut cluster);
-    while !cluster.get_status(ReplicaId(0)).is_ready {
-        cluster.run_for(MILLISECOND / 10);
-    }
-    assert_eq!(cluster.get_status(ReplicaId(0)).stable_sequence, Sequence(0));
-    assert_eq!(query_present(&mut cluster), Some(Sequence(1)));
-}
-
-#[test]
-fn late_query_gets_the_position_at_the_start_of_its_feed() {
-    for is_restarted in [false, true] {
-        let mut cluster = start_cluster(1);
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-        cluster.wait_for_checkpoint();
-        cluster.run_for(1000 * MILLISECOND);
-        let response = cluster.query_replica(ReplicaId(0), None, Query::FeedClock);
-        let QueryResponse::Clock(time) = response else { panic!("unexpected {response:?}") };
-        cluster.run_for(500 * MILLISECOND);
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-        match is_restarted {
-            true => cut_power(&mut cluster),
-            false => cluster.run_for(5000 * MILLISECOND),
-        }
-        assert_eq!(wait_for_present(&mut cluster), Some(Sequence(2)));
-        assert_eq!(query_feed_start(&mut cluster, time), Some(Sequence(1)));
-
-        cluster.run_for(5000 * MILLISECOND);
-        cut_power(&mut cluster);
-        cluster.run_for(5000 * MILLISECOND);
-        assert_eq!(query_present(&mut cluster), Some(Sequence(2)));
-        assert_eq!(query_feed_start(&mut cluster, time), None);
-    }
-}
-
-#[test]
-fn feed_omits_no_change_if_a_restart_advances_the_block_clock() {
-    let (mut cluster, time) = start_cluster_with_old_write();
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.wait_for_checkpoint();
-    let (replicas, step) = (cluster.get_replicas(), 60 * SECOND);
-    crash_replicas(&mut cluster, replicas, DataLoss::None);
-    replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, step));
-    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
-    cluster.run_for(5 * SECOND);
-    // A client subtracts its wait from the new block clock, so its result includes the step.
-    assert_eq!(query_feed_start(&mut cluster, time + step), Some(Sequence(1)));
-}
-
-/// Also returns the block clock of replica 0, 5 s after the write.
-pub fn start_cluster_with_old_write() -> (Cluster, Timestamp) {
-    let mut cluster = start_cluster(1);
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.run_for(5 * SECOND);
-    let response = cluster.query_replica(ReplicaId(0), None, Query::FeedClock);
-    let QueryResponse::Clock(time) = response else { panic!("unexpected {response:?}") };
-    (cluster, time)
-}
-
-fn query_present(cluster: &mut Cluster) -> Option<Sequence> {
-    match cluster.query_replica(ReplicaId(0), None, Query::FeedClock) {
-        QueryResponse::Clock(time) => query_feed_start(cluster, time),
-        _ => None,
-    }
-}
-
-pub fn query_feed_start(cluster: &mut Cluster, time: Timestamp) -> Option<Sequence> {
-    let key = create_client_key(CLIENT).public_key();
-    let query = Query::FeedStart { client: CLIENT, time };
-    match cluster.query_replica(ReplicaId(0), Some(key), query) {
-        QueryResponse::Changes(batch) => Some(batch.through),
-        _ => None,
-    }
-}
-
-fn wait_for_present(cluster: &mut Cluster) -> Option<Sequence> {
-    (0..5000).find_map(|_| {
-        let position = query_present(cluster);
-        cluster.run_for(MILLISECOND);
-        position
-    })
 }

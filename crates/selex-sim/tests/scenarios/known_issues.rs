@@ -4,7 +4,6 @@ use selex_sim::{AgreementKind, Damage, Hardware, Operation};
 use selex_types::{AccessMode, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
-use crate::administration::{query_feed_start, start_cluster_with_old_write};
 use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
@@ -192,33 +191,4 @@ fn load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links() {
     let mut cluster = crate::long_links::start_loaded_cluster(1, 600 * MILLISECOND);
     let failure_count = count_errors(send_calls(&mut cluster, 8000, SECOND / 400, 10 * SECOND).0);
     assert!(failure_count == 0, "{failure_count} of 8000 calls failed with a constant delay");
-}
-
-/// See journal/starts-2-idle-feed-fails-after-restarts.md.
-#[test]
-#[should_panic(expected = "the feed has no start position")]
-fn feed_of_an_idle_cluster_starts_after_a_restart() {
-    let (mut cluster, time) = start_cluster_with_old_write();
-    for _ in 0..2 {
-        cut_power(&mut cluster);
-        cluster.run_for(10 * SECOND);
-    }
-    assert!(query_feed_start(&mut cluster, time).is_some(), "the feed has no start position");
-}
-
-/// See journal/record8-1-feed-reports-changes-before-a-stop.md.
-#[test]
-#[should_panic(expected = "the feed starts after Some(Sequence(0))")]
-fn feed_that_begins_during_a_stop_reports_no_earlier_change() {
-    let mut cluster = start_cluster(1);
-    let replicas = cluster.get_replicas();
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.wait_for_checkpoint();
-    crash_replicas(&mut cluster, replicas, DataLoss::None);
-    cluster.run_for(30 * SECOND);
-    let time = cluster.now() - 2 * SECOND;
-    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
-    cluster.run_for(5 * SECOND);
-    let position = query_feed_start(&mut cluster, time);
-    assert!(position == Some(selex_types::Sequence(1)), "the feed starts after {position:?}");
 }

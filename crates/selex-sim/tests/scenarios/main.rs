@@ -4,6 +4,7 @@
 mod aborts;
 mod administration;
 mod admission;
+mod barriers;
 mod catch_up;
 mod checkpoints;
 mod deadlines;

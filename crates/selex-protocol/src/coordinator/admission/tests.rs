@@ -445,6 +445,19 @@ fn backlog_with_a_low_priority_leaves_most_of_a_busy_object_to_normal_requests()
 }
 
 #[test]
+fn flood_of_barriers_is_shed_and_leaves_capacity_to_another_client() {
+    const FLOOD_COUNT: u64 = 100_000;
+    let mut fixture = Fixture::new();
+    let make_barrier = |planned: &mut PlannedRequest| {
+        planned.request.body.command = Command::Barrier;
+        planned.plan = selex_types::Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 };
+    };
+    let pooled_count = fixture.submit_modified_writes(BUSY, 0..FLOOD_COUNT, make_barrier) as u64;
+    assert!((100..FLOOD_COUNT).contains(&pooled_count), "{pooled_count}");
+    assert_eq!(fixture.submit_modified_writes(OTHER, 0..20, make_barrier), 20);
+}
+
+#[test]
 fn only_verified_requests_count_against_the_limit_on_forbidden_ones() {
     let mut fixture = Fixture::new();
     let forbid_request = |planned: &mut PlannedRequest| {

@@ -80,34 +80,6 @@ impl History {
         Some(QueryResponse::HistoryCheckpoint(latest.cloned()))
     }
 
-    /// Returns the latest known position whose requests all precede `running_time`.
-    pub fn find_position_before(&self, running_time: selex_types::Timestamp) -> Option<Sequence> {
-        /// Bounds the cost of a query, which has no rate limit.
-        const MAX_SCANNED_CHUNK_COUNT: usize = 4096;
-
-        let mut position =
-            selex_types::HistoryPosition::from_manifest(&self.certified.as_ref()?.manifest);
-        for chunk in
-            self.index.iter_chunks_back_from(position.sequence).take(MAX_SCANNED_CHUNK_COUNT)
-        {
-            if chunk.range.time < running_time {
-                return Some(position.sequence);
-            }
-            position = chunk.range.base;
-        }
-        position.is_origin().then_some(position.sequence)
-    }
-
-    /// Answers an authenticated client's query for the start of a feed, which is at `position`.
-    pub fn serve_feed_start(
-        &self,
-        outbox: &mut Outbox,
-        query: ChangeQuery,
-        position: Option<Sequence>,
-    ) {
-        self.feed.handle_start_query(outbox, query, position);
-    }
-
     /// Answers an authenticated client's query for its changes, now or after a read.
     pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
         // A restore reuses sequence numbers. Without the origin, one cannot be ruled out.

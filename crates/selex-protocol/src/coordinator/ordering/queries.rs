@@ -1,6 +1,6 @@
 //! Checks a query against the registry. The tracking half has the answers.
 
-use selex_types::{Query, QueryResponse, Sequence, ServerMessage};
+use selex_types::{Query, QueryResponse, ServerMessage};
 
 use super::OrderingHalf;
 use crate::coordinator::Requester;
@@ -10,29 +10,21 @@ use crate::coordinator::history::ChangeQuery;
 impl OrderingHalf {
     pub(super) fn authorize_query(&mut self, requester: Requester, query: Query) {
         let (state, is_ready) = (&self.context.state, self.context.is_ready());
-        let authenticate_client = |client, after, is_cluster_known| {
-            let record = (state.registry.get(client))
-                .filter(|record| !record.is_revoked && Some(record.profile.key) == requester.key)?;
-            let (roles, applied) = (record.profile.roles, state.position.sequence);
-            Some(ChangeQuery {
-                requester,
-                client,
-                roles,
-                after,
-                is_cluster_known,
-                applied,
-                is_ready,
-            })
-        };
         let event = match query {
-            Query::Status | Query::Membership | Query::FeedClock => {
-                Some(OrderingEvent::Query(requester, query))
-            }
-            Query::Changes { client, after, is_cluster_known } => {
-                authenticate_client(client, after, is_cluster_known).map(OrderingEvent::ChangeQuery)
-            }
-            Query::FeedStart { client, time } => authenticate_client(client, Sequence(0), true)
-                .map(|query| OrderingEvent::FeedStartQuery(query, time)),
+            Query::Status | Query::Membership => Some(OrderingEvent::Query(requester, query)),
+            Query::Changes { client, after, is_cluster_known } => (state.registry.get(client))
+                .filter(|record| !record.is_revoked && Some(record.profile.key) == requester.key)
+                .map(|record| {
+                    OrderingEvent::ChangeQuery(ChangeQuery {
+                        requester,
+                        client,
+                        roles: record.profile.roles,
+                        after,
+                        is_cluster_known,
+                        applied: state.position.sequence,
+                        is_ready,
+                    })
+                }),
             _ => (requester.key)
                 .is_some_and(|key| state.registry.get_administrator_keys().contains(&key))
                 .then_some(OrderingEvent::Query(requester, query)),

@@ -1,8 +1,6 @@
 //! The ordering half's events, and the changes of membership and demotion that its blocks bring.
 
-use selex_types::{
-    Command, MAX_BLOCK_TIME_LAG, Membership, QueryResponse, ReplicaSet, StageHistograms,
-};
+use selex_types::{Command, Membership, ReplicaSet, StageHistograms};
 
 use crate::coordinator::exchange::{AppliedBlock, Conditions, OrderingEvent, TrackingEvent};
 use crate::coordinator::prefetching::handle_in_groups;
@@ -36,18 +34,6 @@ impl TrackingHalf {
                 if let Some(response) = self.answer_query(requester, query) {
                     self.outbox.respond_to_query(requester, response);
                 }
-            }
-            // Its state can have any age. A longer wait would omit the calls that it serves meanwhile.
-            OrderingEvent::FeedStartQuery(query, _) if !tracker.is_start_ordered() => {
-                outbox.respond_to_query(query.requester, QueryResponse::NotReady)
-            }
-            OrderingEvent::FeedStartQuery(query, time) => {
-                let mut position = self.feed_starts.find_position(time);
-                if let Some(running_time) = self.feed_starts.compute_min_running_time(time) {
-                    // `None` is the minimum, so both positions must be known.
-                    position = position.min(self.history.find_position_before(running_time));
-                }
-                self.history.serve_feed_start(outbox, query, position)
             }
             OrderingEvent::ChangeQuery(query) => {
                 self.history.serve_changes(outbox, query, context.now)
@@ -98,18 +84,8 @@ impl TrackingHalf {
             self.route_events();
         }
         self.recovery.record_block(block.position.height, &block.start_nonces);
-        if !self.tracker.is_start_ordered() {
-            let (time, sequence) = match self.recovery.has_own_nonce(&block.start_nonces) {
-                true => {
-                    let running_time =
-                        self.context.state.control.rules.get_running_time(block.position.time);
-                    self.feed_starts.record_ordered_start(self.context.block_clock, running_time);
-                    (self.context.block_clock, self.tracker.record_ordered_start())
-                }
-                // A faulty leader may have backdated the block.
-                false => (block.position.time + MAX_BLOCK_TIME_LAG, block.position.sequence),
-            };
-            self.feed_starts.record_position(time, sequence);
+        if self.recovery.has_own_nonce(&block.start_nonces) {
+            self.tracker.record_ordered_start();
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);

@@ -22,7 +22,7 @@ impl TrackingHalf {
         context.checkpoint_backlog =
             replicator.compute_backlog(context, log, checkpointer.sum_session_bytes());
         if let Some(header) = certified {
-            self.record_certified_checkpoint(header);
+            self.history.set_certified(header);
         }
         self.save_next_checkpoint();
     }

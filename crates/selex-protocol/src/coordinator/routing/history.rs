@@ -9,15 +9,7 @@ impl TrackingHalf {
     pub(crate) fn anchor_history(&mut self) {
         let stable = self.checkpointer.get_stable();
         self.history.set_restart_sequence(stable.snapshot.position().sequence);
-        self.record_certified_checkpoint(CheckpointHeader::from_checkpoint(stable));
-    }
-
-    pub(super) fn record_certified_checkpoint(&mut self, header: CheckpointHeader) {
-        match self.tracker.is_start_ordered() {
-            true => self.feed_starts.record_position(self.context.block_clock, header.sequence()),
-            false => self.feed_starts.record_initial_checkpoint(header.manifest.position),
-        }
-        self.history.set_certified(header);
+        self.history.set_certified(CheckpointHeader::from_checkpoint(stable));
     }
 
     pub(crate) fn advance_history(&mut self) {

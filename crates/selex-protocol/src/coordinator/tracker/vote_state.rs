@@ -113,12 +113,10 @@ impl RequestTracker {
     }
 
     /// Records that the next request to be stored was ordered after this process started.
-    /// Returns the request before it.
-    pub fn record_ordered_start(&mut self) -> Sequence {
+    pub fn record_ordered_start(&mut self) {
         let state = &mut self.vote_state;
         let first_new = *state.first_new_sequence.get_or_insert(self.log.get_next_sequence());
         state.first_unanswered.get_or_insert(first_new);
-        Sequence(first_new.0 - 1)
     }
 
     /// Returns whether this process has applied every block that was final before its start.

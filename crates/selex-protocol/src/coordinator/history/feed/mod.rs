@@ -110,21 +110,6 @@ impl ChangeFeed {
         call_service(|| self.service.authorize_watch(caller)).is_ok()
     }
 
-    pub fn handle_start_query(
-        &self,
-        outbox: &mut Outbox,
-        query: ChangeQuery,
-        position: Option<Sequence>,
-    ) {
-        if !self.is_authorized(query) {
-            return query.send_refusal(outbox, QueryResponse::Unauthorized);
-        }
-        match position {
-            Some(position) => send_empty_batch(outbox, query.requester, position),
-            None => query.send_refusal(outbox, QueryResponse::ChangesDiscarded),
-        }
-    }
-
     /// Answers `query` in its client's turn. `certified` is the last certified request.
     pub fn handle_query(
         &mut self,

@@ -10,7 +10,10 @@ use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
 use selex_margin::{Settings, is_portfolio_object, list_standard_clients};
-use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient, Omissions};
+use selex_margin_csv::{
+    ControlTotals, ErrorReport, ExpectedTotal, Import, ImportOptions, ImportedClient, Omissions,
+    RowAddress,
+};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_types::{
     ClientId, ClientRecord, ClientTemplate, Digest, ExecutionMode, Parameters, SecretKey, Sequence,
@@ -23,6 +26,16 @@ pub struct ImportArguments {
     /// Read the state from portfolios.csv, positions.csv, prices.csv and scenarios.csv in this directory
     #[arg(long, value_name = "DIR", required = false, conflicts_with = "source")]
     import: PathBuf,
+    /// Skip a line that is not data, such as a footer: `positions.csv:20`. May be repeated
+    #[arg(long, value_name = "FILE:ROW", requires = "import")]
+    skip_row: Vec<RowAddress>,
+    /// Verify a file's row count or a column's sum: `positions.csv:rows=18`,
+    /// `portfolios.csv:collateral=2500.50`. May be repeated
+    #[arg(long, value_name = "FILE:NAME=VALUE", requires = "import")]
+    control_total: Vec<ExpectedTotal>,
+    /// Import lots whose price is far from the market price
+    #[arg(long, requires = "import")]
+    confirm_lot_prices: bool,
     /// Import an export although it omits these parts of its cluster's state
     #[arg(long, value_name = "PARTS", value_delimiter = ',', requires = "import")]
     discard: Vec<Omission>,
@@ -42,7 +55,7 @@ impl selex_cli::Import for ImportArguments {
         // The temporary files go to the cluster's file system, which has room for the state.
         let absolute_path = std::path::absolute(path)?;
         let existing_parent = absolute_path.ancestors().find(|ancestor| ancestor.is_dir());
-        let mut import = read_import(&self.import, existing_parent.unwrap_or(path))?;
+        let mut import = read_import(&self, existing_parent.unwrap_or(path))?;
         let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
         let settings =
             Settings::without_filler(import.instrument_count().min(MAX_INSTRUMENT_COUNT));
@@ -70,7 +83,7 @@ impl selex_cli::Import for ImportArguments {
         loader: &mut StateLoader,
         temporary_directory: &Path,
     ) -> anyhow::Result<()> {
-        let import = read_import(&self.import, temporary_directory)?;
+        let import = read_import(&self, temporary_directory)?;
         loader.set_rules(import.get_rules());
         loader.set_source_digest(compute_client_digest(&import));
         print_message(write_objects(import, loader)?);
@@ -78,14 +91,27 @@ impl selex_cli::Import for ImportArguments {
     }
 }
 
-fn read_import(source: &Path, temporary_directory: &Path) -> anyhow::Result<Import> {
+fn read_import(arguments: &ImportArguments, temporary_directory: &Path) -> anyhow::Result<Import> {
+    let options = ImportOptions {
+        skipped_rows: arguments.skip_row.clone(),
+        expected_totals: arguments.control_total.clone(),
+        are_lot_prices_confirmed: arguments.confirm_lot_prices,
+    };
     let progress = Progress::new("bytes of the file");
-    let import = Import::read(source, temporary_directory, move |read_bytes, file_bytes| {
-        progress.set_counts(read_bytes, file_bytes);
-        check_interrupt()
-    })?;
+    let import = Import::read(
+        &arguments.import,
+        options,
+        temporary_directory,
+        move |read_bytes, file_bytes| {
+            progress.set_counts(read_bytes, file_bytes);
+            check_interrupt()
+        },
+    )?;
     for path in &import.unused_files {
         eprintln!("warning: {} is not a file of an import, so it is not read", path.display());
+    }
+    for line in import.list_skipped_rows() {
+        eprintln!("warning: {}", escape_invisible_characters(line));
     }
     Ok(import)
 }

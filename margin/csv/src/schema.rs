@@ -208,6 +208,23 @@ pub(crate) static CLIENTS: Schema<9> = Schema {
     ignored_columns: &[EXPORTED_KEY_COLUMN],
 };
 
+/// Returns the name and the columns of the file that `name` denotes in any letter case.
+pub(crate) fn find_file(name: &str) -> Result<(&'static str, &'static [Column]), String> {
+    let files: [(_, &[Column]); 7] = [
+        (PORTFOLIOS.file_name, &PORTFOLIOS.columns),
+        (POSITIONS.file_name, &POSITIONS.columns),
+        (PRICES.file_name, &PRICES.columns),
+        (SCENARIOS.file_name, &SCENARIOS.columns),
+        (CLIENTS.file_name, &CLIENTS.columns),
+        (CLOSED_LOTS.file_name, &CLOSED_LOTS.columns),
+        (TRADES.file_name, &TRADES.columns),
+    ];
+    let file = files.into_iter().find(|(file_name, _)| file_name.eq_ignore_ascii_case(name));
+    file.ok_or_else(|| {
+        format!("the file is {name:?}; expected {}", files.map(|it| it.0).join(", "))
+    })
+}
+
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
 pub(crate) const FORMAT_VERSION: u32 = 4;
 

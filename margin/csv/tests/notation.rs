@@ -2,8 +2,9 @@
 
 mod common;
 
-use common::{Book, format_scenarios, import_files};
+use common::{Book, format_scenarios, import_with_options};
 use rand::prelude::*;
+use selex_margin_csv::ImportOptions;
 
 const SEED_COUNT: u64 = 600;
 
@@ -210,13 +211,18 @@ fn import_notation(seed: u64, change_probability: f64) -> (Result<Book, String>,
             if (seed + index).is_multiple_of(3) { change_probability } else { 0.0 };
         Notation { random, change_probability }.format_table(table)
     });
-    let result = import_files(&[
-        ("portfolios.csv", &files[0]),
-        ("prices.csv", &files[1]),
-        ("positions.csv", &files[2]),
-        ("scenarios.csv", format_scenarios(&[("A", "8%")]).as_bytes()),
-    ]);
-    (result, String::from_utf8_lossy(&files.concat()).replace('\0', ""))
+    // The lots' prices are unrelated to the market's.
+    let options = ImportOptions { are_lot_prices_confirmed: true, ..ImportOptions::default() };
+    let result = import_with_options(
+        &[
+            ("portfolios.csv", &files[0]),
+            ("prices.csv", &files[1]),
+            ("positions.csv", &files[2]),
+            ("scenarios.csv", format_scenarios(&[("A", "8%")]).as_bytes()),
+        ],
+        options,
+    );
+    (result.map(|(book, _)| book), String::from_utf8_lossy(&files.concat()).replace('\0', ""))
 }
 
 #[test]

@@ -180,7 +180,9 @@ fn side_column_gives_the_sign() {
 
 #[test]
 fn class_in_use_needs_scenarios() {
-    let expected = ["prices.csv, row 7: risk_class is \"4\"", "owner is \"99999\"; it has no row"];
+    let mut expected =
+        vec!["prices.csv, row 7: risk_class is \"4\"", "owner is \"99999\"; it has no row"];
+    expected.extend(["it is far from the market price"; 5]);
     let remove_manifest = |name: &str, text: String| match name {
         "manifest" => String::new(),
         "scenarios" => text

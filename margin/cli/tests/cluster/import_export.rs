@@ -279,6 +279,30 @@ fn failed_import_or_export_leaves_nothing() {
 }
 
 #[test]
+fn flags_skip_a_row_confirm_prices_and_verify_totals() {
+    let workspace = create_workspace("futures");
+    let path = workspace.get_path("input/positions.csv");
+    let positions = fs::read_to_string(&path).unwrap().replacen("6001.75", "300087.50", 1);
+    fs::write(&path, format!("Open positions\nAccount,4711\n{positions}")).unwrap();
+    let mut command = String::from("init --replicas 4 --import input");
+    for flag in ["--skip-row positions.csv:2", "--confirm-lot-prices"] {
+        workspace.assert_error(&command, flag);
+        command = format!("{command} {flag}");
+    }
+    command += " --control-total portfolios.csv:collateral=60550000.50 --control-total";
+    workspace.assert_error(&format!("{command} positions.csv:rows=19"), "has 18 data rows");
+    let output =
+        workspace.create_command(&format!("{command} positions.csv:rows=18")).output().unwrap();
+    let warnings = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{warnings}");
+    for expected in
+        ["row 1: skipped the title \"Open positions\"", "row 2: skipped the row \"Account,4711\""]
+    {
+        assert!(warnings.contains(expected), "no {expected:?} in {warnings}");
+    }
+}
+
+#[test]
 fn machines_of_a_host_list_load_their_shares_from_the_files() {
     let workspace = create_workspace("import");
     let clients = "client,name,roles,weight,object_quota,created_object_count,is_revoked\n\

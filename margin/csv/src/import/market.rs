@@ -60,7 +60,7 @@ impl Market {
             .as_ref()
             .map(|manifest| (manifest.price_version, manifest.price_time))
             .unwrap_or_default();
-        let code = source.currency.assume_code();
+        let code = source.book.currency.assume_code();
         let unit = code.map_or(MoneyUnit::MinorUnits, |_| MoneyUnit::Currency);
         let currency = code.map(Currency::from_code).transpose().unwrap_or_else(|error| {
             source.errors.add_file_error(&source.directory, "currency", error);

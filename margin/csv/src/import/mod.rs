@@ -31,9 +31,9 @@ use sort::{RunBuilder, SortedRows};
 use source::Source;
 pub use totals::ControlTotals;
 
-use crate::CsvError;
 use crate::schema::{CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, TRADES};
 use crate::table::Cell;
+use crate::{CsvError, ImportOptions};
 
 /// More threads than these outrun the disk, and each keeps memory of its own.
 const ENCODING_THREAD_COUNT: usize = 8;
@@ -63,10 +63,11 @@ impl Import {
     /// import.
     pub fn read<E: From<CsvError>>(
         directory: &Path,
+        options: ImportOptions,
         temporary_directory: &Path,
         mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let mut source = Source::open(directory)?;
+        let mut source = Source::open(directory, options)?;
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
@@ -74,7 +75,7 @@ impl Import {
         let market_object = market.encode_object(&mut source);
         let portfolios = Portfolios::read(&mut source, portfolios, &market);
         let view = open_market(&market_object)?;
-        let parser = PositionParser::new(&market, view.as_ref(), &portfolios, source.is_export());
+        let parser = PositionParser::new(&market, view.as_ref(), &portfolios, &source);
         if positions.as_ref().is_some_and(|table| !table.layout.has_column("price")) {
             let message = "without a price, a lot starts at the market price, with no profit";
             source.add_warning(POSITIONS.file_name, "price", message);
@@ -122,6 +123,11 @@ impl Import {
         }
         let result = import.write_objects(|_, _| Ok::<_, CsvError>(()));
         Err(result.expect_err("the errors of rows fail write_objects").into())
+    }
+
+    /// Describes each title, totals row and other row that is not imported, which the user should be shown.
+    pub fn list_skipped_rows(&self) -> Vec<String> {
+        self.source.book.skipped_rows.format_lines()
     }
 
     /// The number of portfolios.

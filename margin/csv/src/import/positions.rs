@@ -1,15 +1,22 @@
 //! Turns a row of the positions into a lot.
 
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
-use selex_margin::{Lot, LotKind, MarketView, get_portfolio_object};
+use selex_margin::{Decimal, Instrument, Lot, LotKind, MarketView, get_portfolio_object};
 use selex_types::ObjectId;
 
 use super::market::{Market, check_contract, parse_multiplier};
 use super::portfolios::Portfolios;
 use super::sort::RunBuilder;
+use super::source::Source;
 use crate::schema::{PORTFOLIOS, PRICES, get_lot_kind_name};
 use crate::table::{Cell, Number};
+
+/// How far a lot's price may be from the market price, unless the price band is wider. A price that
+/// includes a multiplier of 2 or 0.5 is further away, even after an ordinary move of the market.
+const MAX_PRICE_DEVIATION: f64 = 1.0 / 3.0;
+const BASIS_POINTS_PER_UNIT: f64 = 10_000.0;
 
 pub(super) struct PositionParser<'a> {
     market: &'a Market,
@@ -17,6 +24,8 @@ pub(super) struct PositionParser<'a> {
     view: Option<&'a MarketView<'a>>,
     portfolios: &'a Portfolios,
     is_export: bool,
+    /// The plausible prices of each instrument's lots. Empty if any price is accepted.
+    price_ranges: Vec<RangeInclusive<f64>>,
     /// Whether the quantities of sales have a minus sign, in a file with a `side` column.
     are_sales_signed: OnceLock<bool>,
 }
@@ -26,16 +35,34 @@ impl<'a> PositionParser<'a> {
         market: &'a Market,
         view: Option<&'a MarketView<'a>>,
         portfolios: &'a Portfolios,
-        is_export: bool,
+        source: &Source,
     ) -> Self {
-        Self { market, view, portfolios, is_export, are_sales_signed: OnceLock::new() }
+        let is_export = source.is_export();
+        let is_confirmed = is_export || source.book.options.are_lot_prices_confirmed;
+        let compute_range = |instrument: &Instrument| {
+            let band = market.data.risk_classes[usize::from(instrument.risk_class)].price_band_bp;
+            let band = f64::from(band.unwrap_or(0)) / BASIS_POINTS_PER_UNIT;
+            let [price, floor] = [instrument.price, instrument.price_floor].map(convert_to_float);
+            let deviation = price.abs().max(floor) * band.max(MAX_PRICE_DEVIATION);
+            price - deviation..=price + deviation
+        };
+        let instruments = if is_confirmed { &[][..] } else { &market.data.instruments };
+        let price_ranges = instruments.iter().map(compute_range).collect();
+        Self {
+            market,
+            view,
+            portfolios,
+            is_export,
+            price_ranges,
+            are_sales_signed: OnceLock::new(),
+        }
     }
 
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
     pub fn add_lot(&self, cells: [Cell; 14], run: &mut RunBuilder) -> Option<Number> {
-        let [portfolio, instrument, quantity, price, trade_id, details @ ..] = cells;
+        let [portfolio, instrument, quantity, price_cell, trade_id, details @ ..] = cells;
         let [lot_kind, counterparty, credit, side, currency, multiplier, kind, strike, expiry] =
             details;
         let portfolio = self.portfolios.index.find_index(portfolio);
@@ -45,8 +72,8 @@ impl<'a> PositionParser<'a> {
         }
         let index = self.market.instruments.find_index(instrument);
         let signed_quantity = written_quantity.and_then(|quantity| self.apply_side(quantity, side));
-        let price = match price.has_column() {
-            true => self.market.unit.parse_price(price).map(Some),
+        let price = match price_cell.has_column() {
+            true => self.market.unit.parse_price(price_cell).map(Some),
             false => Some(None),
         };
         let lot_kind = self.parse_lot_kind(lot_kind, counterparty);
@@ -59,6 +86,15 @@ impl<'a> PositionParser<'a> {
         let mut lot =
             Lot { kind: lot_kind?, ..Lot::new(index, signed_quantity?, price, trade_id?) };
         instrument.check_row_result(lot.validate(self.view?)).and(is_supported)?;
+        let range = self.price_ranges.get(index as usize);
+        if range.is_some_and(|range| !range.contains(&convert_to_float(price))) {
+            let detail = format_args!(
+                "{}, and the difference would count as profit or loss; if it includes the \
+                 multiplier or has another unit, correct it, or else pass --confirm-lot-prices",
+                market_price()
+            );
+            return price_cell.reject_with("it is far from the market price ", detail);
+        }
         if let Some(number) = credit.parse_optional(Cell::parse_money)? {
             credit
                 .check_row_result(lot.set_pending_credit(credit.to_decimal(number)?, self.view?))?;
@@ -129,4 +165,9 @@ impl<'a> PositionParser<'a> {
         }
         Some(())
     }
+}
+
+#[inline]
+fn convert_to_float(value: Decimal) -> f64 {
+    value.get_mantissa() as f64 / 10f64.powi(value.get_scale().into())
 }

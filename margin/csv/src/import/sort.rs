@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::source::Source;
 use crate::CsvError;
-use crate::table::{Cell, Chunk, Number, Table, TableSummary};
+use crate::table::{Cell, Chunk, Number, Table};
 
 /// It bounds the memory of the sort.
 const PARALLEL_CHUNK_COUNT: usize = 16;
@@ -97,7 +97,7 @@ impl SortedRows {
             let summary = layout.parse_chunk(&chunk, |cells| handle_row(cells, &mut run));
             (run.encode(), summary, chunk.bytes.len() as u64)
         };
-        let (mut sorted, mut summary) = (Self::default(), TableSummary::new());
+        let (mut sorted, mut summary) = (Self::default(), layout.create_summary());
         std::thread::scope(|scope| {
             let (sender, sorts) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
             let delimiter = layout.delimiter();

@@ -9,23 +9,22 @@ use selex_types::LogicVersion;
 
 use crate::report::ErrorReport;
 use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, Schema};
-use crate::table::{BookCurrency, BookNotation, Table};
-use crate::{CsvError, Omissions};
+use crate::table::{BookContext, Table};
+use crate::{CsvError, ImportOptions, Omissions};
 
 pub(super) struct Source {
     pub directory: PathBuf,
     /// Present if the directory is an export.
     pub manifest: Option<ExportManifest>,
-    pub currency: Arc<BookCurrency>,
+    pub book: Arc<BookContext>,
     pub errors: ErrorReport,
     /// What the import has assumed, and what it has accepted only because it was exported.
     pub warnings: ErrorReport,
-    notation: Arc<BookNotation>,
     unopened_paths: Vec<PathBuf>,
 }
 
 impl Source {
-    pub fn open(directory: &Path) -> Result<Self, CsvError> {
+    pub fn open(directory: &Path, options: ImportOptions) -> Result<Self, CsvError> {
         let mut errors = ErrorReport::default();
         if directory.is_file() {
             errors.add_file_error(directory, "file", "expected the directory of the CSV files");
@@ -36,14 +35,12 @@ impl Source {
         let mut unopened_paths: Vec<_> =
             paths.collect::<Result<_, _>>().map_err(CsvError::for_io(directory))?;
         unopened_paths.sort();
-        let (directory, currency) = (directory.into(), Arc::default());
         let mut source = Self {
-            directory,
+            directory: directory.into(),
             manifest: None,
-            currency,
+            book: Arc::new(BookContext { options, ..BookContext::default() }),
             errors,
             warnings: ErrorReport::default(),
-            notation: Arc::default(),
             unopened_paths,
         };
         if let Some(path) = source.find_file(MANIFEST_FILE_NAME) {
@@ -101,12 +98,11 @@ impl Source {
             return None;
         };
         let export_format = self.manifest.as_ref().map(|manifest| manifest.format_version);
-        let (currency, notation) = (self.currency.clone(), self.notation.clone());
-        let table = Table::open(path.clone(), schema, currency, notation, export_format);
+        let table = Table::open(path.clone(), schema, self.book.clone(), export_format);
         table.map_err(|cause| self.errors.add_file_error(&path, "header", cause)).ok()
     }
 
-    /// A file that the manifest lists with rows is not optional.
+    /// A file that the manifest lists with rows, or that an option names, is not optional.
     pub fn open_optional_table<const COLUMN_COUNT: usize>(
         &mut self,
         schema: &'static Schema<COLUMN_COUNT>,
@@ -114,8 +110,9 @@ impl Source {
         let name = schema.file_name;
         let mut names = self.unopened_paths.iter().filter_map(|path| path.file_name());
         let is_present = names.any(|actual| actual.eq_ignore_ascii_case(name));
-        (is_present || self.get_exported_row_count(name) > Some(0))
-            .then(|| self.open_table(schema))?
+        let is_expected =
+            self.get_exported_row_count(name) > Some(0) || self.book.options.refers_to_file(name);
+        (is_present || is_expected).then(|| self.open_table(schema))?
     }
 
     fn get_exported_row_count(&self, file_name: &str) -> Option<u64> {
@@ -147,7 +144,8 @@ impl Source {
 impl Omissions {
     /// Returns `None` unless `directory` is an export.
     pub fn read(directory: &Path) -> Result<Option<Self>, CsvError> {
-        Ok(Source::open(directory)?.manifest.map(|manifest| manifest.omitted))
+        let source = Source::open(directory, ImportOptions::default())?;
+        Ok(source.manifest.map(|manifest| manifest.omitted))
     }
 }
 

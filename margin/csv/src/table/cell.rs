@@ -19,6 +19,8 @@ use crate::report::{Cause, ErrorKind};
 use crate::text::{TEXT_PREFIX, unescape_text};
 
 const MAX_QUOTED_CHARACTERS: usize = 70;
+/// A skipped row is printed up to this length.
+pub(super) const MAX_QUOTED_ROW_BYTES: usize = 4_096;
 const MAX_DECIMAL_COUNT: u32 = 18;
 
 /// How a file has one column of its schema.
@@ -55,6 +57,11 @@ impl Row<'_> {
 pub(super) fn quote_value(bytes: &[u8]) -> String {
     let text = String::from_utf8_lossy(bytes);
     format!("{:?}", text.trim().chars().take(MAX_QUOTED_CHARACTERS).collect::<String>())
+}
+
+pub(super) fn quote_row(bytes: &[u8]) -> String {
+    let bytes = bytes.trim_ascii();
+    format!("{:?}", String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_QUOTED_ROW_BYTES)]))
 }
 
 /// One field of a row. A column that the file does not have has empty cells.

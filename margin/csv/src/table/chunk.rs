@@ -1,11 +1,15 @@
 //! Cuts a file into chunks of whole rows, and keeps their row numbers.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use super::summary::SkippedRows;
 
 /// Also the longest row.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -15,6 +19,10 @@ pub(crate) struct ChunkReader {
     /// What has been read and not yet returned.
     pending: Chunk,
     is_at_end: bool,
+    path: PathBuf,
+    /// The rows that the operator skips, and that have not been read.
+    rows_to_skip: BTreeSet<u64>,
+    skipped_rows: Arc<SkippedRows>,
 }
 
 pub(crate) struct Chunk {
@@ -41,9 +49,12 @@ impl Chunk {
     }
 }
 
+/// Counts each LF, CR and CRLF once.
 pub(super) fn count_lines(bytes: &[u8]) -> u64 {
-    let count_terminators = |terminator| memchr::memchr_iter(terminator, bytes).count() as u64;
-    count_terminators(b'\n').max(count_terminators(b'\r'))
+    let [lf_count, cr_count] = b"\n\r".map(|byte| memchr::memchr_iter(byte, bytes).count());
+    let has_both = lf_count > 0 && cr_count > 0;
+    let crlf_count = if has_both { memchr::memmem::find_iter(bytes, b"\r\n").count() } else { 0 };
+    (lf_count + cr_count - crlf_count) as u64
 }
 
 pub(super) fn create_reader(bytes: &[u8], delimiter: u8) -> Reader<&[u8]> {
@@ -56,20 +67,26 @@ pub(super) fn read_record(reader: &mut Reader<&[u8]>, record: &mut ByteRecord) -
 }
 
 impl ChunkReader {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Reads `rows_to_skip` as blank lines, and adds them to `skipped_rows`.
+    pub(super) fn open(
+        path: &Path,
+        rows_to_skip: BTreeSet<u64>,
+        skipped_rows: Arc<SkippedRows>,
+    ) -> io::Result<Self> {
         // Without `utf8_passthru`, invalid bytes after a UTF-8 byte order mark would be replaced.
         let file = DecodeReaderBytesBuilder::new()
             .strip_bom(true)
             .utf8_passthru(true)
             .build(File::open(path)?);
         let pending = Chunk { bytes: Vec::new(), first_row: 1 };
-        let mut chunks = Self { file, pending, is_at_end: false };
+        let mut chunks =
+            Self { file, pending, is_at_end: false, path: path.into(), rows_to_skip, skipped_rows };
         chunks.fill_pending().map(|()| chunks)
     }
 
     /// Returns the next bytes, which may end within a row.
-    pub fn peek_bytes(&self) -> &[u8] {
-        &self.pending.bytes
+    pub fn peek_chunk(&self) -> &Chunk {
+        &self.pending
     }
 
     /// Returns the next whole rows.
@@ -87,7 +104,26 @@ impl ChunkReader {
         self.pending.bytes.reserve_exact(missing_count);
         let mut file = (&mut self.file).take(missing_count as u64);
         self.is_at_end = file.read_to_end(&mut self.pending.bytes)? < missing_count;
+        self.blank_skipped_rows();
         Ok(())
+    }
+
+    /// Overwrites each whole pending line of `rows_to_skip` with spaces.
+    fn blank_skipped_rows(&mut self) {
+        let (bytes, mut row, mut start) = (&mut self.pending.bytes, self.pending.first_row, 0);
+        while !self.rows_to_skip.is_empty() && start < bytes.len() {
+            let length = memchr::memchr2(b'\n', b'\r', &bytes[start..]);
+            let Some(length) = length.or(self.is_at_end.then_some(bytes.len() - start)) else {
+                return;
+            };
+            let line = &mut bytes[start..start + length];
+            if self.rows_to_skip.remove(&row) && !line.trim_ascii().is_empty() {
+                self.skipped_rows.add_row(&self.path, row, "the row", line);
+                line.fill(b' ');
+            }
+            start += length + 1 + usize::from(bytes[start + length..].starts_with(b"\r\n"));
+            row += 1;
+        }
     }
 
     pub fn read_chunk(&mut self, delimiter: u8) -> io::Result<Option<Chunk>> {

@@ -4,22 +4,17 @@
 //! Columns may be in any order. Their names ignore case, punctuation and an `id` suffix, and may end
 //! with a unit.
 
-use std::sync::Arc;
-
 use csv::ByteRecord;
 
-use super::chunk::{create_reader, read_record};
-use super::number::is_number;
-use super::preamble::find_table_row;
+use super::cell::MAX_QUOTED_ROW_BYTES;
+use super::chunk::{Chunk, create_reader, read_record};
 use super::shape::has_several_rows;
-use super::title::{find_scale_word, find_unknown_word, is_unit_note, list_currencies};
+use super::title::Title;
 use super::unit::Unit;
 use crate::schema::{Column, Schema};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
-/// The search for units takes quadratic time.
-pub(super) const MAX_TITLE_BYTES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_COLUMN_COUNT: usize = 1_000;
 
@@ -64,48 +59,40 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     /// The indexes of the columns that must be empty, since they may change a row's meaning.
     pub unknown_indexes: Vec<usize>,
     pub book_date_indexes: Vec<usize>,
-    /// The codes and symbols that the titles name, each with its title. Each must be the book's.
-    pub title_currencies: Vec<(String, Arc<str>)>,
-    /// The first word of a title that may change the unit which that title names, with the title.
-    pub unknown_title_word: Option<(String, Arc<str>)>,
+    pub titles: Vec<Title>,
+    pub row: u64,
     /// The offset of the first byte after the header.
     pub end: usize,
 }
 
 impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
     /// Finds the header in the first bytes of a file. An error is the cause.
-    pub fn find(schema: &Schema<COLUMN_COUNT>, bytes: &[u8]) -> Result<Self, String> {
+    pub fn find(schema: &Schema<COLUMN_COUNT>, chunk: &Chunk) -> Result<Self, String> {
+        let bytes = &chunk.bytes;
         let required = &schema.columns[..schema.required_count];
         let mut fewest_missing: Vec<_> = required.iter().collect();
         for delimiter in DELIMITERS {
             let (mut reader, mut row) = (create_reader(bytes, delimiter), ByteRecord::new());
-            let mut titles = Vec::new();
+            let mut titles = Vec::<Title>::new();
             while titles.len() <= MAX_TITLE_ROW_COUNT && read_record(&mut reader, &mut row) {
                 if row.len() > MAX_COLUMN_COUNT {
                     return Err(format!("a row has more than {MAX_COLUMN_COUNT} columns"));
                 }
+                if row.as_slice().trim_ascii().is_empty() {
+                    continue;
+                }
                 let is_missing = |column: &&Column| find_fields(&row, column).is_empty();
                 let missing: Vec<_> = required.iter().filter(is_missing).collect();
+                let start = row.position().map_or(0, |position| position.byte() as usize);
+                let end = reader.position().byte() as usize;
                 if missing.is_empty() {
-                    let start = row.position().map_or(0, |position| position.byte() as usize);
-                    let mut header = Self::new(schema, delimiter, row, reader.position().byte())?;
-                    let field_count = header.count_named_columns();
-                    if titles
-                        .iter()
-                        .chain([&header.names])
-                        .any(|row| has_several_rows(row, delimiter, field_count))
-                    {
-                        return Err("the header or a row above it has an unclosed quote".into());
-                    }
-                    titles.iter().try_for_each(|title| header.check_title(schema, title))?;
-                    if let Some(text) = find_table_row(schema, &header, &bytes[..start]) {
-                        return Err(describe_misplaced_row(&text));
-                    }
-                    header.check_unit_notes()?;
-                    return Ok(header);
+                    let header =
+                        Self::new(schema, delimiter, row, titles, chunk.get_row(start), end)?;
+                    return header.check_row_boundaries().map(|()| header);
                 }
                 fewest_missing = std::cmp::min_by_key(fewest_missing, missing, Vec::len);
-                titles.push(row.clone());
+                let bytes = bytes[start..end].to_vec();
+                titles.push(Title { row: chunk.get_row(start), bytes, record: row.clone() });
             }
         }
         let missing: Vec<_> = fewest_missing.iter().map(|column| column.name).collect();
@@ -121,7 +108,9 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
         schema: &Schema<COLUMN_COUNT>,
         delimiter: u8,
         names: ByteRecord,
-        end: u64,
+        titles: Vec<Title>,
+        row: u64,
+        end: usize,
     ) -> Result<Self, String> {
         let mut fields = [None; COLUMN_COUNT];
         for (column, field) in schema.columns.iter().zip(&mut fields) {
@@ -147,72 +136,19 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 unknown_indexes.push(index);
             }
         }
-        Ok(Self {
-            delimiter,
-            names,
-            fields,
-            unknown_indexes,
-            book_date_indexes,
-            title_currencies: Vec::new(),
-            unknown_title_word: None,
-            end: end as usize,
-        })
+        Ok(Self { delimiter, names, fields, unknown_indexes, book_date_indexes, titles, row, end })
     }
 
-    /// Whether `row` has a value of the right type in each required column.
-    pub fn has_required_values(&self, schema: &Schema<COLUMN_COUNT>, row: &ByteRecord) -> bool {
-        let mut columns = schema.columns.iter().zip(self.fields).take(schema.required_count);
-        columns.all(|(column, field)| {
-            let value = field.and_then(|field| row.get(field.index)).unwrap_or_default();
-            match column.is_number {
-                true => is_number(value),
-                false => !value.trim_ascii().is_empty(),
+    /// Refuses a header or a title that may contain further rows.
+    fn check_row_boundaries(&self) -> Result<(), String> {
+        let mut rows = self.titles.iter().map(|title| &title.record).chain([&self.names]);
+        if rows.any(|row| has_several_rows(row, self.delimiter, self.count_named_columns())) {
+            return Err("the header or a row above it has an unclosed quote".into());
+        }
+        match self.titles.iter().find(|title| title.bytes.len() > MAX_QUOTED_ROW_BYTES) {
+            Some(Title { row, .. }) => {
+                Err(format!("row {row} exceeds {MAX_QUOTED_ROW_BYTES} bytes; remove it"))
             }
-        })
-    }
-
-    /// A row above the header is skipped, so it must be neither data nor a statement of a unit.
-    fn check_title(
-        &mut self,
-        schema: &Schema<COLUMN_COUNT>,
-        title: &ByteRecord,
-    ) -> Result<(), String> {
-        let fields: Vec<_> = title.iter().map(String::from_utf8_lossy).collect();
-        let text = fields.join(&char::from(self.delimiter).to_string());
-        if self.has_required_values(schema, title) && title.len() >= self.count_named_columns() {
-            return Err(describe_misplaced_row(&text));
-        }
-        let words = fields.join(" ");
-        if words.len() > MAX_TITLE_BYTES {
-            return Err(format!(
-                "a row above the header exceeds {MAX_TITLE_BYTES} bytes; remove it"
-            ));
-        }
-        self.check_title_units(&words, text.into())
-    }
-
-    /// A spreadsheet may have its title in the header row, over an empty column.
-    fn check_unit_notes(&mut self) -> Result<(), String> {
-        for index in self.unknown_indexes.clone() {
-            let name = Arc::<str>::from(String::from_utf8_lossy(&self.names[index]));
-            if name.len() <= MAX_TITLE_BYTES && is_unit_note(&name) {
-                self.check_title_units(&name, name.clone())?;
-            }
-        }
-        Ok(())
-    }
-
-    /// `text` is the title for error messages.
-    fn check_title_units(&mut self, words: &str, text: Arc<str>) -> Result<(), String> {
-        let add_title = |word| (word, text.clone());
-        self.title_currencies.extend(list_currencies(words).into_iter().map(add_title));
-        self.unknown_title_word =
-            self.unknown_title_word.take().or(find_unknown_word(words).map(add_title));
-        match find_scale_word(words) {
-            Some(word) => Err(format!(
-                "the title {text:?} may state the unit {word}; write the numbers in full, and \
-                 remove the title"
-            )),
             None => Ok(()),
         }
     }
@@ -222,10 +158,6 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
         let is_named = |&index: &usize| !self.names[index].trim_ascii().is_empty();
         (0..self.names.len()).rfind(is_named).map_or(0, |index| index + 1)
     }
-}
-
-fn describe_misplaced_row(text: &str) -> String {
-    format!("the row {text:?} is above the header; move the header to the top, or remove a title")
 }
 
 /// `present_names` are those of the schema's columns that the file has.

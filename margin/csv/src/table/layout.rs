@@ -7,22 +7,26 @@ use std::sync::Arc;
 
 use csv::ByteRecord;
 
-use super::cell::{Cell, ColumnFormat, Row, quote_value};
+use super::BookContext;
+use super::cell::{Cell, ColumnFormat, MAX_QUOTED_ROW_BYTES, Row, quote_row, quote_value};
 use super::chunk::{Chunk, create_reader, read_record};
-use super::footer::{StatedTotal, TotalKind};
 use super::header::Header;
-use super::number::{
-    BookNotation, DecimalMark, Number, parse_formatted_number, parse_plain_number,
-};
+use super::number::{DecimalMark, Number, is_number, parse_formatted_number, parse_plain_number};
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
+use super::summary::TableSummary;
+use super::title::{MAY_STATE_UNIT, may_state_unit};
 use super::totals::{
-    check_totals_units, is_grand_total_label, is_totals_label, is_totals_row,
-    list_unaligned_totals, starts_with_bare_label,
+    TotalsRow, is_grand_total_label, is_totals_label, is_totals_row, list_labels,
+    starts_with_bare_label,
 };
-use super::unit::{BookCurrency, Unit};
+use super::unit::Unit;
+use crate::ExpectedTotal;
 use crate::report::{ErrorKind, ErrorReport};
 use crate::schema::{CURRENCY, POSITIONS, Schema};
 use crate::text::TEXT_PREFIX;
+
+/// Each is kept until the end of the file, and printed.
+const MAX_TOTALS_ROW_COUNT: usize = 50;
 
 /// Where a file has the columns of its schema, and how it writes numbers.
 pub(crate) struct Layout<const COLUMN_COUNT: usize> {
@@ -35,49 +39,8 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     refuses_totals_labels: bool,
     formats: [ColumnFormat; COLUMN_COUNT],
     first_row: ByteRecord,
-    currency: Arc<BookCurrency>,
-    notation: Arc<BookNotation>,
-}
-
-/// At most four distinct [`StatedTotal`]s are valid, so these include an invalid one if there is any.
-const MAX_STATED_TOTAL_COUNT: usize = 5;
-
-/// What is known of a file after some of its rows.
-#[derive(Default)]
-pub(crate) struct TableSummary {
-    errors: ErrorReport,
-    row_count: u64,
-    /// The sum of the schema's `total_column`, or `None` after an invalid row.
-    sum: Option<Number>,
-    /// The first distinct totals, each with its line number.
-    stated_totals: Vec<(u64, StatedTotal)>,
-}
-
-impl TableSummary {
-    pub fn new() -> Self {
-        Self { sum: Some(Number::default()), ..Self::default() }
-    }
-
-    pub fn append(&mut self, other: Self) {
-        self.errors.append(other.errors);
-        self.row_count += other.row_count;
-        self.add_value(other.sum);
-        other.stated_totals.into_iter().for_each(|(row, total)| self.add_total(|| row, total));
-    }
-
-    fn add_total(&mut self, get_row: impl FnOnce() -> u64, total: StatedTotal) {
-        let totals = &mut self.stated_totals;
-        let is_same = |(_, other): &(u64, StatedTotal)| {
-            other.value.has_same_value(total.value) && other.kind == total.kind
-        };
-        if totals.len() < MAX_STATED_TOTAL_COUNT && !totals.iter().any(is_same) {
-            totals.push((get_row(), total));
-        }
-    }
-
-    fn add_value(&mut self, value: Option<Number>) {
-        self.sum = self.sum.zip(value).and_then(|(sum, value)| sum.checked_add(value));
-    }
+    book: Arc<BookContext>,
+    expected_totals: Vec<ExpectedTotal>,
 }
 
 impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
@@ -88,10 +51,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         schema: &'static Schema<COLUMN_COUNT>,
         header: Header<COLUMN_COUNT>,
         sample: &[u8],
-        currency: Arc<BookCurrency>,
-        notation: Arc<BookNotation>,
+        book: Arc<BookContext>,
         export_format: Option<u32>,
     ) -> Self {
+        let BookContext { currency, notation, options, .. } = &*book;
+        let expected_totals = options.list_expected_totals(schema.file_name);
         let fields = schema.columns.iter().zip(header.fields);
         let fields: Vec<_> = fields.filter_map(|(column, field)| Some((column, field?))).collect();
         let mut shape = RowShape::new(&header, fields.clone(), schema.required_count);
@@ -149,8 +113,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             refuses_totals_labels,
             formats,
             first_row,
-            currency,
-            notation,
+            book,
+            expected_totals,
         }
     }
 
@@ -166,6 +130,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         self.header.delimiter
     }
 
+    /// Returns the summary of no rows.
+    pub fn create_summary(&self) -> TableSummary {
+        TableSummary::new(1 + self.expected_totals.len())
+    }
+
     /// Calls `handle_row` with the cells of each data row, in the schema's order. It returns the
     /// row's value in the schema's `total_column`, or `None` if it has rejected a cell.
     pub fn parse_chunk(
@@ -176,7 +145,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         let mut reader = create_reader(&chunk.bytes, self.header.delimiter);
         let mut record = ByteRecord::new();
         let field_count = self.header.count_named_columns();
-        let (mut summary, errors) = (TableSummary::new(), RefCell::default());
+        let (mut summary, errors) = (self.create_summary(), RefCell::default());
         while read_record(&mut reader, &mut record) {
             let start = record.position().map_or(0, |position| position.byte() as usize);
             // A file that ends after an opening quote also ends with an empty record.
@@ -185,11 +154,12 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             if is_empty || record == self.header.names {
                 continue;
             }
-            let is_last = reader.position().byte() as usize == chunk.bytes.len();
+            let end = reader.position().byte() as usize;
+            let is_last = end == chunk.bytes.len();
             let row = Row {
                 record: &record,
-                currency: &self.currency,
-                notation: &self.notation,
+                currency: &self.book.currency,
+                notation: &self.book.notation,
                 is_export: self.is_export,
                 is_unterminated: is_last
                     && !matches!(chunk.bytes.last(), Some(b'\n' | b'\r' | b'"')),
@@ -199,35 +169,66 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             let is_total = |_: &usize| is_totals_row(&record, &self.shape.columns);
             if !self.is_export && has_several_rows(&record, self.header.delimiter, field_count) {
                 row.reject(UNCLOSED_QUOTE, ", or a quoted field with several rows");
-                summary.row_count += 1;
-                summary.add_value(None);
+                self.add_data_row(&mut summary, cells, None);
             } else if let Some(column) = self.schema.total_column.filter(is_total) {
-                check_totals_units(&row, &self.shape.columns);
-                let (has_sum, mark) = (!cells[column].is_empty(), self.formats[column].mark);
-                let mut totals =
-                    list_unaligned_totals(&record, field_count, self.file_name(), mark);
-                if has_sum {
-                    totals.retain(|total| total.kind == TotalKind::RowCount);
-                    let sum = cells[column].parse_money();
-                    totals
-                        .splice(..0, sum.map(|value| StatedTotal { value, kind: TotalKind::Sum }));
-                }
-                for total in totals {
-                    summary.add_total(|| chunk.get_row(start), total);
+                let sum = cells[column].parse_optional(Cell::parse_money);
+                if let Some(sum) = sum.filter(|_| summary.totals_rows.len() <= MAX_TOTALS_ROW_COUNT)
+                {
+                    summary.totals_rows.push(TotalsRow {
+                        row: chunk.get_row(start),
+                        bytes: chunk.bytes[start..end.min(start + MAX_QUOTED_ROW_BYTES)].into(),
+                        sum,
+                        labels: list_labels(&record, sum.map_or(0, |_| field_count)),
+                    });
                 }
             } else {
                 let is_complete = (!is_last
                     || self.shape.check_last_row(&row, &chunk.bytes[start..]))
                     && self.check_fields(&row)
                     && self.check_name(&record, cells[0]);
-                summary.row_count += 1;
-                summary.add_value(if is_complete { handle_row(cells) } else { None });
+                let value = if is_complete { handle_row(cells) } else { None };
+                self.add_data_row(&mut summary, cells, value);
             }
             for (kind, message) in errors.borrow_mut().drain(..) {
-                summary.errors.add_row_error(&self.path, kind, || (chunk.get_row(start), message));
+                summary.errors.add_row_error(&self.path, kind, || {
+                    let row = chunk.get_row(start);
+                    let advice = (!self.has_data_form(cells)).then(|| self.format_skip_advice(row));
+                    (row, message + &advice.unwrap_or_default())
+                });
             }
         }
         summary
+    }
+
+    /// Whether the required cells are those of a data row, which is corrected rather than skipped.
+    fn has_data_form(&self, cells: [Cell; COLUMN_COUNT]) -> bool {
+        let mut required = self.schema.columns[..self.schema.required_count].iter().zip(cells);
+        required.all(|(column, cell)| match column.is_number {
+            true => is_number(cell.bytes()),
+            false => !cell.is_empty() && !is_totals_label(cell.bytes()),
+        })
+    }
+
+    fn format_skip_advice(&self, row: u64) -> String {
+        format!("; if the row is not data, pass --skip-row {}:{row}", self.file_name())
+    }
+
+    /// `value` is that of the schema's `total_column`, or `None` if the row is invalid.
+    #[inline]
+    fn add_data_row(
+        &self,
+        summary: &mut TableSummary,
+        cells: [Cell; COLUMN_COUNT],
+        value: Option<Number>,
+    ) {
+        summary.row_count += 1;
+        summary.add_value(0, value);
+        for (index, total) in self.expected_totals.iter().enumerate() {
+            let Some(column) = total.column else { continue };
+            let measurement =
+                value.and_then(|_| cells[column].parse_optional(Cell::parse_measurement));
+            summary.add_value(1 + index, measurement.map(|it| it.unwrap_or_default().0));
+        }
     }
 
     /// Returns whether a row that defines `name` cannot be a total.
@@ -282,7 +283,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     }
 
     pub fn summarize_read_error(&self, error: std::io::Error) -> TableSummary {
-        let mut summary = TableSummary::default();
+        let mut summary = self.create_summary();
+        summary.sums.fill(None);
         summary.errors.add_file_error(&self.path, "read", error);
         summary
     }
@@ -290,50 +292,97 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     /// Adds the errors of the whole file, which `summary` covers, to `errors`. Returns the number of
     /// data rows.
     pub fn finish_file(&self, mut summary: TableSummary, errors: &mut ErrorReport) -> u64 {
-        self.check_total(&mut summary);
-        if let Some((name, title)) =
-            self.header.title_currencies.iter().find(|(name, _)| !self.currency.has_name(name))
-        {
-            let message = format_args!(
-                "the title {title:?} may state the currency {name}, but the columns and cells state {}; \
-                 state the currency in a column, or remove the title",
-                self.currency.get_code().unwrap_or("none")
-            );
-            errors.add_file_error(&self.path, "title", message);
-        } else if let Some((word, title)) = &self.header.unknown_title_word {
-            let message = format_args!(
-                "the title {title:?} may state the unit {word}; write the numbers in full, and \
-                 remove the title"
-            );
-            errors.add_file_error(&self.path, "title", message);
+        self.check_titles(errors);
+        let (is_valid, row_count) = (summary.errors.is_empty(), summary.row_count);
+        errors.append(std::mem::take(&mut summary.errors));
+        // The totals of a file with invalid rows are unknown.
+        if is_valid {
+            self.check_totals_rows(&summary, errors);
+            self.check_expected_totals(&summary, errors);
         }
-        errors.append(summary.errors);
-        summary.row_count
+        let rows = self.book.options.list_skipped_rows(self.file_name()).into_iter();
+        for row in rows.filter(|&row| !self.book.skipped_rows.contains_row(&self.path, row)) {
+            let message = format_args!("--skip-row names row {row}, which is blank or absent");
+            errors.add_file_error(&self.path, "skipped row", message);
+        }
+        row_count
     }
 
-    fn check_total(&self, summary: &mut TableSummary) {
-        let (Some(column), Some(sum)) = (self.schema.total_column, summary.sum) else { return };
-        let row_count = Number { mantissa: summary.row_count.into(), scale: 0 };
-        let column = self.schema.columns[column].name;
-        for &(row, StatedTotal { value, kind }) in &summary.stated_totals {
-            let (is_sum, is_row_count) = (value.has_same_value(sum), value == row_count);
-            let mismatch = match kind {
-                TotalKind::Sum if !is_sum => format!("{column} {value}, but the rows sum to {sum}"),
-                TotalKind::RowCount if !is_row_count => {
-                    format!("the count {value}, but the row count is {row_count}")
+    fn check_titles(&self, errors: &mut ErrorReport) {
+        let BookContext { currency, skipped_rows, .. } = &*self.book;
+        for title in &self.header.titles {
+            match title.find_error(self.schema, &self.header, currency) {
+                Some(cause) => {
+                    let message = format!("{} {cause}", quote_row(&title.bytes));
+                    self.reject_row("title", title.row, message, errors);
                 }
-                TotalKind::SumOrRowCount if !is_sum && !is_row_count => format!(
-                    "{column} {value}, but the rows sum to {sum} and the row count is {row_count}"
-                ),
-                _ => continue,
-            };
-            let kind = ErrorKind { column, cause: "total".into() };
-            let message = format!(
-                "the totals row has {mismatch}; if it is not the total of the file, remove it, or \
-                 put {TEXT_PREFIX} before a name that it starts with"
-            );
-            summary.errors.add_row_error(&self.path, kind, || (row, message));
+                None => skipped_rows.add_row(&self.path, title.row, "the title", &title.bytes),
+            }
         }
+        // A spreadsheet may have its title in the header row, over an empty column.
+        let names = self.header.unknown_indexes.iter().map(|&index| &self.header.names[index]);
+        let names: Vec<_> = names.filter(|name| !name.trim_ascii().is_empty()).collect();
+        for name in names.iter().filter(|name| may_state_unit(name, currency)) {
+            let name = quote_value(name);
+            let message =
+                format_args!("the column {name} {MAY_STATE_UNIT}, and start its name with #");
+            errors.add_file_error(&self.path, "title", message);
+        }
+        if !names.is_empty() {
+            let names = names.join(&self.header.delimiter);
+            skipped_rows.add_row(&self.path, self.header.row, "the empty columns", &names);
+        }
+    }
+
+    fn check_totals_rows(&self, summary: &TableSummary, errors: &mut ErrorReport) {
+        let (Some(column), Some(sum)) = (self.schema.total_column, summary.sums[0]) else { return };
+        let ColumnFormat { name, mark, .. } = self.formats[column];
+        let BookContext { currency, skipped_rows, .. } = &*self.book;
+        for totals in &summary.totals_rows {
+            match totals.find_error((name, sum), summary.row_count.into(), mark, currency) {
+                Some(cause) => {
+                    let message = format!(
+                        "the totals row {cause}; if its label is a name, put {TEXT_PREFIX} before that"
+                    );
+                    self.reject_row("total", totals.row, message, errors);
+                }
+                None => {
+                    skipped_rows.add_row(&self.path, totals.row, "the totals row", &totals.bytes)
+                }
+            }
+        }
+        if summary.totals_rows.len() > MAX_TOTALS_ROW_COUNT {
+            let message =
+                format_args!("it has over {MAX_TOTALS_ROW_COUNT} totals rows; remove them");
+            errors.add_file_error(&self.path, "totals rows", message);
+        }
+    }
+
+    fn check_expected_totals(&self, summary: &TableSummary, errors: &mut ErrorReport) {
+        for (&ExpectedTotal { column, value, .. }, &sum) in
+            self.expected_totals.iter().zip(&summary.sums[1..])
+        {
+            let format = column.map(|column| &self.formats[column]);
+            let name = format.map_or("rows", |format| format.name);
+            let actual = match (format, sum) {
+                (None, _) if value.has_same_value(summary.row_count.into()) => continue,
+                (None, _) => format!("the file has {} data rows", summary.row_count),
+                (Some(ColumnFormat { field: None, .. }), _) => "the file has no such column".into(),
+                (_, Some(sum)) if value.has_same_value(sum) => continue,
+                (_, Some(sum)) => format!("the column's values, as written, sum to {sum}"),
+                // A row refers to an invalid row of another file.
+                (_, None) if !errors.is_empty() => continue,
+                (_, None) => "the sum is out of range".into(),
+            };
+            let message = format_args!("--control-total has {name}={value}, but {actual}");
+            errors.add_file_error(&self.path, "control total", message);
+        }
+    }
+
+    /// Adds an error about a row that is neither data, a title nor a verified total.
+    fn reject_row(&self, cause: &'static str, row: u64, message: String, errors: &mut ErrorReport) {
+        let kind = ErrorKind { column: "", cause: cause.into() };
+        errors.add_row_error(&self.path, kind, || (row, message + &self.format_skip_advice(row)));
     }
 }
 

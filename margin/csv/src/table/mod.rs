@@ -3,12 +3,11 @@
 
 mod cell;
 mod chunk;
-mod footer;
 mod header;
 mod layout;
 mod number;
-mod preamble;
 mod shape;
+mod summary;
 mod title;
 mod totals;
 mod unit;
@@ -19,13 +18,26 @@ use std::sync::Arc;
 pub(crate) use cell::{Cell, NameForm, classify_name};
 pub(crate) use chunk::{Chunk, ChunkReader};
 use header::Header;
-pub(crate) use layout::{Layout, TableSummary};
-pub(crate) use number::{BookNotation, Number};
+pub(crate) use layout::Layout;
+use number::BookNotation;
+pub(crate) use number::{DecimalMark, Number, parse_formatted_number};
+use summary::SkippedRows;
 pub(crate) use totals::is_totals_label;
-pub(crate) use unit::{BookCurrency, Unit};
+use unit::BookCurrency;
+pub(crate) use unit::Unit;
 
+use crate::ImportOptions;
 use crate::report::ErrorReport;
 use crate::schema::Schema;
+
+/// What the tables of one import share.
+#[derive(Default)]
+pub(crate) struct BookContext {
+    pub options: ImportOptions,
+    pub currency: BookCurrency,
+    pub notation: BookNotation,
+    pub skipped_rows: Arc<SkippedRows>,
+}
 
 pub(crate) struct Table<const COLUMN_COUNT: usize> {
     pub layout: Layout<COLUMN_COUNT>,
@@ -37,15 +49,16 @@ impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
     pub fn open(
         path: PathBuf,
         schema: &'static Schema<COLUMN_COUNT>,
-        currency: Arc<BookCurrency>,
-        notation: Arc<BookNotation>,
+        book: Arc<BookContext>,
         export_format: Option<u32>,
     ) -> Result<Self, String> {
-        let mut chunks = ChunkReader::open(&path).map_err(|error| error.to_string())?;
-        let header = Header::find(schema, chunks.peek_bytes())?;
+        let rows_to_skip = book.options.list_skipped_rows(schema.file_name);
+        let chunks = ChunkReader::open(&path, rows_to_skip, book.skipped_rows.clone());
+        let mut chunks = chunks.map_err(|error| error.to_string())?;
+        let header = Header::find(schema, chunks.peek_chunk())?;
         chunks.skip_bytes(header.end);
         let sample = chunks.peek_rows(header.delimiter);
-        let layout = Layout::new(path, schema, header, sample, currency, notation, export_format);
+        let layout = Layout::new(path, schema, header, sample, book, export_format);
         Ok(Self { layout, chunks })
     }
 
@@ -55,7 +68,7 @@ impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
         errors: &mut ErrorReport,
         mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Option<Number>,
     ) -> u64 {
-        let mut summary = TableSummary::new();
+        let mut summary = self.layout.create_summary();
         while let Some(result) = self.chunks.read_chunk(self.layout.delimiter()).transpose() {
             match result {
                 Ok(chunk) => summary.append(self.layout.parse_chunk(&chunk, &mut handle_row)),

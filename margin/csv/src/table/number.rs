@@ -46,6 +46,12 @@ impl Number {
     }
 }
 
+impl From<u64> for Number {
+    fn from(value: u64) -> Self {
+        Self { mantissa: value.into(), scale: 0 }
+    }
+}
+
 impl std::fmt::Display for Number {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let scale = self.scale as usize;

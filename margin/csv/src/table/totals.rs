@@ -1,12 +1,11 @@
-//! Recognizes totals rows. Such a row is skipped, so it must be one that cannot be read as data.
+//! Totals rows. Such a row is skipped only if it cannot be read as data, and its numbers are verified.
 
 use csv::ByteRecord;
 
-use super::cell::{Row, quote_value};
-use super::footer::{StatedTotal, list_label_totals};
-use super::header::{Field, MAX_TITLE_BYTES};
-use super::number::{DecimalMark, is_number};
-use super::title::{find_scale_word, find_unknown_word, list_currencies};
+use super::header::Field;
+use super::number::{DecimalMark, Number, is_number, parse_formatted_number};
+use super::title::{MAY_STATE_UNIT, may_state_unit};
+use super::unit::BookCurrency;
 use crate::schema::{CURRENCY, Column, MULTIPLIER};
 
 const LABEL_WORDS: [&[u8]; 6] =
@@ -72,61 +71,54 @@ pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -
     label_count <= 1 && record.iter().any(is_row_label)
 }
 
-/// Refuses a totals row whose text states a scale, or a currency other than the book's, as a title may.
-#[cold]
-pub(super) fn check_totals_units(row: &Row, columns: &[(&Column, Field)]) {
-    let currency_column = columns.iter().find(|(column, _)| column.name == CURRENCY.name);
-    for (index, cell) in row.record.iter().map(<[u8]>::trim_ascii).enumerate() {
-        let is_scale =
-            cell.iter().filter(|byte| byte.is_ascii_digit()).eq(b"000") && cell.ends_with(b"000");
-        if cell.is_empty() || is_number(cell) && !is_scale {
-            continue;
+/// A row for which [`is_totals_row`] holds.
+pub(super) struct TotalsRow {
+    pub row: u64,
+    pub bytes: Vec<u8>,
+    /// The value in the schema's `total_column`.
+    pub sum: Option<Number>,
+    /// The cells, except the sums of columns if the row has a `sum`.
+    pub labels: Vec<Vec<u8>>,
+}
+
+impl TotalsRow {
+    /// Returns why the row does not describe `row_count` rows whose `column` adds up to `sum`. Each
+    /// number in a label must be one of the two, since its meaning is unknown.
+    pub fn find_error(
+        &self,
+        (column, sum): (&str, Number),
+        row_count: Number,
+        mark: DecimalMark,
+        currency: &BookCurrency,
+    ) -> Option<String> {
+        if let Some(value) = self.sum.filter(|value| !value.has_same_value(sum)) {
+            return Some(format!("has {column} {value}, but the rows sum to {sum}"));
         }
-        let reject_cell = |cause, word: &str| {
-            row.reject(
-                cause,
-                format_args!(" {word} in {}; correct or remove the row", quote_value(cell)),
-            );
+        if self.labels.iter().any(|label| may_state_unit(label, currency)) {
+            return Some(MAY_STATE_UNIT.into());
+        }
+        let text = String::from_utf8_lossy(&self.labels.join(&b':')).into_owned();
+        let parts = text.split(|it: char| it.is_alphabetic() || ":=()".contains(it)).map(str::trim);
+        let mut numbers = parts.filter(|part| part.contains(char::is_numeric)).peekable();
+        if self.sum.is_none() && numbers.peek().is_none() {
+            return Some(format!("has no sum of {column} and no row count"));
+        }
+        let is_verified = |number: &&str| {
+            parse_formatted_number(number.as_bytes(), mark)
+                .is_ok_and(|(value, _)| value.has_same_value(sum) || value == row_count)
         };
-        if cell.len() > MAX_TITLE_BYTES {
-            return reject_cell("the totals row exceeds", &format!("{MAX_TITLE_BYTES} bytes"));
-        }
-        let mut text = String::from_utf8_lossy(cell);
-        // A code that is also a word, such as `PHP`, counts only where a currency is expected.
-        if currency_column.is_some_and(|(_, field)| field.index == index) {
-            text = format!("({text})").into();
-        }
-        // `Sum` and `Subtotal` may stand beside a currency, like `Total`.
-        let words = text.split(' ').map(|word| {
-            if is_label_word(word.trim_end_matches(':').as_bytes()) { "Total" } else { word }
-        });
-        let text = words.collect::<Vec<_>>().join(" ");
-        if let Some(word) = find_scale_word(&text).or_else(|| find_unknown_word(&text)) {
-            return reject_cell("the totals row may state the unit", &word);
-        }
-        if let Some(name) = list_currencies(&text).iter().find(|name| !row.currency.has_name(name))
-        {
-            return reject_cell("the totals row may state the currency", name);
-        }
+        let number = numbers.find(|number| !is_verified(number))?;
+        Some(format!(
+            "has the number {number:.70}, but the rows sum to {sum} and the row count is {row_count}"
+        ))
     }
 }
 
-/// Returns the numbers that `record` has in a label, as in `Total: 9000`, or after the header's
-/// `field_count` columns.
-#[cold]
-pub(super) fn list_unaligned_totals(
-    record: &ByteRecord,
-    field_count: usize,
-    file_name: &str,
-    mark: DecimalMark,
-) -> Vec<StatedTotal> {
-    let cells = record.iter().enumerate();
-    let cells = cells.filter(|&(index, cell)| {
-        cell.len() <= MAX_TITLE_BYTES && (index >= field_count || is_row_label(cell))
-    });
-    cells
-        .flat_map(|(_, cell)| list_label_totals(&String::from_utf8_lossy(cell), file_name, mark))
-        .collect()
+/// Returns the cells of a totals row that are not the sums of its first `column_count` columns.
+pub(super) fn list_labels(record: &ByteRecord, column_count: usize) -> Vec<Vec<u8>> {
+    let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty());
+    let labels = cells.filter(|&(index, cell)| index >= column_count || !is_number(cell));
+    labels.map(|(_, cell)| cell.into()).collect()
 }
 
 /// Matches `All firms` in the column of the firms.

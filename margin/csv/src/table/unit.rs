@@ -120,6 +120,14 @@ impl BookCurrency {
     }
 }
 
+/// Whether `word` has a currency's symbol, or its code in upper case between other signs.
+pub(super) fn has_currency(word: &str) -> bool {
+    let letters = word.split(|character: char| !character.is_alphabetic());
+    CURRENCIES.iter().any(|&(code, symbol)| {
+        letters.clone().any(|part| part == code) || !symbol.is_empty() && word.contains(symbol)
+    })
+}
+
 fn has_symbol(code: &str, symbol: &str) -> bool {
     CURRENCIES.contains(&(code, symbol))
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use selex_margin::{MARKET_OBJECT, Margin, MarketData, MarketView, Portfolio, is_portfolio_object};
-use selex_margin_csv::{CsvError, Import, ImportedClient};
+use selex_margin_csv::{CsvError, Import, ImportOptions, ImportedClient};
 use selex_types::{ClientId, Object, ObjectId};
 
 pub const POSITIONS: &str = "portfolio,instrument,quantity\n7,1,-5\n9,0,3\n7,0,1200\n";
@@ -36,6 +36,14 @@ pub fn format_scenarios(classes: &[(&str, &str)]) -> String {
 
 /// Imports a small valid book in minor units, in which `files` replace or add files.
 pub fn import_files(files: &[(&str, &[u8])]) -> Result<Book, String> {
+    Ok(import_with_options(files, ImportOptions::default())?.0)
+}
+
+/// Like [`import_files`], and also returns the lines that describe the skipped rows.
+pub fn import_with_options(
+    files: &[(&str, &[u8])],
+    options: ImportOptions,
+) -> Result<(Book, Vec<String>), String> {
     let scenarios = format_scenarios(&[("0", "16%")]);
     let defaults: [(&str, &[u8]); 4] = [
         ("prices.csv", b"instrument,price\n1,250\n0,100\n"),
@@ -47,15 +55,22 @@ pub fn import_files(files: &[(&str, &[u8])]) -> Result<Book, String> {
     for (name, bytes) in defaults.iter().chain(files) {
         std::fs::write(directory.path().join(name), bytes).unwrap();
     }
-    import_directory(directory.path())
+    read_book(directory.path(), options)
 }
 
-/// An error has the paths relative to `directory`.
 pub fn import_directory(directory: &Path) -> Result<Book, String> {
+    Ok(read_book(directory, ImportOptions::default())?.0)
+}
+
+/// An error and a skipped row have the paths relative to `directory`.
+fn read_book(directory: &Path, options: ImportOptions) -> Result<(Book, Vec<String>), String> {
+    let mut skipped_rows = Vec::new();
     let objects = Mutex::new(BTreeMap::new());
-    let result = Import::read(directory, &std::env::temp_dir(), |_, _| Ok::<_, CsvError>(()));
+    let result =
+        Import::read(directory, options, &std::env::temp_dir(), |_, _| Ok::<_, CsvError>(()));
     let result = result.and_then(|import| {
         let (clients, rules) = (import.clients.clone(), import.get_rules());
+        skipped_rows = import.list_skipped_rows();
         let totals = import.write_objects(|id, object| {
             objects.lock().unwrap().insert(id, object.clone());
             Ok::<_, CsvError>(())
@@ -78,7 +93,9 @@ pub fn import_directory(directory: &Path) -> Result<Book, String> {
     }
     let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();
     let warnings = totals.warnings.format_lines().join("\n").replace(&prefix, "");
-    Ok(Book { market, portfolios, margins, clients, totals: totals.to_string(), warnings, objects })
+    let totals = totals.to_string();
+    let book = Book { market, portfolios, margins, clients, totals, warnings, objects };
+    Ok((book, skipped_rows.iter().map(|line| line.replace(&prefix, "")).collect()))
 }
 
 #[track_caller]

@@ -148,13 +148,13 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         let (mut summary, errors) = (self.create_summary(), RefCell::default());
         while read_record(&mut reader, &mut record) {
             let start = record.position().map_or(0, |position| position.byte() as usize);
+            let end = reader.position().byte() as usize;
             // A file that ends after an opening quote also ends with an empty record.
             let is_empty =
-                is_empty_row(&record) && chunk.bytes[start..].trim_ascii_start() != b"\"";
+                is_empty_row(&record) && chunk.bytes[start..end].trim_ascii_start() != b"\"";
             if is_empty || record == self.header.names {
                 continue;
             }
-            let end = reader.position().byte() as usize;
             let is_last = end == chunk.bytes.len();
             let row = Row {
                 record: &record,

@@ -65,16 +65,18 @@ pub(crate) fn check_data(
     worker_path: Option<PathBuf>,
     factory: ServiceFactory,
 ) -> anyhow::Result<()> {
-    let mut worker_paths = Vec::from_iter(worker_path);
-    // Such a worker is on another machine, or is checked by its own start.
-    let workers = directory.list_processes(coordinator.replica).unwrap_or_default();
-    let workers = workers.into_iter().filter(|&process| process != coordinator);
-    worker_paths.extend(workers.flat_map(|id| directory.list_data_directories(id)).flatten());
     let mut entries = HashSet::new();
-    for path in worker_paths.iter().map(|path| path.join(CRASH_LOG_FILE)) {
+    if let Some(path) = worker_path.as_ref().map(|path| path.join(CRASH_LOG_FILE)) {
         let read = read_crash_entries(&path);
         entries.extend(read.with_context(|| format!("cannot read {}", path.display()))?);
     }
+    // The files of another process may be absent or unreadable. Its own start then checks them.
+    let processes = directory.list_processes(coordinator.replica).unwrap_or_default();
+    let workers = processes.into_iter().filter(|&process| process != coordinator);
+    let other_paths = workers.flat_map(|worker| directory.list_data_directories(worker)).flatten();
+    entries.extend(
+        other_paths.flat_map(|path| read_crash_entries(&path.join(CRASH_LOG_FILE))).flatten(),
+    );
     let has_votes = path.map(has_votes_of_release_0_4).transpose()? == Some(true);
     if entries.is_empty() && !has_votes {
         return Ok(());
@@ -85,7 +87,7 @@ pub(crate) fn check_data(
         Some(result) => result?,
     };
     let Some((path, snapshot)) = path.zip(checkpoint.map(|checkpoint| checkpoint.snapshot)) else {
-        return worker_paths.iter().try_for_each(|path| check_separate_worker(path));
+        return worker_path.map_or(Ok(()), |path| check_separate_worker(&path));
     };
     let may_have_aborts = !entries.is_empty() && snapshot.control().rules.revision < Revision::R3;
     let log_path = path.join(AGREEMENT_DIRECTORY);
@@ -160,4 +162,40 @@ fn find_lost_input(
         }
     }
     voters.into_iter().find(|(_, voters)| voters.len() >= quorums.weak()).map(|entry| entry.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{
+        AbortVote, ClusterId, Digest, Height, LossEvidence, ObjectId, ReplicaId, SecretKey,
+        Timestamp,
+    };
+
+    use super::*;
+
+    #[test]
+    fn lost_input_needs_f_plus_1_voters_and_a_request_after_the_checkpoint() {
+        let create_vote = |&voter: &u8| {
+            let cause = NoResultCause::InputLost(ObjectId(1), LossEvidence::Unanswered);
+            let vote = AbortVote::new(ReplicaId(voter), vec![(Sequence(5), cause)], Timestamp(0));
+            SecretKey::generate().sign(ClusterId([0; _]), vote)
+        };
+        for (voters, stable_sequence, expected) in [
+            ([0, 1], 4, Some(Sequence(5))),
+            ([0, 1], 5, None),
+            ([0, 0], 4, None),
+            ([0, 200], 4, None),
+        ] {
+            let abort_votes = voters.iter().map(create_vote).collect();
+            let payload: BlockPayload = BlockPayload { abort_votes, ..BlockPayload::default() };
+            let block = Block {
+                height: Height(1),
+                time: Timestamp(0),
+                digest: Digest::ZERO,
+                payload: payload.encode(),
+            };
+            let quorums = Quorums { replica_count: 4 };
+            assert_eq!(find_lost_input(quorums, Sequence(stable_sequence), &[block]), expected);
+        }
+    }
 }

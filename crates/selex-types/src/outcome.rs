@@ -48,7 +48,7 @@ pub enum Failure {
     /// Not a rejection: the request may have been accepted, but an input was lost before a checkpoint
     /// covered it. The objects that it writes are lost too.
     #[error(
-        "the request's outcome is unknown, and it may have taken effect, because an object that it needs is lost; restore the cluster from a backup and its archive"
+        "the request may have taken effect, but an object that it needs is lost; restore the cluster from a backup and its archive"
     )]
     OutcomeLost,
     /// Not a rejection: a request up to `sequence` may have used the idempotency key for the same

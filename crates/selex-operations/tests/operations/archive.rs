@@ -10,8 +10,8 @@ use selex_service::{
     Context, ServiceFactory, add_key_tables, insert_unresolved_key, plan_request, resolve_tables,
 };
 use selex_types::{
-    Command, Digest, Failure, HistoryRecord, IdempotencyKey, Object, ObjectId, RequestBody,
-    RequestOptions, RequestTerms, Revision, Sequence,
+    Command, Digest, Failure, HistoryRecord, IdempotencyKey, IndexChange, Object, ObjectId,
+    RequestBody, RequestOptions, RequestTerms, Revision, Sequence,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -225,16 +225,27 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
 
 #[tokio::test]
 async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
-    check_restore_of_lost_outcome(None).await;
+    check_restore_of_lost_outcome(None, None).await;
 }
 
 #[tokio::test]
 async fn restore_lists_the_key_of_a_lost_outcome_as_the_cluster_did() {
-    check_restore_of_lost_outcome(Some(IdempotencyKey::from_text("key"))).await;
+    check_restore_of_lost_outcome(Some(IdempotencyKey::from_text("key")), None).await;
+}
+
+#[tokio::test]
+async fn restore_executes_no_skipped_request_and_marks_its_key_as_the_cluster_did() {
+    for change in [IndexChange::Keep, IndexChange::MarkKey, IndexChange::Lose] {
+        check_restore_of_lost_outcome(Some(IdempotencyKey::from_text("key")), Some(change)).await;
+    }
 }
 
 /// Returns the write digests of `record`, which has lost its outcome and has the first `key`.
-fn compute_lost_write_digests(record: &HistoryRecord, key: IdempotencyKey) -> Vec<Digest> {
+fn compute_lost_write_digests(
+    record: &HistoryRecord,
+    key: IdempotencyKey,
+    skip: Option<IndexChange>,
+) -> Vec<Digest> {
     let Command::Service(payload) = &record.request.body.command else { panic!("{record:?}") };
     let service = AppendService { divergence: u64::MAX };
     let mut plan = plan_request(&service, payload).unwrap();
@@ -244,13 +255,23 @@ fn compute_lost_write_digests(record: &HistoryRecord, key: IdempotencyKey) -> Ve
     let context = Context { idempotency_key: Some(key.0), ..context };
     let inputs = vec![Object::default(); plan.accesses.len()];
     let (index, node) = insert_unresolved_key(&service, &context, payload, &plan, &inputs).unwrap();
-    let mut digests = vec![Digest::LOST; plan.iter_writes().count()];
-    digests[index] = node.digest();
+    let (mut digests, empty) = (record.outcome.write_digests.clone(), Object::default().digest());
+    digests.resize(plan.iter_writes().count(), if skip.is_some() { empty } else { Digest::LOST });
+    digests[index] = match skip {
+        Some(IndexChange::Keep) => empty,
+        Some(IndexChange::Lose) => Digest::LOST,
+        Some(IndexChange::MarkKey) | None => node.digest(),
+    };
     digests
 }
 
 /// With a key, the request fails when it is executed again, so that its result would be the key's entry.
-async fn check_restore_of_lost_outcome(idempotency_key: Option<IdempotencyKey>) {
+/// With `skip`, it has [`Failure::InputLost`] and unchanged objects.
+async fn check_restore_of_lost_outcome(
+    idempotency_key: Option<IdempotencyKey>,
+    skip: Option<IndexChange>,
+) {
+    let failure = if skip.is_some() { Failure::InputLost } else { Failure::OutcomeLost };
     let cluster = MockCluster::start(Behavior::Correct).await;
     let [archive, backup, scratch] = [(); 3].map(|()| tempdir().unwrap());
     run_backup(&cluster.connect(), backup.path()).await.unwrap();
@@ -263,10 +284,12 @@ async fn check_restore_of_lost_outcome(idempotency_key: Option<IdempotencyKey>) 
             Some(_) => matches!(record.outcome.result, Err(Failure::Service(_))),
             None => record.outcome.result.is_ok(),
         } {
-            record.outcome.result = Err(Failure::OutcomeLost);
-            record.outcome.write_digests.fill(Digest::LOST);
+            record.outcome.result = Err(failure.clone());
+            if skip.is_none() {
+                record.outcome.write_digests.fill(Digest::LOST);
+            }
             if let Some(key) = idempotency_key {
-                record.outcome.write_digests = compute_lost_write_digests(record, key);
+                record.outcome.write_digests = compute_lost_write_digests(record, key, skip);
             }
             // Only records of the current revision store size classes, and a lost outcome has none.
             record.outcome.size_classes = Default::default();
@@ -282,7 +305,7 @@ async fn check_restore_of_lost_outcome(idempotency_key: Option<IdempotencyKey>) 
 
     let archive = &Archive::open(archive.path(), None).unwrap();
     let summary = archive.audit_files(|_, _| ()).unwrap();
-    assert_eq!(summary.imposed_failures, [(sequence, Failure::OutcomeLost)]);
+    assert_eq!(summary.imposed_failures, [(sequence, failure)]);
     let options = ReplayOptions {
         archive,
         until_sequence: None,

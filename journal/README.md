@@ -58,6 +58,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [page-faults](page-faults.md) | First touches of memory that stalled requests |
 | [poison-requests](poison-requests.md) | Requests that crash or hang the service |
 | [stalls-and-lost-outcomes](stalls-and-lost-outcomes.md) | Aborting a hang in two steps, and accepted requests whose input is lost |
+| [lost-inputs-without-guesses](lost-inputs-without-guesses.md) | Rejecting only the requests after a listed loss |
+| [refusing-earlier-aborts](refusing-earlier-aborts.md) | Refusing data with an abort of an earlier release that no checkpoint covers |
 
 ## The coordinator and the network
 

@@ -1,0 +1,20 @@
+# Refusing data with an abort of an earlier release
+
+**Problem.** Releases 0.2 and 0.3 aborted a request outside the order, so only crash logs show it. If no stable checkpoint covered the request at the upgrade, replicas without the record executed it
+([archives-2](archives-2-upgrade-applied-an-aborted-request.md), [retirement-2](retirement-2-automatic-abort-across-the-upgrade.md)). A delay of 10 s, a task mode that reproduced the abort, and votes from old crash records
+narrowed the case, and each had caused a bug of its own.
+
+**Choice.** The earlier release finishes its own aborts. `selex migrate`, `selex up` and a start refuse the data until it has, and the three mechanisms are deleted.
+
+| Option | Why or why not |
+|---|---|
+| Refuse every crash log that is not empty | The log is never pruned, so one old crash would stop an upgrade. Used only for a worker without its coordinator's data |
+| Compare the file's modification time with the checkpoint's block time | A guess from two clocks |
+| Stop the worker when it gets such a task | Exact, but the stores are upgraded by then, so the earlier release refuses them |
+| Derive the tasks of the stored blocks after the checkpoint, and look them up in the crash logs | Chosen. It is exact, executes nothing, and runs only if a crash log has entries and the checkpoint precedes revision 3 |
+
+The same check refuses votes of release 0.4 on a lost input after the checkpoint, so the code needs [only the new rules](lost-inputs-without-guesses.md). `abort-votes` has version 2, which shows that the blocks' votes are this release's.
+
+**Cost.** If the earlier release cannot take a checkpoint, as in [archives-1](archives-1-upgrade-aborted-an-accepted-request.md), the operator must find out that the request was not aborted, and remove the crash logs.
+
+**What remains.** A rejection for a lost object by release 0.2 or 0.3 left no vote, and is not detected. Without a checkpoint after it, it becomes `OutcomeLost`.

@@ -33,6 +33,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [gateway-idempotency](gateway-idempotency.md) | The gateway's idempotency keys across restarts |
 | [client-overhead](client-overhead.md) | The latency that the gateway and blocking Python calls add |
 | [feed-positions](feed-positions.md) | Why a feed's position names its cluster, and how it advances without changes |
+| [feed-start-by-a-barrier](feed-start-by-a-barrier.md) | Why a feed starts at an ordered request instead of a time, and which sequence numbers it refuses |
 | [shared-feed-scans](shared-feed-scans.md) | How thousands of lagging feeds share their reads, and what they still cost live requests |
 | [sweep-priority](sweep-priority.md) | Why a sweep's tasks yield for a bounded number of requests, and do not lengthen the block interval |
 

@@ -114,6 +114,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [largest-market](largest-market.md) | Why a shared object may have 24 MiB |
 | [csv-import-export](csv-import-export.md) | Streaming the import and the export |
 | [import-refusals](import-refusals.md) | What the import refuses |
+| [import-skipped-rows](import-skipped-rows.md) | One rule for titles and footers, control totals, and implausible lot prices |
 | [generic-tools](generic-tools.md) | Commands, gateway and benchmark for any service |
 
 ## Testing and measuring

@@ -1,4 +1,7 @@
-"""Kills a cluster of release 0.1 under load, migrates it, and repeats every request."""
+"""Kills a cluster of release 0.1 under load, migrates it, and repeats every request.
+
+Only that release's gateway had the keys, so each repeat must get an unknown outcome and no effect.
+"""
 
 import argparse
 import asyncio
@@ -33,10 +36,14 @@ class Withdrawal:
         return body, {"Idempotency-Key": self.key}
 
 
+def is_upgrade_unfinished(reply: Json) -> bool:
+    return reply.get("code") == "outcome_unknown" and "finish-upgrade" in reply["message"]
+
+
 async def call_gateway(cluster: Cluster, body: Json, headers: dict[str, str]) -> Json | None:
     with suppress(OSError):
         status, reply = await cluster.send_gateway_request("POST /v1/call", body, headers)
-        if status not in (429, 503, 504):
+        if status not in (429, 503, 504) or is_upgrade_unfinished(json.loads(reply)):
             return dict(json.loads(reply))
     return None
 
@@ -53,18 +60,24 @@ async def read_collateral(cluster: Cluster) -> int:
     return int(reply["margin"]["collateral"])
 
 
-def find_violations(
+def find_old_violations(
+    withdrawals: list[Withdrawal], collateral: int, migrated_collateral: int
+) -> Iterator[str]:
+    """Each accepted withdrawal is in the collateral, and each unanswered one at most once."""
+    replies = [(it.amount, it.old_reply) for it in withdrawals]
+    accepted = sum(amount for amount, reply in replies if reply and reply["status"] == "applied")
+    unanswered = sum(amount for amount, reply in replies if not reply)
+    if not 0 <= collateral - accepted - migrated_collateral <= unanswered:
+        yield f"exactly once: {migrated_collateral=}, {collateral=}, {accepted=}, {unanswered=}"
+
+
+def find_new_violations(
     withdrawals: list[Withdrawal], replies: list[Json], collateral: int, final_collateral: int
 ) -> Iterator[str]:
     pairs = list(zip(withdrawals, replies, strict=True))
     yield from (f"no reply: {it}: {reply}" for it, reply in pairs if "status" not in reply)
     pairs = [(withdrawal, reply) for withdrawal, reply in pairs if "status" in reply]
     for withdrawal, reply in sorted(pairs, key=lambda pair: pair[1]["sequence"]):
-        if old := withdrawal.old_reply:
-            shared_fields = {name: reply[name] for name in old}
-            shared_fields["margin"] = {name: reply["margin"][name] for name in old["margin"]}
-            if shared_fields != old:
-                yield f"contradiction: {withdrawal} now has {reply}"
         if reply["status"] == "applied":
             collateral -= withdrawal.amount
             if reply["margin"]["collateral"] != collateral:
@@ -98,8 +111,15 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
     await cluster.run_command("migrate")
     cluster.start_replicas(replica for replica in REPLICAS if replica not in targets)
     cluster.restart_gateway()
-    withdrawals += [Withdrawal(f"new-{index}", generator.randint(1, 9)) for index in range(100)]
     async with asyncio.timeout(ANSWER_TIMEOUT_S):
+        migrated_collateral = await read_collateral(cluster)
+        violations = list(find_old_violations(withdrawals, collateral, migrated_collateral))
+        repeats = await asyncio.gather(
+            *(repeat_call(cluster, *it.format_request()) for it in withdrawals)
+        )
+        violations += [f"not unknown: {it}" for it in repeats if not is_upgrade_unfinished(it)]
+        await cluster.administer_cluster("finish-upgrade")
+        withdrawals = [Withdrawal(f"new-{index}", generator.randint(1, 9)) for index in range(100)]
         replies = await asyncio.gather(
             *(repeat_call(cluster, *it.format_request()) for it in withdrawals)
         )
@@ -108,7 +128,8 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
         final_collateral = await read_collateral(cluster)
         await cluster.wait_until_repaired()
     print("replies:", Counter((it.get("logic_version"), it.get("status")) for it in replies))
-    return list(find_violations(withdrawals, replies, collateral, final_collateral))
+    violations += find_new_violations(withdrawals, replies, migrated_collateral, final_collateral)
+    return violations
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""Open bugs that need an old release's program. The others have `should_panic` tests in Rust."""
+"""Cases that need an old release's program. Other open bugs have `should_panic` tests in Rust."""
 
 import asyncio
 import json
@@ -14,10 +14,6 @@ from test_cluster import PROGRAM
 
 class ArchiveGapError(Exception):
     """The archiver has reported a gap."""
-
-
-class ChangedOutcomeError(Exception):
-    """A repeat with an idempotency key has another outcome than the first call."""
 
 
 async def start_cluster(cluster: Cluster) -> None:
@@ -81,7 +77,7 @@ def test_archive_of_release_0_1_continues(tmp_path: Path, is_archive_complete: b
     run_scenario(cluster, continue_archive_after_upgrade(cluster, is_archive_complete))
 
 
-async def repeat_rejected_deposit_after_upgrade(cluster: Cluster) -> None:
+async def repeat_rejected_deposit_after_upgrade(cluster: Cluster, expected_error: str) -> None:
     await cluster.create_cluster("init")
     await start_cluster(cluster)
     deposit = ("call", "--idempotency-key", "first", "adjust_collateral", "NEW", "--amount", 1)
@@ -89,23 +85,19 @@ async def repeat_rejected_deposit_after_upgrade(cluster: Cluster) -> None:
         await cluster.run_command(*deposit)
     await upgrade_cluster(cluster)
     await cluster.run_command("call", "open_portfolio", "NEW")
-    try:
-        output = await cluster.run_command(*deposit)
-    except ChildProcessError as error:
-        if "does not exist" not in str(error):
-            raise
-    else:
-        raise ChangedOutcomeError(output)
+    with pytest.raises(ChildProcessError, match=expected_error):
+        await cluster.run_command(*deposit)
 
 
-REJECTION_MARK = pytest.mark.xfail(
-    raises=ChangedOutcomeError, strict=True, reason="journal/commands-1-rejection-of-release-0-2.md"
+# Release 0.2 did not retain this rejection.
+@pytest.mark.parametrize(
+    ("variable", "expected_error"),
+    [("SELEX_0_3", "does not exist"), ("SELEX_0_2", "outcome unknown.*finish-upgrade")],
 )
-
-
-@pytest.mark.parametrize("variable", ["SELEX_0_3", pytest.param("SELEX_0_2", marks=REJECTION_MARK)])
-def test_rejection_for_an_absent_portfolio_is_repeated(tmp_path: Path, variable: str) -> None:
+def test_rejected_call_has_no_effect_after_an_upgrade(
+    tmp_path: Path, variable: str, expected_error: str
+) -> None:
     if variable not in os.environ:
         pytest.skip(f"{variable} must name that release")
     cluster = Cluster(os.environ[variable], tmp_path, replica_count=4)
-    run_scenario(cluster, repeat_rejected_deposit_after_upgrade(cluster))
+    run_scenario(cluster, repeat_rejected_deposit_after_upgrade(cluster, expected_error))

@@ -178,7 +178,7 @@ class Traffic:
             other = {"operation": "set_price_floor", "instrument": "ESH7", "price_floor": "77"}
         attempt = self.routes.prepare_attempt("python", call.client, other, call.idempotency_key)
         final_failures = set()
-        if call.old_release == "0.2":
+        if call.old_release:
             # What it stored cannot tell another operation from another notation. A rejection's
             # sequence number may be that of a repeat, so the key's first use may be earlier.
             first_sequence = 1 if "code" in call.outcomes[0] else call.sequence

@@ -101,6 +101,8 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
         await cluster.administer_cluster("client", "update", *arguments)
     cluster.restart_gateway()
     await asyncio.sleep(generator.uniform(0, 3))
+    # The traffic repeats each old call with its original key, which is found if it was applied.
+    await cluster.administer_cluster("finish-upgrade")
     cluster.kill_replicas(correct)
     cluster.start_replicas(REPLICAS)
 

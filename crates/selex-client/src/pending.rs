@@ -340,6 +340,15 @@ impl<S: ResultSender> Pending<S> {
                 sequence,
                 result: Err(Failure::OutcomeLost | Failure::InputLost),
             } => Err(Uncertainty::OutcomeLost { sequence }.into()),
+            Answer::Ordered { result: Err(Failure::EarlierCallsUnresolved), .. } => {
+                // The session would repeat this answer even after the upgrade is finished.
+                self.request.renumber_with_unused_key(now);
+                Err(Uncertainty::EarlierCallsUnresolved.into())
+            }
+            Answer::Ordered { result: Err(Failure::IdempotencyKeyReserved), .. } => {
+                self.request.renumber_with_reserved_key(now);
+                Err(self.create_expiry_error("it has only reserved its idempotency key"))
+            }
             Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. } => {
                 self.request.renumber_with_unused_key(now);
                 Err(self.create_expiry_error("a table that it writes had no space"))

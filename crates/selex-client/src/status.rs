@@ -64,6 +64,8 @@ pub struct ClusterStatus {
     pub is_history_full: bool,
     /// See [`selex_types::HistoryStatus::time_left_s`].
     pub history_time_left_s: Option<u64>,
+    /// See [`selex_types::Rules::has_unresolved_earlier_calls`].
+    pub has_unresolved_earlier_calls: bool,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
     /// One per replica, in order.
@@ -235,6 +237,8 @@ impl ClusterStatus {
                 .get_confirmed_value(|status| status.history.time_left_s.map(Reverse))
                 .flatten()
                 .map(|time_s| time_s.0),
+            has_unresolved_earlier_calls: reports
+                .is_confirmed(|status| status.has_unresolved_earlier_calls),
             events: reports.list_events(),
             replicas,
         }
@@ -298,6 +302,13 @@ impl ClusterStatus {
         let faults = match self.describe_history() {
             Some(history) => format!("{history} {faults}"),
             None => faults,
+        };
+        let faults = match self.has_unresolved_earlier_calls {
+            true => format!(
+                "THE UPGRADE IS UNFINISHED, so calls with a new idempotency key have no effect. Once \
+                 callers have resolved their calls from before it, run `selex finish-upgrade`. {faults}"
+            ),
+            false => faults,
         };
         match self.health {
             Health::Serving => format!("Serving. {faults}"),

@@ -46,17 +46,6 @@ pub trait Api: 'static {
         Ok(json.into())
     }
 
-    /// Returns the payload that `operation` had in release 0.1, if it existed. A gateway of that
-    /// release stored the payload's digest with each idempotency key.
-    fn encode_original_operation(_operation: &Self::Operation) -> Option<Bytes> {
-        None
-    }
-
-    /// Returns whether release 0.1 had different payloads for operations that equal `operation` now.
-    fn has_several_original_forms(_operation: &Self::Operation) -> bool {
-        false
-    }
-
     /// Returns whether `reply` says that a write was declined, and so changed nothing.
     fn is_rejected(_reply: &Self::Reply) -> bool {
         false

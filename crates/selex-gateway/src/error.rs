@@ -11,12 +11,6 @@ pub enum StartError {
     Bind { address: SocketAddr, cause: io::Error },
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
-    #[error(
-        "{} is damaged at byte {offset}, or was written by another release; delete it to start \
-         without the idempotency keys in it",
-        path.display()
-    )]
-    DamagedLog { path: PathBuf, offset: usize },
 }
 
 impl StartError {

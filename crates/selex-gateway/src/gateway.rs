@@ -1,7 +1,6 @@
 //! The gateway's routes.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,9 +8,9 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
-use selex_client::{CallContext, Client, Identity, Uncertainty};
+use selex_client::{CallContext, Client, Identity};
 use selex_config::ClusterDirectory;
-use selex_types::{Digest, IdempotencyKey, RequestOptions};
+use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
 
 use crate::access::{Access, check_access};
@@ -21,12 +20,10 @@ use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
-use crate::stored_keys::{Progress, StoredKeys};
 use crate::{Api, Server, StartError, Token, encode_for_cluster};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
-const CLUSTER_TIME_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct GatewayOptions {
     pub address: SocketAddr,
@@ -36,10 +33,6 @@ pub struct GatewayOptions {
     pub timeout: Duration,
     /// Its key files resolve the client names in operations.
     pub directory: ClusterDirectory,
-    /// Where a gateway of release 0.1 may have stored idempotency keys.
-    pub stored_key_directory: PathBuf,
-    /// How long those keys apply after their first use.
-    pub stored_key_retention: Duration,
 }
 
 pub struct Gateway {
@@ -47,7 +40,6 @@ pub struct Gateway {
     identity: Identity,
     timeout: Duration,
     directory: ClusterDirectory,
-    stored_keys: StoredKeys,
     call_permits: Semaphore,
 }
 
@@ -59,22 +51,14 @@ impl Gateway {
         options: GatewayOptions,
     ) -> Result<Server, StartError> {
         let access = Access::Bearer(options.token);
-        let GatewayOptions { timeout, directory, stored_key_retention, .. } = options;
-        let scope = (client.cluster_id(), identity.client_id());
-        let stored_keys = StoredKeys::load(
-            &options.stored_key_directory,
-            scope,
-            client.get_source_clusters(),
-            stored_key_retention,
-        )?;
+        let GatewayOptions { timeout, directory, .. } = options;
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone(), identity.clone());
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
-        let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };
+        let gateway = Self { client, identity, timeout, directory, call_permits };
         let gateway = Arc::new(gateway);
-        tokio::spawn(gateway.clone().resolve_stored_requests());
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
@@ -94,94 +78,18 @@ impl Gateway {
         &self,
         mut operation: A::Operation,
         key: Option<&HeaderValue>,
-        caller: &Caller,
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
-        let idempotency_key = key.map(|key| parse_padded_key(key, caller)).transpose();
+        let idempotency_key = key.map(|key| parse_key(key.as_bytes())).transpose()?;
         let payload = encode_for_cluster::<A>(&mut operation, &self.directory)
             .map_err(|cause| ErrorCode::Invalid.with_message(cause).widen_to_key(key.is_some()))?;
-        let timeout = context.timeout.saturating_sub(context.started_at.elapsed());
-        if let Some(key) = key
-            && let Some(response) = self.repeat_stored_call::<A>(key, &operation, timeout).await
-        {
-            return Ok(response);
-        }
-        // Release 0.1 accepted keys that are invalid now.
-        let options = RequestOptions { idempotency_key: idempotency_key?, ..Default::default() };
+        let options = RequestOptions { idempotency_key, ..Default::default() };
         let request = match A::is_write(&operation) {
             true => self.identity.prepare_write(payload.clone(), options, Instant::now()),
             false => self.identity.prepare_request_with(payload.clone(), options),
         };
         let result = self.client.send_request_with(&request, context).await;
         Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
-    }
-
-    /// Learns their outcomes before the cluster evicts their sessions.
-    async fn resolve_stored_requests(self: Arc<Self>) {
-        for (record, request) in self.stored_keys.iter_prepared() {
-            // A repeat of the key reports the error.
-            let _ = self
-                .stored_keys
-                .resolve_request(record, request, &self.client, Duration::MAX)
-                .await;
-        }
-    }
-
-    /// Returns the outcome of `key`'s use through a gateway of release 0.1, if that had an effect or
-    /// may have had one.
-    async fn repeat_stored_call<A: Api>(
-        &self,
-        key: &HeaderValue,
-        operation: &A::Operation,
-        timeout: Duration,
-    ) -> Option<JsonResponse> {
-        let started_at = Instant::now();
-        // Only the cluster's time shows whether a record has expired.
-        let records = loop {
-            let time = self.client.get_cluster_time();
-            let records = self.stored_keys.list_records(key.as_bytes(), time);
-            if time.is_some() || records.is_empty() {
-                break records;
-            }
-            if started_at.elapsed() >= timeout {
-                let cause = "fewer than 2f + 1 replicas are serving".into();
-                return Some(
-                    ErrorCode::OutcomeUnknown
-                        .with_message(Uncertainty::KeyNotLookedUp { cause })
-                        .into(),
-                );
-            }
-            tokio::time::sleep(CLUSTER_TIME_POLL_INTERVAL).await;
-        };
-        if records.is_empty() {
-            return None;
-        }
-        let payload = A::encode_original_operation(operation);
-        let digest = payload.as_deref().map(Digest::of_bytes);
-        // Release 0.1 may have used equivalent keys for several operations.
-        let (matching, others): (Vec<_>, Vec<_>) =
-            records.into_iter().partition(|record| Some(record.payload_digest) == digest);
-        for record in matching {
-            let request = match &record.progress {
-                Progress::Settled(response) => return Some(response.clone()),
-                Progress::Prepared(request) => request,
-            };
-            let timeout = timeout.saturating_sub(started_at.elapsed());
-            let result =
-                self.stored_keys.resolve_request(record, request, &self.client, timeout).await;
-            if let Some((result, payload)) = result.zip(payload.as_ref()) {
-                return Some(JsonResponse::from_result::<A>(operation, payload, result));
-            }
-        }
-        let error = match payload.is_some() && !A::has_several_original_forms(operation) {
-            true => ErrorCode::IdempotencyConflict
-                .with_message("this Idempotency-Key was used for a different operation"),
-            false => ErrorCode::OutcomeUnknown.with_message(
-                "outcome unknown: release 0.1 may have applied this operation with this \
-                 Idempotency-Key in another notation; repeat it exactly as it was first sent",
-            ),
-        };
-        (!others.is_empty()).then(|| error.into())
     }
 }
 
@@ -236,7 +144,7 @@ async fn call_operation<A: Api>(
         timeout: timeout.min(gateway.timeout),
         is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
     };
-    let call = gateway.send_operation::<A>(operation, key, &caller, context);
+    let call = gateway.send_operation::<A>(operation, key, context);
     caller.run_until_disconnected(call).await.ok_or_else(ErrorBody::for_disconnect)?
 }
 
@@ -251,21 +159,13 @@ pub(crate) fn parse_timeout(headers: &HeaderMap) -> Result<Duration, ErrorBody> 
     })
 }
 
-/// Gives a key the alias under which an earlier release stored it with the padding that `caller` sent.
-fn parse_padded_key(value: &HeaderValue, caller: &Caller) -> Result<IdempotencyKey, ErrorBody> {
-    let key = parse_key(value.as_bytes())?;
-    // A key holds one alias, and that of an earlier call through HTTP takes precedence.
-    let padded = caller.take_padded_key(value.as_bytes()).filter(|_| !key.has_alias());
-    padded.map_or(Ok(key), |padded| parse_key(&padded))
-}
-
 fn parse_key(value: &[u8]) -> Result<IdempotencyKey, ErrorBody> {
     IdempotencyKey::parse(&decode_key(value))
         .map_err(|cause| ErrorCode::Invalid.with_message(cause))
 }
 
 /// HTTP libraries send text as UTF-8 or as Latin-1. Bytes that are valid as both name one key.
-pub(crate) fn decode_key(value: &[u8]) -> String {
+fn decode_key(value: &[u8]) -> String {
     let decode_latin1 = |_| value.iter().copied().map(char::from).collect();
     String::from_utf8(value.into()).unwrap_or_else(decode_latin1)
 }

@@ -13,12 +13,10 @@ mod documentation;
 mod error;
 mod gateway;
 mod monitoring;
-mod padded_keys;
 mod response;
 mod server;
 mod socket;
 mod stalls;
-mod stored_keys;
 
 pub use access::Token;
 pub use api::{Api, encode_for_cluster};

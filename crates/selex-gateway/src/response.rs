@@ -2,7 +2,6 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use selex_client::{Accepted, CallError, Rejection, Uncertainty};
 use selex_types::Failure;
@@ -119,8 +118,8 @@ impl IntoResponse for ErrorBody {
     }
 }
 
-/// A response with its body encoded. A gateway of release 0.1 stored it in this form.
-#[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
+/// A response with its body encoded.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct JsonResponse {
     pub status: u16,
     pub body: Bytes,

@@ -102,10 +102,10 @@ impl Server {
             let (socket, router) =
                 (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
             let io = TokioIo::new(SocketIo::new(socket.clone(), stall_detector.clone()));
-            let input = io.inner().input.clone();
+            let received_at = io.inner().received_at.clone();
             let (activity, is_active) = watch::channel(false);
             let service = service_fn(move |mut request: hyper::Request<_>| {
-                let caller = Caller::new(socket.clone(), input.clone(), activity.clone());
+                let caller = Caller::new(socket.clone(), *received_at.lock(), activity.clone());
                 request.extensions_mut().insert(caller);
                 router.call(request)
             });

@@ -17,7 +17,6 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Sleep, sleep};
 
-use crate::padded_keys::PaddedKeys;
 use crate::stalls::StallDetector;
 
 /// How long a caller may accept no byte of a response.
@@ -28,18 +27,10 @@ const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The `tcpi_state` of a connection that neither side has shut down.
 const TCP_ESTABLISHED: u8 = 1;
 
-/// What hyper does not report about the bytes that it has read.
-pub(crate) struct InputState {
-    /// When those of the last read reached this machine, at the earliest.
-    received_at: Instant,
-    padded_keys: PaddedKeys,
-}
-
 /// The origin of one HTTP request.
 #[derive(Clone)]
 pub(crate) struct Caller {
     socket: Arc<TcpStream>,
-    input: Arc<Mutex<InputState>>,
     /// While it is true, the connection is not evicted.
     is_active: watch::Sender<bool>,
     /// When the request's headers reached this machine.
@@ -49,16 +40,10 @@ pub(crate) struct Caller {
 impl Caller {
     pub fn new(
         socket: Arc<TcpStream>,
-        input: Arc<Mutex<InputState>>,
+        received_at: Instant,
         is_active: watch::Sender<bool>,
     ) -> Self {
-        let received_at = input.lock().received_at;
-        Self { socket, input, is_active, received_at }
-    }
-
-    /// Returns the idempotency key `trimmed` as it was sent, if it had padding.
-    pub fn take_padded_key(&self, trimmed: &[u8]) -> Option<Vec<u8>> {
-        self.input.lock().padded_keys.take_value(trimmed)
+        Self { socket, is_active, received_at }
     }
 
     /// Returns whether the caller has closed the connection, or its sending side.
@@ -104,7 +89,8 @@ fn get_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
 pub(crate) struct SocketIo {
     socket: Arc<TcpStream>,
     write_timer: Option<Pin<Box<Sleep>>>,
-    pub input: Arc<Mutex<InputState>>,
+    /// When the bytes of the last read reached this machine, at the earliest.
+    pub received_at: Arc<Mutex<Instant>>,
     stall_detector: StallDetector,
     /// No unread byte has arrived earlier.
     unread_since: Instant,
@@ -115,12 +101,10 @@ pub(crate) struct SocketIo {
 impl SocketIo {
     pub fn new(socket: Arc<TcpStream>, stall_detector: StallDetector) -> Self {
         let now = Instant::now();
-        let input = InputState { received_at: now, padded_keys: PaddedKeys::default() };
-        let input = Arc::new(Mutex::new(input));
         Self {
             socket,
             write_timer: None,
-            input,
+            received_at: Arc::new(Mutex::new(now)),
             stall_detector,
             unread_since: now,
             has_backlog: false,
@@ -137,13 +121,10 @@ impl SocketIo {
             true => self.unread_since,
             false => self.stall_detector.find_stall_start(now - age).unwrap_or(now - age),
         };
-        let start = buffer.filled().len();
         self.socket.try_read_buf(buffer)?;
         self.has_backlog = buffer.remaining() == 0;
         self.unread_since = if self.has_backlog { received_at } else { now };
-        let mut input = self.input.lock();
-        input.received_at = received_at;
-        input.padded_keys.scan_input(&buffer.filled()[start..]);
+        *self.received_at.lock() = received_at;
         Ok(())
     }
 
@@ -244,7 +225,7 @@ mod tests {
             let started_at = Instant::now();
             client.write_all(b"request").unwrap();
             assert!(io.read(&mut [0; 64]).await.unwrap() > 0);
-            let is_dated_early = io.input.lock().received_at < started_at - IDLE_TIME / 2;
+            let is_dated_early = *io.received_at.lock() < started_at - IDLE_TIME / 2;
             assert_eq!(is_dated_early, is_pipelined, "{early_input:?}");
         }
     }
@@ -283,6 +264,6 @@ mod tests {
                 .unwrap();
         }
         assert_eq!(buffer.filled(), b"2");
-        assert!(io.input.lock().received_at > started_at - IDLE_TIME / 2);
+        assert!(*io.received_at.lock() > started_at - IDLE_TIME / 2);
     }
 }

@@ -5,14 +5,14 @@
 //! while that table has only its root. This keeps the index small. Every other result is in the index,
 //! so a request that the service rejects adds nothing to an object's table.
 //!
-//! Revisions before [`Revision::R3`] have no index. Their tables are still read.
-
-use std::iter::once;
+//! Revisions before [`Revision::R3`] have no index. Their keys are *unindexed*, and the order adds
+//! their tables to a plan only until those keys have expired.
 
 use selex_types::IdempotencyKey;
 use selex_types::limits::MAX_KEYED_REPLY_BYTES;
 
 use crate::growing_table::merge_access;
+use crate::key_replay::ReplayedSlots;
 use crate::retention_table::Namespace;
 use crate::run::check_limit;
 use crate::{Access, AccessMode, ClientId, Digest, ObjectId, Plan, Revision};
@@ -31,107 +31,47 @@ impl Slot {
     pub fn get_namespace(self) -> Namespace {
         if self.table.is_table_node() { Namespace::IdempotencyKeys } else { Namespace::Default }
     }
+
+    pub fn to_access(self, mode: AccessMode) -> Access {
+        Access { object: self.table, mode }
+    }
 }
 
-fn find_scope(plan: &Plan) -> Option<ObjectId> {
+/// Returns the first ordinary object that `plan` writes, or else the first that it reads.
+pub(crate) fn find_scope(plan: &Plan) -> Option<ObjectId> {
     plan.iter_writes()
         .filter(|object| object.is_ordinary())
         .chain(plan.iter_ordinary_objects())
         .next()
 }
 
-/// The slots of one request's key.
-pub(crate) struct KeySlots {
-    client: ClientId,
-    key: IdempotencyKey,
-    revision: Revision,
-    /// Absent before [`Revision::R3`].
-    pub index: Option<Slot>,
-    /// Retains the result of a first use, unless `index` does.
-    primary: Slot,
-    /// Replaces `primary` under [`Revision::R2`] while the scope is absent.
-    fallback: Option<Slot>,
-    /// The `primary` and the `fallback` of [`IdempotencyKey::get_alias`].
-    alias_slots: [Option<Slot>; 2],
-    /// See [`IdempotencyKey::split_prefix_alias`].
-    prefix_alias: Option<IdempotencyKey>,
+pub(crate) fn get_index_slot(client: ClientId, key: IdempotencyKey) -> Slot {
+    let digest = Digest::of_value("selex indexed key", &(client, key.get_identity()));
+    Slot { table: ObjectId::key_index(client, digest), key: digest }
 }
 
-impl KeySlots {
-    /// Key tables in `plan` make no difference.
-    pub fn new(plan: &Plan, client: ClientId, key: IdempotencyKey, revision: Revision) -> Self {
-        let (key, prefix_alias) =
-            if revision >= Revision::R3 { key.split_prefix_alias() } else { (key, None) };
-        let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
-        let identity = &key.0.0[..IdempotencyKey::IDENTITY_BYTES];
-        let index = (revision >= Revision::R3).then(|| {
-            let digest = Digest::of_value("selex indexed key", &(client, identity));
-            Slot { table: ObjectId::key_index(client, digest), key: digest }
-        });
-        if is_shared_write || revision < Revision::R2 {
-            let primary = get_sharded_slot(client, key, is_shared_write);
-            return Self {
-                client,
-                key,
-                revision,
-                index,
-                primary,
-                fallback: None,
-                alias_slots: [None; 2],
-                prefix_alias,
-            };
-        }
-        let scope = find_scope(plan);
-        let digest = Digest::of_value("selex scoped key", &(client, scope, identity));
-        let create_slot = |table| Slot { table, key: digest };
-        let client_table =
-            ObjectId::client_table(client, scope.unwrap_or(ObjectId::shared(0)), digest);
-        let primary =
-            create_slot(scope.map_or(client_table, |scope| ObjectId::table(scope, digest)));
-        let fallback = scope.map(|_| create_slot(client_table));
-        let alias = key.get_alias().filter(|_| revision >= Revision::R3);
-        let alias = alias.map(|alias| Self::new(plan, client, alias, Revision::R2));
-        let alias_slots = alias.map_or([None; 2], |slots| [Some(slots.primary), slots.fallback]);
-        Self { client, key, revision, index, primary, fallback, alias_slots, prefix_alias }
-    }
+/// Returns the slot that takes the reply of a successful write, if `plan` writes an ordinary object.
+pub(crate) fn find_reply_slot(plan: &Plan, client: ClientId, key: IdempotencyKey) -> Option<Slot> {
+    let scope = plan.iter_writes().find(|object| object.is_ordinary())?;
+    Some(get_scoped_slots(Some(scope), client, key).0)
+}
 
-    /// Iterates over the slots in which an earlier use may be, in the order of their precedence.
-    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
-        // An earlier release may have executed a request for the alias and one for the key. Release
-        // 0.3 stored a result under a quoted alias only for a text with further quotes.
-        let (early_slots, late_slots) = match self.key.get_scoped_alias() {
-            Some(_) => (self.alias_slots, [None; 2]),
-            None => ([None; 2], self.alias_slots),
-        };
-        (early_slots.into_iter().flatten())
-            .chain(self.iter_sharded_slots(self.key.get_alias()))
-            .chain(self.iter_writable_slots())
-            .chain(self.iter_sharded_slots(Some(self.key)))
-            .chain(self.iter_prefix_slots())
-            .chain(self.index)
-            .chain(late_slots.into_iter().flatten())
-    }
-
-    /// Iterates over the slots of whose key only [`IdempotencyKey::PREFIX_BYTES`] are known.
-    pub fn iter_prefix_slots(&self) -> impl Iterator<Item = Slot> {
-        self.iter_sharded_slots(self.prefix_alias)
-    }
-
-    fn iter_sharded_slots(&self, key: Option<IdempotencyKey>) -> impl Iterator<Item = Slot> {
-        key.filter(|_| self.revision >= Revision::R2).into_iter().flat_map(|key| {
-            [self.primary.table.is_shared(), true]
-                .map(|is_shared| get_sharded_slot(self.client, key, is_shared))
-        })
-    }
-
-    /// Leaves out the index.
-    pub fn iter_writable_slots(&self) -> impl Iterator<Item = Slot> {
-        once(self.primary).chain(self.fallback)
-    }
+/// Returns the slot in the table of `scope`, and the one that replaced it under [`Revision::R2`] while
+/// `scope` was absent.
+pub(crate) fn get_scoped_slots(
+    scope: Option<ObjectId>,
+    client: ClientId,
+    key: IdempotencyKey,
+) -> (Slot, Option<Slot>) {
+    let digest = Digest::of_value("selex scoped key", &(client, scope, key.get_identity()));
+    let create_slot = |table| Slot { table, key: digest };
+    let client_table = ObjectId::client_table(client, scope.unwrap_or(ObjectId::shared(0)), digest);
+    let table = scope.map_or(client_table, |scope| ObjectId::table(scope, digest));
+    (create_slot(table), scope.map(|_| create_slot(client_table)))
 }
 
 /// Returns the slot in one of the client's tables of fixed number.
-fn get_sharded_slot(client: ClientId, key: IdempotencyKey, is_shared: bool) -> Slot {
+pub(crate) fn get_sharded_slot(client: ClientId, key: IdempotencyKey, is_shared: bool) -> Slot {
     let table = match is_shared {
         true => ObjectId::shared_key_table(client, key.get_shard() % SHARED_TABLE_COUNT),
         false => ObjectId::key_table(client, key.get_shard()),
@@ -139,8 +79,21 @@ fn get_sharded_slot(client: ClientId, key: IdempotencyKey, is_shared: bool) -> S
     Slot { table, key: key.0 }
 }
 
-/// Extends the plan of a request that `client` sends with `key`: by the tables that retain its
-/// result, and then by the other tables in which an earlier use of the key may be.
+/// Iterates over the slots outside the index in which any revision has stored the result of a request
+/// with `plan` and exactly `key`. [`find_reply_slot`] gives the first, if any.
+pub(crate) fn iter_unindexed_slots(
+    plan: &Plan,
+    client: ClientId,
+    key: IdempotencyKey,
+) -> impl Iterator<Item = Slot> + use<> {
+    let slots = (!plan.iter_writes().any(ObjectId::is_shared)).then(|| {
+        let (primary, fallback) = get_scoped_slots(find_scope(plan), client, key);
+        [Some(primary), fallback, Some(get_sharded_slot(client, key, false))]
+    });
+    slots.into_iter().flatten().flatten().chain([get_sharded_slot(client, key, true)])
+}
+
+/// Extends the plan of a request that `client` sends with `key` by the tables that retain its result.
 ///
 /// A read whose reply is too large to retain has no effect to repeat, and ignores the key.
 pub fn add_key_tables(
@@ -154,22 +107,23 @@ pub fn add_key_tables(
         return Ok(());
     }
     check_limit("reply size in bytes with an idempotency key", reply_bytes, MAX_KEYED_REPLY_BYTES)?;
-    let slots = KeySlots::new(plan, client, key, revision);
-    let table = slots.primary.table;
-    let writes_scope = plan.iter_writes().any(ObjectId::is_ordinary);
-    let writes = match slots.index {
-        Some(index) => [writes_scope.then_some(table), Some(index.table)],
-        None => {
-            [Some(table), (table.is_table_node() && !writes_scope).then(|| table.get_root_node())]
-        }
-    };
-    let writes = writes.into_iter().flatten();
-    let reads =
-        slots.iter_slots().map(|slot| Access { object: slot.table, mode: AccessMode::Read });
-    for access in writes.map(|object| Access { object, mode: AccessMode::Write }).chain(reads) {
-        merge_access(&mut plan.accesses, access);
+    if revision < Revision::R4 {
+        ReplayedSlots::new(plan, client, key, revision).add_tables(plan);
+        return Ok(());
+    }
+    for slot in find_reply_slot(plan, client, key).into_iter().chain([get_index_slot(client, key)])
+    {
+        merge_access(&mut plan.accesses, slot.to_access(AccessMode::Write));
     }
     Ok(())
+}
+
+/// Extends a `plan` from [`add_key_tables`] by reads of the tables in which releases 0.2 and 0.3
+/// stored `key`.
+pub fn add_unindexed_key_tables(plan: &mut Plan, client: ClientId, key: IdempotencyKey) {
+    for slot in iter_unindexed_slots(plan, client, key) {
+        merge_access(&mut plan.accesses, slot.to_access(AccessMode::Read));
+    }
 }
 
 /// Reduces a `plan` from [`add_key_tables`] to what retains a failure that the order has decided.
@@ -181,17 +135,22 @@ pub fn restrict_to_key_tables(
     revision: Revision,
     exists: impl Fn(ObjectId) -> bool,
 ) {
-    let slots = KeySlots::new(plan, client, key, revision);
-    let fallback = slots.fallback.filter(|_| !find_scope(plan).is_some_and(exists));
-    if fallback.is_some() && plan.iter_writes().all(ObjectId::is_key_table) {
+    let is_scope_absent = find_scope(plan).is_some_and(|scope| !exists(scope));
+    if is_scope_absent && plan.iter_writes().all(ObjectId::is_key_table) {
         return plan.accesses.clear();
     }
-    plan.accesses.retain(|access| slots.iter_slots().any(|slot| slot.table == access.object));
-    if let Some(index) = slots.index {
-        let other_accesses = plan.accesses.iter_mut().filter(|access| access.object != index.table);
-        other_accesses.for_each(|access| access.mode = AccessMode::Read);
-    } else if let Some(Slot { table, .. }) = fallback {
-        plan.accesses.retain(|access| access.object != slots.primary.table);
-        merge_access(&mut plan.accesses, Access { object: table, mode: AccessMode::Write });
+    if revision < Revision::R4 {
+        let slots = ReplayedSlots::new(plan, client, key, revision);
+        return slots.restrict_plan(plan, is_scope_absent);
     }
+    let index = get_index_slot(client, key);
+    let tables = Vec::from_iter(iter_unindexed_slots(plan, client, key).map(|slot| slot.table));
+    retain_key_tables(plan, index, |object| tables.contains(&object));
+}
+
+/// Reduces `plan` to its write of `index`, and to reads of its objects for which `is_read` holds.
+pub(crate) fn retain_key_tables(plan: &mut Plan, index: Slot, is_read: impl Fn(ObjectId) -> bool) {
+    plan.accesses.retain(|access| access.object == index.table || is_read(access.object));
+    let other_accesses = plan.accesses.iter_mut().filter(|access| access.object != index.table);
+    other_accesses.for_each(|access| access.mode = AccessMode::Read);
 }

@@ -6,6 +6,7 @@ mod clients;
 mod growing_table;
 mod idempotency;
 mod inputs;
+mod key_replay;
 mod key_slots;
 mod retention_table;
 mod run;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 pub use clients::{FindClient, resolve_clients};
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{insert_unresolved_key, rebuild_key_index};
-pub use key_slots::{add_key_tables, restrict_to_key_tables};
+pub use key_slots::{add_key_tables, add_unindexed_key_tables, restrict_to_key_tables};
 pub use retention_table::{RetentionTable, TableFull, copy_new_entries};
 pub use run::{
     abort_request, call_service, describe_changes, find_loss_failure, plan_request,
@@ -116,16 +117,14 @@ pub trait Service: Send + Sync + 'static {
         self.canonicalize_payload(payload)
     }
 
-    /// Returns other payloads that mean the same request of `client` as `payload`. A key of [`Revision::R1`] retains
-    /// only the digest of its payload as it was sent, so its repeat is compared in each of these. Keep
-    /// the list short. Like a plan, it is the same in every build, and must not crash or hang.
+    /// Returns other payloads that mean the same request of `client` as `payload`. Only the replay of a
+    /// request of [`Revision::R3`] calls it, so keep what release 0.4 returned.
     fn list_notations(&self, _client: ClientId, _payload: &[u8]) -> Vec<Vec<u8>> {
         Vec::new()
     }
 
     /// Returns whether a payload that means the same request may have had another canonical form than
-    /// `payload` under [`Revision::R2`]. Its reuse of a key of that revision then has an unknown outcome,
-    /// and is no conflict. Like a plan, the answer is the same in every build.
+    /// `payload` under [`Revision::R2`]. Like [`Self::list_notations`], it is called only in a replay.
     fn has_ambiguous_earlier_form(&self, _payload: &[u8]) -> bool {
         false
     }

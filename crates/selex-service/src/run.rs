@@ -149,6 +149,11 @@ pub fn abort_request(
             {
                 fail()
             }
+            // An earlier release may have applied the operation with another text of the key.
+            (
+                Err(Failure::IdempotencyKeyConflict { .. } | Failure::IdempotencyKeyQuotaExceeded),
+                _,
+            ) if failure == Failure::EarlierCallsUnresolved => fail(),
             execution => execution,
         }
     };

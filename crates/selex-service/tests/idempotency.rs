@@ -61,6 +61,8 @@ struct Server {
     /// No table node is found to be full, as while no checkpoint becomes stable.
     is_growth_stalled: bool,
     key_quota: u64,
+    /// See [`Rules::has_unindexed_keys`].
+    has_unindexed_keys: bool,
 }
 
 impl Server {
@@ -75,7 +77,20 @@ impl Server {
             failure: None,
             is_growth_stalled: false,
             key_quota: Rules::default().key_quota_per_weight.into(),
+            has_unindexed_keys: false,
         }
+    }
+
+    /// Gives later requests what the order does between an upgrade and its administrator's command.
+    fn start_upgrade(&mut self) {
+        self.context.revision = Revision::CURRENT;
+        self.has_unindexed_keys = true;
+        self.failure = Some(Failure::EarlierCallsUnresolved);
+    }
+
+    fn finish_upgrade(&mut self) {
+        self.start_upgrade();
+        self.failure = None;
     }
 
     fn call(&mut self, key: Digest, payload: &[u8]) -> RequestResult {
@@ -84,6 +99,9 @@ impl Server {
         let mut plan = plan_request(&self.service, payload).unwrap();
         let Context { caller, revision, .. } = self.context;
         add_key_tables(&mut plan, caller.client, IdempotencyKey(key), revision).unwrap();
+        if self.has_unindexed_keys {
+            add_unindexed_key_tables(&mut plan, caller.client, IdempotencyKey(key));
+        }
         let is_full = |id: ObjectId| {
             !self.is_growth_stalled
                 && id.allows_child(self.key_quota)
@@ -112,6 +130,28 @@ impl Server {
 fn create_key(number: u32) -> Digest {
     let mut key = Digest::of_bytes(&number.to_le_bytes());
     key.0[31] = 0;
+    key
+}
+
+fn hash_key_text(text: &str) -> Digest {
+    Digest::of_value("selex idempotency key", &text)
+}
+
+/// Returns the key of `text` with the aliases that the clients of release 0.4 added.
+fn create_key_of_release_0_4(text: &str) -> Digest {
+    let inner = text.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+    let unquoted = inner.map_or(text.into(), |inner| inner.replace("\\\"", "\""));
+    let mut key = IdempotencyKey::from_text(text).0;
+    let (quoted, unnormalized) = (hash_key_text(text), hash_key_text(&unquoted));
+    let (marker, alias) = match (key != unnormalized, inner.is_some()) {
+        (true, true) => {
+            ([0xA7, 0x5C, quoted.0[0], quoted.0[1], quoted.0[2], quoted.0[31]], unnormalized)
+        }
+        (true, false) => ([1; 6], unnormalized),
+        (false, true) => ([0; 6], quoted),
+        (false, false) => return key,
+    };
+    key.0[12..31].copy_from_slice(&[&marker, &alias.0[..12], &alias.0[31..]].concat());
     key
 }
 
@@ -268,7 +308,7 @@ fn keys_of_the_previous_revision_keep_their_results() {
     server.context.revision = Revision::R2;
     for (number, (text, reply)) in (1..).zip(texts.into_iter().zip(replies)) {
         let repeated = Failure::Repeated { sequence: Sequence(number), reply };
-        assert_eq!(server.call(IdempotencyKey::from_text(text).0, b"A"), Err(repeated), "{text}");
+        assert_eq!(server.call(create_key_of_release_0_4(text), b"A"), Err(repeated), "{text}");
     }
 }
 
@@ -326,7 +366,7 @@ fn key_is_the_same_however_often_it_is_quoted() {
 }
 
 #[test]
-fn quoted_key_that_a_release_stored_does_not_apply_again() {
+fn replay_finds_a_quoted_key_that_a_release_stored() {
     let sequence = Sequence(1);
     for object in [ObjectId(1), ObjectId::shared(1)] {
         for inner_text in ["\"a\"", "a ", "\"\""] {
@@ -336,21 +376,21 @@ fn quoted_key_that_a_release_stored_does_not_apply_again() {
                 server.context.revision = revision;
                 let stored_key = Digest::of_value("selex idempotency key", &stored);
                 let reply = server.call(stored_key, b"a").unwrap();
-                server.context.revision = Revision::CURRENT;
+                server.context.revision = Revision::R3;
                 let expected = match revision {
                     Revision::R1 => Failure::IdempotencyKeyUnresolved { sequence },
                     _ => Failure::Repeated { sequence, reply },
                 };
-                let key = IdempotencyKey::parse(&text).unwrap();
-                assert_eq!(server.call(key.0, b"a"), Err(expected), "{text}, {revision:?}");
-                server.call(IdempotencyKey::from_text(&quote_text("\"b\"")).0, b"a").unwrap();
+                let key = create_key_of_release_0_4(&text);
+                assert_eq!(server.call(key, b"a"), Err(expected), "{text}, {revision:?}");
+                server.call(create_key_of_release_0_4(&quote_text("\"b\"")), b"a").unwrap();
             }
         }
     }
 }
 
 #[test]
-fn key_that_release_0_3_stored_with_its_padding_keeps_its_result() {
+fn replay_finds_a_key_that_release_0_3_stored_with_its_padding() {
     let texts = [["a", "a"], ["a ", "a "], ["b ", "\"b \""], ["Ã©", "Ã©"], [" ", " "]];
     for revision in [Revision::R1, Revision::R2] {
         for object in [ObjectId(1), ObjectId::shared(1)] {
@@ -359,10 +399,10 @@ fn key_that_release_0_3_stored_with_its_padding_keeps_its_result() {
             let replies = texts.map(|[stored, _]| {
                 server.call(Digest::of_value("selex idempotency key", &stored), b"a").unwrap()
             });
-            server.context.revision = Revision::CURRENT;
+            server.context.revision = Revision::R3;
             for (number, ([_, text], reply)) in (1..).zip(texts.into_iter().zip(replies)) {
                 let repeated = Failure::Repeated { sequence: Sequence(number), reply };
-                assert_eq!(server.call(IdempotencyKey::from_text(text).0, b"a"), Err(repeated));
+                assert_eq!(server.call(create_key_of_release_0_4(text), b"a"), Err(repeated));
             }
         }
     }
@@ -445,24 +485,24 @@ fn key_keeps_its_reply_if_its_index_is_omitted() {
 }
 
 #[test]
-fn key_of_revision_1_is_unresolved_in_a_notation_that_the_service_does_not_list() {
+fn key_of_revision_1_is_unresolved_in_another_notation() {
     for object in [ObjectId(1), ObjectId::shared(1)] {
         let mut server = Server::new(object, 1);
         server.context.revision = Revision::R1;
         server.call(create_key(1), b"Ab").unwrap();
-        server.context.revision = Revision::CURRENT;
+        server.finish_upgrade();
         let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
         assert_eq!(server.call(create_key(1), b"ab"), Err(expected));
     }
 }
 
 #[test]
-fn key_of_revision_1_gets_its_first_reply_in_another_notation() {
+fn replay_finds_a_key_of_revision_1_in_another_notation() {
     for object in [ObjectId(1), ObjectId::shared(1)] {
         let mut server = Server::new(object, 1);
         server.context.revision = Revision::R1;
         let reply = server.call(create_key(1), b"A").unwrap();
-        server.context.revision = Revision::CURRENT;
+        server.context.revision = Revision::R3;
         let expected = Failure::Repeated { sequence: Sequence(1), reply };
         assert_eq!(server.call(create_key(1), b"a"), Err(expected));
     }
@@ -522,11 +562,11 @@ fn key_without_evidence_is_unresolved_until_the_keys_of_a_lost_table_have_expire
 }
 
 #[test]
-fn repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_its_key() {
+fn replay_finds_a_key_of_revision_1_that_the_stop_for_the_upgrade_expired() {
     let mut server = Server::new(ObjectId(1), 1);
     server.context.revision = Revision::R1;
     server.call(create_key(1), b"a").unwrap();
-    server.context.revision = Revision::CURRENT;
+    server.context.revision = Revision::R3;
     server.context.running_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
     let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
     assert_eq!(server.call(create_key(1), b"a"), Err(expected));
@@ -534,54 +574,31 @@ fn repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_
     server.call(create_key(1), b"b").unwrap();
 }
 
-/// Shows the open part of journal/K14-notation-after-upgrade.md.
 #[test]
-#[should_panic(expected = "the repeat got Err(IdempotencyKeyUnresolved")]
-fn key_of_revision_1_gets_its_first_reply_in_every_notation() {
-    let mut server = Server::new(ObjectId(1), 1);
-    server.context.revision = Revision::R1;
-    server.call(create_key(1), b"Ab").unwrap();
-    server.context.revision = Revision::CURRENT;
-    let result = server.call(create_key(1), b"ab");
-    assert!(matches!(result, Err(Failure::Repeated { .. })), "the repeat got {result:?}");
-}
-
-/// Shows the open part of journal/K1-key-reused-for-another-object.md.
-#[test]
-#[should_panic(expected = "the reuse got Ok")]
-fn key_of_revision_2_conflicts_with_an_operation_on_another_object() {
+fn key_of_revision_2_has_no_effect_on_another_object() {
     let mut server = Server::new(ObjectId(1), 1);
     server.context.revision = Revision::R2;
     server.call(create_key(1), b"a").unwrap();
-    server.context.revision = Revision::CURRENT;
+    server.start_upgrade();
     server.service.access.object = ObjectId(2);
-    let result = server.call(create_key(1), b"b");
-    assert!(result.is_err(), "the reuse got {result:?}");
+    assert_eq!(server.call(create_key(1), b"b"), Err(Failure::EarlierCallsUnresolved));
+    assert_eq!(server.count_appended_bytes(), 0);
 }
 
-/// Sends the payload `A` under revision 1, and `repeated_payload` with the same key after a restore
-/// and a stop of 48 hours. Shows the open part of journal/operator-16-upgrade-without-sessions.md.
-fn check_repeat_after_upgrade_without_sessions(object: ObjectId, repeated_payload: &[u8]) {
-    let mut server = Server::new(object, 1);
-    let rules = Rules { revision: Revision::R1, ..Rules::UNVERSIONED };
-    server.context.revision = rules.revision;
-    server.call(create_key(1), b"A").unwrap();
-    let block_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
-    server.context.revision = Revision::CURRENT;
-    server.context.running_time = rules.compute_upgraded_running_time([].iter(), block_time);
-    drop(server.call(create_key(1), repeated_payload));
-    assert_eq!(server.count_appended_bytes(), 1, "the repeat was applied");
-}
-
+/// After a restore and a stop of 48 hours, the key's entry has expired.
 #[test]
-#[should_panic(expected = "the repeat was applied")]
-fn shared_write_applies_once_across_an_upgrade_without_sessions() {
-    check_repeat_after_upgrade_without_sessions(ObjectId::shared(1), b"A");
-}
-
-#[test]
-fn write_in_two_notations_applies_once_across_an_upgrade_without_sessions() {
-    check_repeat_after_upgrade_without_sessions(ObjectId(1), b"a");
+fn write_applies_once_across_an_upgrade_without_sessions() {
+    for object in [ObjectId(1), ObjectId::shared(1)] {
+        let mut server = Server::new(object, 1);
+        let rules = Rules { revision: Revision::R1, ..Rules::UNVERSIONED };
+        server.context.revision = rules.revision;
+        server.call(create_key(1), b"A").unwrap();
+        let block_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
+        server.start_upgrade();
+        server.context.running_time = rules.compute_upgraded_running_time([].iter(), block_time);
+        assert_eq!(server.call(create_key(1), b"A"), Err(Failure::EarlierCallsUnresolved));
+        assert_eq!(server.count_appended_bytes(), 1);
+    }
 }
 
 #[test]
@@ -678,34 +695,90 @@ fn reply_in_the_index_confirms_no_write_of_an_omitted_object() {
 }
 
 #[test]
-#[should_panic(expected = "the write applied twice")]
-fn key_that_release_0_3_stored_with_padding_is_found_without_it() {
-    assert_eq!(count_effects(Revision::R2, "a ", "a"), 1, "the write applied twice");
+fn key_of_each_revision_keeps_its_reply_during_and_after_the_upgrade() {
+    let (write, read) = (AccessMode::Write, AccessMode::Read);
+    for (object, mode) in [(ObjectId(1), write), (ObjectId(1), read), (ObjectId::shared(1), write)]
+    {
+        for revision in [Revision::R1, Revision::R2, Revision::R3] {
+            let mut server = Server::new(object, 1);
+            (server.context.revision, server.service.access.mode) = (revision, mode);
+            let reply = server.call(create_key(1), b"A").unwrap();
+            let expected = Err(Failure::Repeated { sequence: Sequence(1), reply });
+            for change_phase in [Server::start_upgrade, Server::finish_upgrade] {
+                change_phase(&mut server);
+                assert_eq!(server.call(create_key(1), b"A"), expected, "{object}, {revision:?}");
+            }
+        }
+    }
 }
 
-/// Returns how often a write applies if a release stored its key as `stored`, and it is repeated as `repeated`.
-fn count_effects(revision: Revision, stored: &str, repeated: &str) -> usize {
+#[test]
+fn key_that_a_release_stored_under_another_text_has_no_effect_and_stays_unused() {
+    for revision in [Revision::R1, Revision::R2] {
+        for (stored, repeated) in [("a ", "a"), ("a ", "a "), ("\"a\"", "a"), ("\"a\"", "\"a\"")] {
+            let mut server = Server::new(ObjectId(1), 1);
+            server.context.revision = revision;
+            server.call(hash_key_text(stored), b"a").unwrap();
+            server.start_upgrade();
+            let key = IdempotencyKey::from_text(repeated).0;
+            assert_eq!(server.call(key, b"a"), Err(Failure::EarlierCallsUnresolved));
+            assert_eq!(server.count_appended_bytes(), 1);
+            server.finish_upgrade();
+            server.call(key, b"b").unwrap();
+        }
+    }
+}
+
+#[test]
+fn repeat_of_a_padded_key_is_no_conflict_with_the_trimmed_key_of_release_0_4() {
     let mut server = Server::new(ObjectId(1), 1);
-    server.context.revision = revision;
-    server.call(Digest::of_value("selex idempotency key", &stored), b"a").unwrap();
-    server.context.revision = Revision::CURRENT;
-    drop(server.call(IdempotencyKey::from_text(repeated).0, b"a"));
-    server.count_appended_bytes()
+    for (revision, text, payload) in [(Revision::R2, "k ", b"a"), (Revision::R3, "k", b"b")] {
+        server.context.revision = revision;
+        server.call(hash_key_text(text), payload).unwrap();
+    }
+    server.start_upgrade();
+    let result = server.call(IdempotencyKey::from_text("k ").0, b"a");
+    assert_eq!(result, Err(Failure::EarlierCallsUnresolved));
 }
 
 #[test]
-fn key_that_release_0_3_stored_with_quotes_is_found_with_them() {
-    assert_eq!(count_effects(Revision::R2, "\"a\"", "\"a\""), 1, "the write applied twice");
-}
-
-#[test]
-#[should_panic(expected = "the write applied twice")]
-fn key_that_a_release_stored_with_quotes_is_found_without_them() {
-    assert_eq!(count_effects(Revision::R1, "\"a\"", "a"), 1, "the write applied twice");
-}
-
-#[test]
-#[should_panic(expected = "the key has 0 characters")]
 fn key_of_two_quotes_that_release_0_2_accepted_can_be_repeated() {
-    assert!(IdempotencyKey::parse("\"\"").is_ok(), "the key has 0 characters");
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R1;
+    let reply = server.call(hash_key_text("\"\""), b"a").unwrap();
+    server.start_upgrade();
+    let result = server.call(IdempotencyKey::parse("\"\"").unwrap().0, b"a");
+    assert_eq!(result, Err(Failure::Repeated { sequence: Sequence(1), reply }));
+}
+
+#[test]
+fn key_adds_only_its_index_and_the_table_of_a_written_object_to_a_plan() {
+    let (write, read) = (AccessMode::Write, AccessMode::Read);
+    for (object, mode, expected_count) in
+        [(ObjectId(1), write, 3), (ObjectId(1), read, 2), (ObjectId::shared(1), write, 2)]
+    {
+        let accesses = vec![Access { object, mode }];
+        let mut plan = Plan { accesses, cost_us: 1, max_reply_bytes: 1 };
+        let key = IdempotencyKey::from_text("\"a \"");
+        add_key_tables(&mut plan, ClientId(1), key, Revision::CURRENT).unwrap();
+        assert_eq!(plan.accesses.len(), expected_count, "{plan:?}");
+    }
+}
+
+#[test]
+fn reserved_key_takes_the_result_of_its_operation_only() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.failure = Some(Failure::IdempotencyKeyReserved);
+    for _ in 0..2 {
+        assert_eq!(server.call(create_key(1), b"a"), Err(Failure::IdempotencyKeyReserved));
+    }
+    let conflict = Failure::IdempotencyKeyConflict { sequence: Sequence(2) };
+    assert_eq!(server.call(create_key(1), b"b"), Err(conflict));
+    server.failure = None;
+    let reply = server.call(create_key(1), b"a").unwrap();
+    for failure in [None, Some(Failure::IdempotencyKeyReserved)] {
+        server.failure = failure;
+        let expected = Failure::Repeated { sequence: Sequence(4), reply: reply.clone() };
+        assert_eq!(server.call(create_key(1), b"a"), Err(expected));
+    }
 }

@@ -28,20 +28,6 @@ impl Api for Margin {
         normalize_json_numbers(json).map_err(|error| error.to_string())
     }
 
-    fn encode_original_operation(operation: &Operation) -> Option<Bytes> {
-        operation.encode_legacy()
-    }
-
-    fn has_several_original_forms(operation: &Operation) -> bool {
-        // A list has several orders, and an owner may be implicit.
-        matches!(
-            operation,
-            Operation::UpdatePrices { .. }
-                | Operation::GetGroupMargin { .. }
-                | Operation::OpenPortfolio { .. }
-        )
-    }
-
     fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
         Operation::decode(payload).map_err(|error| error.to_string())
     }

@@ -15,12 +15,6 @@ const BASE_VERSION: u8 = 2;
 const EXTENDED_VERSION: u8 = 3;
 
 impl Operation {
-    /// Returns the payload that release 0.1 sent for this operation, if it had one. Its gateway
-    /// stored that payload's digest with each idempotency key.
-    pub fn encode_legacy(&self) -> Option<Bytes> {
-        legacy::encode_legacy_payload(self)
-    }
-
     /// Returns the payload of a request.
     pub fn encode(&self) -> Bytes {
         self.encode_with_nonce(0)

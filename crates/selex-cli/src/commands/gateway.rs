@@ -9,7 +9,6 @@ use clap::value_parser;
 use selex_client::{Client, ClientOptions};
 use selex_config::provide_token;
 use selex_gateway::{Gateway, GatewayOptions, Token};
-use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 
 use crate::Application;
 use crate::connection::ClusterArgument;
@@ -33,13 +32,6 @@ pub struct Arguments {
     /// With a faulty leader, that can be up to 2 s later in real time, or a view timeout if that is longer
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), value_name = "SECONDS")]
     timeout: u32,
-    /// Honor the idempotency keys that release 0.1 stored here [default: gateway-CLIENT_ID in the
-    /// cluster directory]
-    #[arg(long, value_name = "DIR")]
-    state_directory: Option<PathBuf>,
-    /// Honor those keys for this many seconds after their first use
-    #[arg(long, default_value_t = IDEMPOTENCY_KEY_RETENTION.as_secs(), value_name = "SECONDS")]
-    stored_key_retention: u64,
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
@@ -48,7 +40,6 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         let client = Client::open(directory.path(), ClientOptions::default())?;
         let identity = client.load_identity(&arguments.key_file)?;
         let client_id = identity.client_id();
-        let default_state_directory = directory.path().join(format!("gateway-{client_id}"));
         let token_path =
             arguments.token_file.unwrap_or_else(|| arguments.key_file.with_extension("token"));
         let token = provide_token(&token_path).context(
@@ -59,8 +50,6 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
             token: Token::from_text(&token),
             timeout: Duration::from_secs(arguments.timeout.into()),
             directory,
-            stored_key_directory: arguments.state_directory.unwrap_or(default_state_directory),
-            stored_key_retention: Duration::from_secs(arguments.stored_key_retention),
         };
         let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
-    CallProgress, ClientMessage, ClusterId, Command, Digest, Request, RequestId, RequestNumber,
-    RequestOptions, RequestTerms, Timestamp, decode, encode,
+    CallProgress, ClientMessage, ClusterId, Command, Digest, IdempotencyKey, Request, RequestId,
+    RequestNumber, RequestOptions, RequestTerms, Timestamp, decode, encode,
 };
 
 use super::sends::Sends;
@@ -357,6 +357,15 @@ impl PreparedRequest {
         self.create_successor(Identity::clone, now);
     }
 
+    /// Numbers the command again, since the request has only reserved its idempotency key.
+    pub(crate) fn renumber_with_reserved_key(&self, now: Instant) {
+        let mark_key = |options: RequestOptions| {
+            let idempotency_key = options.idempotency_key.map(IdempotencyKey::mark_reserved);
+            RequestOptions { idempotency_key, ..options }
+        };
+        self.create_successor_with(Identity::clone, mark_key, now);
+    }
+
     /// Numbers the command again and returns true, unless an attempt was signed with a later deadline
     /// than the one that is proven to have expired.
     pub(crate) fn try_renumber_after(&self, deadline: Option<Timestamp>, now: Instant) -> bool {
@@ -379,10 +388,22 @@ impl PreparedRequest {
     }
 
     fn create_successor(&self, get_identity: impl FnOnce(&Identity) -> Identity, now: Instant) {
+        self.create_successor_with(get_identity, std::convert::identity, now);
+    }
+
+    fn create_successor_with(
+        &self,
+        get_identity: impl FnOnce(&Identity) -> Identity,
+        change_options: impl FnOnce(RequestOptions) -> RequestOptions,
+        now: Instant,
+    ) {
         if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
             self.0.successor.get_or_init(|| {
-                let successor =
-                    get_identity(identity).prepare_command(command.clone(), *options, now);
+                let successor = get_identity(identity).prepare_command(
+                    command.clone(),
+                    change_options(*options),
+                    now,
+                );
                 if let Some(&expiry) = self.0.key_expiry.get() {
                     successor.0.key_expiry.get_or_init(|| expiry);
                 }

@@ -101,8 +101,8 @@ impl Cluster {
         for (recipients, frame) in Vec::from_iter(self.clients.tracker.drain_frames()) {
             self.send_client_frame(recipients, &frame);
         }
-        while let Ok((handle, result)) = self.clients.results.try_recv() {
-            self.finish_call(handle, result, answer);
+        while let Ok((call, result)) = self.clients.results.try_recv() {
+            self.finish_call(call, result, answer);
         }
         let delay = self.clients.tracker.get_next_timeout() - self.get_instant();
         let delay = (delay + Duration::from_micros(1)).min(RECONNECT_INTERVAL);

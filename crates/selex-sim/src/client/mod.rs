@@ -39,6 +39,8 @@ pub struct Submission {
     pub result: Option<(CallResult, Timestamp)>,
     pub refusals: Vec<(ReplicaId, Refusal)>,
     pub replies: Vec<(Answer, ReplicaSet)>,
+    /// The submission of the same command that followed the reservation of its key.
+    pub successor: Option<RequestHandle>,
     digest: Digest,
     is_abandoned: Arc<AtomicBool>,
     /// The call has no timeout, and the client can renew the request's deadline.
@@ -80,7 +82,8 @@ impl Submission {
 struct Call {
     handle: RequestHandle,
     is_abandoned: Arc<AtomicBool>,
-    results: mpsc::Sender<(RequestHandle, CallResult)>,
+    request: PreparedRequest,
+    results: mpsc::Sender<(Call, CallResult)>,
 }
 
 impl ResultSender for Call {
@@ -90,7 +93,7 @@ impl ResultSender for Call {
 
     fn send_result(self, result: CallResult) {
         if !self.is_closed() {
-            self.results.send((self.handle, result)).expect("the receiver outlives the tracker");
+            self.results.clone().send((self, result)).expect("the receiver outlives the tracker");
         }
     }
 }
@@ -106,8 +109,8 @@ pub(crate) struct Clients {
     submissions: Vec<Submission>,
     handles: BTreeMap<Digest, RequestHandle>,
     pub pending: BTreeSet<RequestHandle>,
-    result_sender: mpsc::Sender<(RequestHandle, CallResult)>,
-    results: mpsc::Receiver<(RequestHandle, CallResult)>,
+    result_sender: mpsc::Sender<(Call, CallResult)>,
+    results: mpsc::Receiver<(Call, CallResult)>,
     payload_count: u64,
     /// The first call with each key of the random workload. A key's text is its index.
     pub keyed_calls: Vec<(ClientId, Operation)>,
@@ -312,6 +315,7 @@ impl Cluster {
                 result: None,
                 refusals: Vec::new(),
                 replies: Vec::new(),
+                successor: None,
                 digest,
                 is_abandoned: Arc::default(),
                 is_unlimited,
@@ -327,7 +331,10 @@ impl Cluster {
             submission.is_abandoned = Arc::default();
             let (is_abandoned, results) =
                 (submission.is_abandoned.clone(), clients.result_sender.clone());
-            let waiter = create_waiter(Call { handle, is_abandoned, results }, now);
+            let waiter = create_waiter(
+                Call { handle, is_abandoned, request: prepared.clone(), results },
+                now,
+            );
             clients.tracker.submit_request(prepared.clone(), waiter, now);
             self.flush_client(None);
         }
@@ -335,7 +342,8 @@ impl Cluster {
     }
 
     /// Checks the result of a call. `answer` is the message that ended it, if any.
-    fn finish_call(&mut self, handle: RequestHandle, result: CallResult, answer: Option<&Answer>) {
+    fn finish_call(&mut self, call: Call, result: CallResult, answer: Option<&Answer>) {
+        let Call { handle, request, .. } = call;
         let (now, weak_quorum) = (self.now(), self.placement.quorums().weak());
         let clients = &mut self.clients;
         let submission = &mut clients.submissions[handle.0];
@@ -345,7 +353,10 @@ impl Cluster {
                 answer,
                 Some(
                     Answer::SessionClosed
-                        | Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. }
+                        | Answer::Ordered {
+                            result: Err(Failure::TableNodeFull(_) | Failure::IdempotencyKeyReserved),
+                            ..
+                        }
                 )
             )
         {
@@ -373,6 +384,13 @@ impl Cluster {
         }
         submission.result = Some((result, now));
         clients.pending.remove(&handle);
+        if let Some(Answer::Ordered { result: Err(Failure::IdempotencyKeyReserved), .. }) =
+            submission.get_answer()
+            && submission.is_unlimited
+        {
+            let successor = self.send_request(request.get_current(), Duration::MAX);
+            self.clients.submissions[handle.0].successor = Some(successor);
+        }
     }
 
     fn get_instant(&self) -> Instant {

@@ -67,14 +67,19 @@ impl Oracle {
             let operation =
                 DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
             let identity = (client, key.0.0[..12].to_vec());
+            // A reservation excludes only other operations.
+            let first_use = first_uses.get(&identity).filter(|first_use| {
+                first_use.result != Err(Failure::IdempotencyKeyReserved)
+                    || first_use.operation != operation
+            });
             if *result == Err(Failure::InputLost) {
-                if self.model.marked_requests.contains(&sequence) {
+                if first_use.is_none() && self.model.marked_requests.contains(&sequence) {
                     let result = Err(Failure::IdempotencyKeyUnresolved { sequence });
-                    first_uses.entry(identity).or_insert(FirstUse { sequence, operation, result });
+                    first_uses.insert(identity, FirstUse { sequence, operation, result });
                 }
                 continue;
             }
-            if let Some(first_use) = first_uses.get(&identity) {
+            if let Some(first_use) = first_use {
                 // It contradicts no outcome. The model checks that an input is lost.
                 if *result == Err(Failure::OutcomeLost)
                     && self.uncertain_requests.contains(&sequence)

@@ -494,6 +494,10 @@ impl Oracle {
                     .is_ok_and(|operation| operation.is_forbidden)
                     && absent.any(|access| access.mode == AccessMode::Create)
             }
+            Err(Failure::IdempotencyKeyReserved) => {
+                request.body.get_idempotency_key().is_some_and(|key| !key.is_marked_reserved())
+                    && absent.any(|access| access.mode == AccessMode::Create)
+            }
             Err(Failure::ObjectQuotaExceeded { .. } | Failure::ObjectIdConflict(_)) => {
                 absent.any(|access| access.mode == AccessMode::Create)
             }

@@ -36,6 +36,7 @@ fn create_weight_update(weight: u16) -> AdminCommand {
 
 fn call_with_key(cluster: &mut Cluster, operation: Operation, key: &str) -> RequestResult {
     let handle = cluster.submit_with_key(CLIENT, operation, key);
+    let handle = cluster.wait_for_answer(handle).successor.unwrap_or(handle);
     cluster.wait_for_answer(handle).get_result().clone()
 }
 
@@ -305,17 +306,34 @@ fn voters_accept_a_full_node_that_their_stable_checkpoint_lacks() {
     assert!(cluster.get_final_blocks().iter().any(|block| block.payload == payload));
 }
 
-/// Shows journal/keys-2-quota-of-a-refused-creation.md.
+fn create_objects(ids: std::ops::Range<u64>) -> Operation {
+    Operation::new(AccessMode::Create, ids.map(ObjectId))
+}
+
 #[test]
-#[should_panic(expected = "the rejected creation has used quota")]
 fn creation_that_its_key_rejects_uses_no_quota() {
-    let mut cluster = start_cluster(1);
-    let create =
-        |objects: std::ops::Range<u64>| Operation::new(AccessMode::Create, objects.map(ObjectId));
-    for operation in [Operation { is_forbidden: true, ..create(100..104) }, create(100..104)] {
-        let keyed = cluster.submit_with_key(CLIENT, operation, "a");
-        assert!(cluster.wait_for_answer(keyed).get_result().is_err());
+    let forbidden = Operation { is_forbidden: true, ..create_objects(100..103) };
+    for first_use in [forbidden, create_objects(300..301), Operation::write(OBJECT)] {
+        let mut cluster = start_cluster(1);
+        drop(call_with_key(&mut cluster, first_use, "a"));
+        assert!(call_with_key(&mut cluster, create_objects(100..103), "a").is_err());
+        let result = cluster.call_operation(CLIENT, create_objects(200..203));
+        assert!(result.is_ok(), "the rejected creation has used quota: {result:?}");
+        let result = cluster.call_operation(CLIENT, Operation::read(ObjectId(100)));
+        assert_eq!(result, Err(Failure::UnknownObject(ObjectId(100))));
     }
-    let result = cluster.call_operation(CLIENT, create(200..204));
-    assert!(result.is_ok(), "the rejected creation has used quota: {result:?}");
+}
+
+#[test]
+fn concurrent_creations_with_one_key_use_the_quota_of_one() {
+    let mut cluster = start_cluster(1);
+    for id in 100..104 {
+        cluster.submit_with_key(CLIENT, create_objects(id..id + 1), "a");
+    }
+    cluster.wait_for_all_answers();
+    let results = cluster.get_submissions().iter().map(|submission| submission.get_result());
+    assert_eq!(results.filter(|result| result.is_ok()).count(), 1);
+    cut_power(&mut cluster);
+    let result = cluster.call_operation(CLIENT, create_objects(200..203));
+    assert!(result.is_ok(), "the rejected creations have used quota: {result:?}");
 }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use rustix::process::Signal;
 use selex_client::{Client, ClientOptions};
 use selex_margin::Operation;
-use selex_types::{Digest, IdempotencyKey, ReplicaId, RequestOptions};
+use selex_types::ReplicaId;
 use serde_json::{Value, json};
 
 use crate::common::gateway::Gateway;
@@ -274,22 +274,6 @@ fn later_input_does_not_restart_the_timeout_of_a_request_to_a_paused_gateway() {
     gateway.send_signal(Signal::CONT);
     assert_eq!(read_status(waiting), 503);
     assert_eq!([get_collateral(&gateway), get_collateral(&gateway)], [collateral; 2]);
-}
-
-#[tokio::test]
-async fn padded_header_finds_the_key_that_release_0_3_computed_from_its_text() {
-    let workspace = Workspace::with_cluster("--replicas 4");
-    let _cluster = workspace.start_cluster();
-    let client = Client::open(&workspace.get_path("cluster"), ClientOptions::default()).unwrap();
-    let key_path = workspace.get_path("cluster/clients/clearing-house-0.key");
-    let key = IdempotencyKey(Digest::of_value("selex idempotency key", &"DEP-17   "));
-    let options = RequestOptions { idempotency_key: Some(key), ..Default::default() };
-    let payload = Operation::AdjustCollateral { portfolio: 0.into(), amount: 1.into() }.encode();
-    client.call_with(&client.load_identity(&key_path).unwrap(), payload, options).await.unwrap();
-    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
-    let collateral = get_collateral(&gateway);
-    assert_eq!(read_status(write_deposit(&gateway, "Idempotency-Key: DEP-17   \r\n", "")), 200);
-    assert_eq!(get_collateral(&gateway), collateral);
 }
 
 #[test]

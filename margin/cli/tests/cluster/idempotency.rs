@@ -169,6 +169,23 @@ fn key_is_the_same_with_and_without_quotes() {
 }
 
 #[test]
+fn opening_that_its_key_rejects_uses_no_quota() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let count_objects = || {
+        let output = workspace.run_command("client list --json");
+        let clients = output.lines().map(|line| line.parse::<Value>().unwrap());
+        clients.map(|client| client["object_count"].as_u64().unwrap()).sum::<u64>()
+    };
+    let (object_count, opening) =
+        (count_objects(), "--as firm-100 --idempotency-key k open_portfolio");
+    let reply = workspace.call_operation(&format!("{opening} FIRST"));
+    assert_eq!(workspace.call_operation(&format!("{opening} FIRST")), reply);
+    assert_eq!(get_exit_status(&workspace, &format!("--timeout 60 {opening} SECOND")), 3);
+    assert_eq!(count_objects(), object_count + 1);
+}
+
+#[test]
 fn repeat_may_write_its_amount_in_another_notation() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
@@ -240,6 +257,7 @@ fn exit_status_tells_the_outcome() {
         ("get_group_margin 1", 3),
         ("get_margin 1 --key-file unregistered.key", 4),
         ("get_margin 1 --idempotency-key=", 2),
+        ("adjust_collateral 50 --amount 1 --idempotency-key \"\"", 3),
     ] {
         assert_eq!(
             get_exit_status(&workspace, &format!("{arguments} --timeout 60")),

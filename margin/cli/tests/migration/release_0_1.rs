@@ -9,7 +9,6 @@ use selex_types::{
 use serde_json::Value;
 
 use crate::common::Workspace;
-use crate::common::gateway::Gateway;
 use crate::{
     IMPORT, RESTORE, assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture,
     unpack_without_cluster,
@@ -95,68 +94,6 @@ fn first_start_changes_the_formats_that_the_old_release_checks() {
     for (actual, old) in read_formats().into_iter().zip(old_formats) {
         assert_ne!(actual, old);
     }
-}
-
-#[test]
-fn key_that_the_old_gateway_stored_has_no_second_effect() {
-    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
-    workspace.run_command("migrate");
-    let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
-    let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
-    let post_deposit = |amount: i64| {
-        let deposit =
-            serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": amount});
-        gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")])
-    };
-    // Without the cluster's time, the key may have expired.
-    let read = serde_json::json!({"operation": "get_margin", "portfolio": 3});
-    let headers = [("Idempotency-Key", "deposit-17"), ("Request-Timeout", "0.2")];
-    assert_eq!(gateway.post_operation(&read, &headers).0, 504);
-    let _cluster = workspace.start_cluster();
-    let expected = read_old_reply(&workspace, "keyed_deposit");
-    // The old gateway may have been killed before it stored the response.
-    let (status, reply) = post_deposit(1000);
-    assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
-    assert_eq!(post_deposit(1001).0, 409);
-    let mut deposit =
-        serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": 1000});
-    let (status, reply) =
-        gateway.post_operation(&deposit, &[("Idempotency-Key", "\"deposit-17\"")]);
-    assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
-    deposit["amount"] = "1000.0".into();
-    assert_eq!(gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")]).0, 504);
-    assert_eq!(
-        workspace.call_operation("get_margin 3")["margin"]["collateral"],
-        expected["margin"]["collateral"]
-    );
-}
-
-#[test]
-fn key_that_the_old_gateway_stored_has_no_second_effect_after_two_restores() {
-    let (workspace, lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
-    workspace.run_command("migrate");
-    let mut processes = (workspace.start_cluster(), Some(lock));
-    let get_collateral =
-        || workspace.call_operation("get_margin 3")["margin"]["collateral"].clone();
-    let expected = get_collateral();
-    for index in 0..2 {
-        workspace.run_command(&format!("backup --output backup-{index}"));
-        drop(processes);
-        let [new, old] =
-            ["cluster".into(), format!("old-{index}")].map(|name| workspace.get_path(name));
-        std::fs::rename(&new, &old).unwrap();
-        workspace.run_command(&format!("{RESTORE} --backup backup-{index} --skip-origin-check"));
-        std::fs::rename(old.join("clients"), new.join("clients")).unwrap();
-        processes = (workspace.start_cluster(), None);
-    }
-    let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
-    let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
-    let deposit =
-        serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": 1000});
-    let (status, body) = gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")]);
-    // Without a stored response, only the old cluster's session had the outcome.
-    assert!(status == 200 || status == 504 && body.to_string().contains("restored"), "{body}");
-    assert_eq!(get_collateral(), expected);
 }
 
 #[test]

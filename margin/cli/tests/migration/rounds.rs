@@ -78,6 +78,7 @@ fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
     let other_payload = format!("adjust_collateral A{round} --amount 501.00");
     assert!(!call_with_key("deposit", &other_payload).status.success());
     let terms = "--trade-id T-5 --instrument ES --quantity 1 --price 9000";
+    workspace.run_command("finish-upgrade");
     let output = call_with_key("new", &format!("clear_trade B{round} C{round} {terms}"));
     assert!(String::from_utf8_lossy(&output.stdout).contains("cancelled_trade"), "{output:?}");
 }

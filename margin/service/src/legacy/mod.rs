@@ -13,9 +13,7 @@ use selex_service::{Access, AccessMode, ClientId, Context, ObjectId, ObjectView,
 use self::execution::Execution;
 use self::objects::Market;
 use self::operation::{Operation, Reply, ReplyBody};
-pub(crate) use self::operation::{
-    convert_operation, convert_reply, encode_legacy_payload, is_legacy_payload,
-};
+pub(crate) use self::operation::{convert_operation, convert_reply, is_legacy_payload};
 use crate::cost::Filler;
 use crate::{MARKET_OBJECT, MarginError, ROLE_PRICES, Settings};
 

@@ -59,16 +59,6 @@ pub(super) enum Status {
     DuplicateTrade,
 }
 
-/// Returns what release 0.1 encoded for the same JSON, or `None` if it had no such operation.
-pub(crate) fn encode_legacy_payload(operation: &crate::Operation) -> Option<bytes::Bytes> {
-    let mut json = serde_json::to_value(operation).ok()?;
-    for update in json["prices"].as_array_mut().into_iter().flatten() {
-        *update = serde_json::json!([update["instrument"], update["price"]]);
-    }
-    let operation: Operation = serde_json::from_value(json).ok()?;
-    Some(selex_types::encode(&(PAYLOAD_VERSION, operation, 0_u64)))
-}
-
 pub(crate) fn is_legacy_payload(payload: &[u8]) -> bool {
     payload.first() == Some(&PAYLOAD_VERSION)
 }
@@ -265,7 +255,9 @@ fn legacy_payload_decodes_to_the_same_operation() {
         r#"{"operation": "get_positions", "portfolio": 1}"#,
     ] {
         let operation: crate::Operation = serde_json::from_str(json).unwrap();
-        let payload = encode_legacy_payload(&operation).unwrap();
+        let legacy_json = json.replace(r#"{"instrument": 1, "price": 2}"#, "[1, 2]");
+        let legacy_operation: Operation = serde_json::from_str(&legacy_json).unwrap();
+        let payload = selex_types::encode(&(PAYLOAD_VERSION, legacy_operation, 0_u64));
         assert_eq!(convert_operation(&payload).unwrap(), operation);
     }
 }

@@ -67,22 +67,12 @@ fn keyed_repeat_may_name_its_portfolio_by_its_object() {
         (Revision::CURRENT, &number, "5.0", None),
         (Revision::R2, &name, "5.0", None),
         (Revision::R2, &number, "5.0", Some(Failure::IdempotencyKeyUnresolved { sequence })),
-        (Revision::R2, &name, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
+        (Revision::R2, &name, "6.0", Some(Failure::IdempotencyKeyUnresolved { sequence })),
         (Revision::CURRENT, &number, "6.0", Some(Failure::IdempotencyKeyConflict { sequence })),
     ] {
         let (reply, result) = repeat_deposit(first_revision, repeated_name, amount);
         assert_eq!(result, Err(failure.unwrap_or(Failure::Repeated { sequence, reply })));
     }
-}
-
-/// Shows the open part of journal/firms-5-repeat-by-number-after-upgrade.md.
-#[test]
-#[should_panic(expected = "the repeat gets Err(IdempotencyKeyUnresolved")]
-fn repeat_of_release_0_3_by_number_gets_its_first_reply() {
-    let number = Name::from(get_portfolio_object(&parse("GSI-HOUSE-01")).0);
-    let (reply, result) = repeat_deposit(Revision::R2, &number, "5.00");
-    let expected = Err(Failure::Repeated { sequence: Sequence(1), reply });
-    assert!(result == expected, "the repeat gets {result:?}");
 }
 
 /// Returns the reply to a keyed deposit of 5.00 to `GSI-HOUSE-01`, and the result of its repeat.

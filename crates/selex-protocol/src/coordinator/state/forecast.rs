@@ -1,7 +1,7 @@
 //! Predicts what applying proposed blocks will give, without changing the state.
 //!
 //! It ignores what is rare: reports, the effects of administrative commands, quotas, the key table
-//! of a rejected request, and a request that appears twice. A wrong prediction wastes an execution,
+//! of a rejected request, the reservation of a key, and a request that appears twice. A wrong prediction wastes an execution,
 //! and has no other effect.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use selex_types::{
 
 use super::selector::Selector;
 use super::session::{Disposition, classify_request};
-use super::tables::resolve_request;
+use super::tables::{add_unindexed_tables, resolve_request};
 use super::{Assignment, Inputs, ReplicatedState};
 use crate::HashMap;
 use crate::coordinator::PlannedRequest;
@@ -114,6 +114,7 @@ impl Forecast {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let exists = |object| find_version(object).is_some();
         let key_quota = rules.get_key_quota(record);
+        add_unindexed_tables(request, rules);
         if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, exists) {
             *request = resolved;
         }

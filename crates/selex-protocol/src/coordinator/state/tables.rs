@@ -8,9 +8,13 @@
 use std::sync::Arc;
 
 use selex_service::{
-    Service, find_last_node, resolve_clients, resolve_tables, restrict_to_key_tables,
+    Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
+    restrict_to_key_tables,
 };
-use selex_types::{Caller, Command, Failure, ObjectId, Revision, Rules, Snapshot};
+use selex_types::{
+    Access, AccessMode, Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules,
+    Snapshot,
+};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -33,6 +37,25 @@ pub(super) fn resolve_request(
         |node| full_nodes.binary_search(&node).is_ok() && node.allows_child(key_quota),
     );
     Some(Arc::new(request))
+}
+
+/// Returns the idempotency key of `request`, unless it is ignored or has the rules of an earlier revision.
+fn find_current_key(request: &PlannedRequest) -> Option<IdempotencyKey> {
+    let body = &request.request.body;
+    body.get_idempotency_key().filter(|_| {
+        body.get_revision() >= Revision::R4
+            && request.plan.iter_writes().any(ObjectId::is_key_index_node)
+    })
+}
+
+/// Lets `request` read the tables in which releases 0.2 and 0.3 stored its key, until those keys expire.
+pub(super) fn add_unindexed_tables(request: &mut Arc<PlannedRequest>, rules: &Rules) {
+    if rules.has_unindexed_keys()
+        && let Some(key) = find_current_key(request)
+    {
+        let client = request.request.body.id.client;
+        add_unindexed_key_tables(&mut Arc::make_mut(request).plan, client, key);
+    }
 }
 
 fn is_nearly_full(snapshot: &Snapshot, node: ObjectId) -> bool {
@@ -90,12 +113,19 @@ impl ReplicatedState {
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
-        let charge = match request.plan.iter_writes().any(ObjectId::is_key_index_node) {
-            true => self.registry.charge_keyed_request(caller.client, &self.control.rules),
-            false => Ok(()),
+        let rules = &self.control.rules;
+        add_unindexed_tables(request, rules);
+        let charge = match find_current_key(request) {
+            Some(_) if rules.has_unresolved_earlier_calls() => Err(Failure::EarlierCallsUnresolved),
+            _ if !request.plan.iter_writes().any(ObjectId::is_key_index_node) => Ok(()),
+            key => {
+                key.map_or(Ok(()), IdempotencyKey::validate).map_err(Failure::Service)?;
+                self.registry.charge_keyed_request(caller.client, rules)
+            }
         };
         // A rejection needs the resolved payload too, to recognize the repeat of a key.
         let result = charge.and(self.resolve_clients(service, caller, request));
+        let result = result.and_then(|()| self.check_key_reservation(request));
         result.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
             |failure| {
                 let body = &request.request.body;
@@ -114,6 +144,22 @@ impl ReplicatedState {
                 self.assign_resolved_request(service, caller, request)
             },
         )
+    }
+
+    /// Refuses a creation until its client has learned that its key is reserved for it. The order could
+    /// not undo the creation if the executors found that the key has another outcome.
+    fn check_key_reservation(&self, request: &PlannedRequest) -> Result<(), Failure> {
+        let is_creation = |&Access { object, mode }: &Access| {
+            mode == AccessMode::Create
+                && !object.exists_implicitly()
+                && !self.contains_object(object)
+        };
+        if request.plan.accesses.iter().any(is_creation)
+            && find_current_key(request).is_some_and(|key| !key.is_marked_reserved())
+        {
+            return Err(Failure::IdempotencyKeyReserved);
+        }
+        Ok(())
     }
 
     /// Sets [`PlannedRequest::resolved_payload`].
@@ -161,11 +207,15 @@ impl ReplicatedState {
 mod tests {
     use std::time::Duration;
 
-    use selex_service::add_key_tables;
+    use selex_service::{Context, ObjectView, add_key_tables};
     use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
-    use selex_types::{ClientId, IdempotencyKey, RequestNumber, Timestamp};
+    use selex_types::{
+        AdminCommand, ClientId, ClientRecord, ClientTemplate, Height, Plan, PublicKey,
+        RequestNumber, RequestOptions, RequestTerms, Sequence, Timestamp,
+    };
 
     use super::*;
+    use crate::coordinator::state::apply_admin_command;
     use crate::coordinator::testing::{create_context, create_planned_request};
 
     #[test]
@@ -185,6 +235,79 @@ mod tests {
             let resolved =
                 resolve_request(&request, 0, rules, &[], |object| object == table).unwrap();
             assert_eq!(resolved.plan.accesses.iter().any(|access| access.object == table), is_read);
+        }
+    }
+
+    /// Orders a keyed write of a shared object, and returns its rejection and its number of accesses.
+    fn order_keyed_write(state: &mut ReplicatedState) -> (Option<Failure>, usize) {
+        let (client, key) = (ClientId(1), IdempotencyKey::from_text("a"));
+        let old_table = ObjectId::shared_key_table(client, key.get_shard() % 8);
+        state.versions.extend([ObjectId::shared(0), old_table].map(|id| (id, Sequence(0))));
+        let mut request = create_planned_request(client, RequestNumber(0), ObjectId::shared(0));
+        let options = RequestOptions { idempotency_key: Some(key), ..Default::default() };
+        request.request.body.terms = Some(RequestTerms::new(Timestamp(0), options));
+        add_key_tables(&mut request.plan, client, key, Revision::CURRENT).unwrap();
+        let (mut request, caller) = (Arc::new(request), Caller { client, roles: 0 });
+        state.upgrade_rules(Revision::CURRENT);
+        state.apply_hints(&Default::default(), 0);
+        state.assign_with_tables(&UnusedService, caller, &mut request).unwrap();
+        (request.rejection.as_deref().cloned(), request.plan.accesses.len())
+    }
+
+    struct UnusedService;
+
+    impl Service for UnusedService {
+        fn plan(&self, _: &[u8]) -> Result<Plan, String> {
+            unreachable!("the test plans its requests")
+        }
+
+        fn execute(&self, _: &Context, _: &[u8], _: &mut [ObjectView]) -> Result<Vec<u8>, String> {
+            unreachable!("the order executes no request")
+        }
+    }
+
+    /// Returns a state that has run the `revisions` in turn. Client 1 is its administrator.
+    fn create_state(revisions: &[Revision]) -> ReplicatedState {
+        let mut state = ReplicatedState::decode(create_context(1).state.base.clone()).unwrap();
+        let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
+        state.registry.insert(ClientId(1), ClientRecord::new(profile));
+        state.control.rules.revision = revisions[0];
+        revisions.iter().for_each(|&revision| state.upgrade_rules(revision));
+        state
+    }
+
+    #[test]
+    fn new_key_is_unresolved_after_an_upgrade_until_the_command_or_the_expiry_of_old_keys() {
+        use Revision::{R0, R1, R2, R3};
+        for revisions in [&[R0][..], &[R1], &[R2], &[R2, R3]] {
+            for has_command in [false, true] {
+                let mut state = create_state(revisions);
+                assert!(state.control.rules.has_unresolved_earlier_calls());
+                let unresolved = (Some(Failure::EarlierCallsUnresolved), 2);
+                assert_eq!(order_keyed_write(&mut state), unresolved);
+                let expiry = state.control.rules.running_time + IDEMPOTENCY_KEY_RETENTION;
+                state.control.rules.running_time = expiry;
+                assert_eq!(order_keyed_write(&mut state), unresolved);
+                if has_command {
+                    let ReplicatedState { registry, control, .. } = &mut state;
+                    let command = AdminCommand::ResolveEarlierCalls;
+                    apply_admin_command(registry, control, Height(1), ClientId(1), &command)
+                        .unwrap();
+                    assert_eq!(order_keyed_write(&mut state), (None, 3));
+                }
+                state.control.rules.running_time = expiry + Duration::from_mins(1);
+                assert_eq!(order_keyed_write(&mut state), (None, 2));
+            }
+        }
+    }
+
+    #[test]
+    fn new_key_is_accepted_in_a_state_without_live_keys_of_a_release_before_0_4() {
+        let mut expired = create_state(&[Revision::R2, Revision::R3]);
+        expired.control.rules.running_time = expired.control.rules.unindexed_key_expiry;
+        for mut state in [create_state(&[Revision::R3]), create_state(&[Revision::R4]), expired] {
+            assert!(!state.control.rules.has_unresolved_earlier_calls());
+            assert_eq!(order_keyed_write(&mut state), (None, 2));
         }
     }
 }

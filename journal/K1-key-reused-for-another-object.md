@@ -34,3 +34,5 @@ simulator's oracle, which now has one first use per client and key.
 
 **Cost.** [cost-of-fixes](cost-of-fixes.md) has the figures. A keyed request fetches index nodes unless its executor has them, and writes one more object. A client has up to 256 more objects until it has
 used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests. The loss of another object [does not spread to it](ledger-2-loss-through-the-key-index.md).
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

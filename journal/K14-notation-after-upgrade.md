@@ -21,3 +21,5 @@ A mismatch encodes and hashes its payload 38 times.
 **Tests.** `key_of_revision_1_gets_its_first_reply_in_another_notation`, `key_of_revision_1_is_unresolved_in_a_notation_that_the_service_does_not_list` and `notations_have_each_count_of_decimals_and_one_meaning`.
 
 **Expected to fail:** `key_of_revision_1_gets_its_first_reply_in_every_notation`.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

@@ -29,6 +29,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [client-overload](client-overload.md) | One poll rule, the retry budget, and why an overloaded client accepted nothing |
 | [idempotency-keys](idempotency-keys.md) | Where the evidence for idempotency keys and trade identifiers is stored |
 | [one-outcome-per-key](one-outcome-per-key.md) | One outcome per key for rejections, aborts, quoted keys and other notations |
+| [earlier-keys](earlier-keys.md) | An unknown outcome in place of searches for the keys of releases before 0.4 |
 | [growing-tables](growing-tables.md) | Tables of idempotency keys and trade identifiers that grow with their contents |
 | [gateway-idempotency](gateway-idempotency.md) | The gateway's idempotency keys across restarts |
 | [client-overhead](client-overhead.md) | The latency that the gateway and blocking Python calls add |

@@ -35,3 +35,5 @@ in the test profile on a busy machine, with all objects in memory:
 Of that time, 0.5 to 0.9 ms is planning, which every coordinator does for every request. The prototype was not tuned, and did not end the search after 24 hours. Neither would reduce the
 inputs within those hours, when every short key of every client would pay them: a busy portfolio's calls would each load over 100 MB. A limit on the inputs would give those calls
 an unknown outcome, or leave the bug for them. A UUID does not fit the key, so it would also need a longer request. The search was not kept.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

@@ -10,3 +10,5 @@
 Neither executors nor the migration can consult it, since replicas retain different ranges of it, and their states would then differ.
 
 **Test.** `test_rejection_for_an_absent_portfolio_is_repeated` is expected to fail with release 0.2, and passes with 0.3. It needs their programs, so it runs only on request.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

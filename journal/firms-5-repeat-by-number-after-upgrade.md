@@ -18,3 +18,5 @@ A restore and the fingerprints both treat such a difference as a contradiction, 
 **Test.** `keyed_repeat_may_name_its_portfolio_by_its_object`.
 
 **Cost.** For 24 hours after the upgrade, real reuse of such a key by such an operation is unknown too. It has no effect.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

@@ -16,3 +16,5 @@ has exactly one form in release 0.1, and otherwise an unknown outcome.
 **Not fixed:** Padding inside a stored key's quotes is callers-4. A repeat in another notation gets no reply, as in K14.
 Release 0.2 accepted `""` too, and stored it in the cluster, so that repeat is still rejected. Accepting it would give all callers with an unset variable one key.
 **Expected to fail:** `key_of_two_quotes_that_release_0_2_accepted_can_be_repeated`.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

@@ -14,3 +14,5 @@
 
 **Not fixed:** A repeat with fewer quotes than the stored text. A key has room for one whole alias, and a text has up to seven quoted forms. Giving every plain key the alias of the first would cover only that one, and
 add its tables to every keyed request, long after the upgrade. It was not tried. **Expected to fail:** `key_that_a_release_stored_with_quotes_is_found_without_them`.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

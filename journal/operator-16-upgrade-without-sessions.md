@@ -25,3 +25,5 @@ A faulty first leader can also omit the mark, and release 0.3 sets none. The tim
 Restoring the backup with this release avoids that.
 
 **Expected to fail:** `shared_write_applies_once_across_an_upgrade_without_sessions`.
+
+**From revision 4,** [earlier-keys](earlier-keys.md) replaces this mechanism and its expected failures: a repeat that is not matched gets an unknown outcome and no effect.

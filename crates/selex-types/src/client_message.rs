@@ -41,8 +41,7 @@ pub struct CallProgress {
 impl CallProgress {
     /// Returns whether the caller's timeout is known to have passed, `elapsed` after the submission.
     pub fn has_timed_out(self, elapsed: std::time::Duration) -> bool {
-        (1..u16::MAX).contains(&self.remaining_ms)
-            && elapsed.as_millis() >= self.remaining_ms.into()
+        (1..u16::MAX).contains(&self.remaining_ms) && elapsed.as_millis() > self.remaining_ms.into()
     }
 }
 

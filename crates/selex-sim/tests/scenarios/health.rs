@@ -188,23 +188,47 @@ fn start_without_one_replica_copies_its_objects_only_to_disks_with_space() {
     cluster.wait_until_healthy();
 }
 
-#[test]
-fn bucket_without_a_holder_is_a_partial_outage() {
+/// Returns a cluster in which the workers that hold `OBJECT` have just crashed.
+fn start_cluster_without_holders() -> Cluster {
     let mut cluster =
         Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(1) });
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    cluster.wait_until_healthy();
-    let maintainers = cluster.get_maintainers(OBJECT);
-    let mut health_states = Vec::new();
-    for replica in maintainers.iter() {
+    cluster.wait_until_settled();
+    for replica in cluster.get_maintainers(OBJECT).iter() {
         cluster.crash_worker(replica, cluster.find_storing_worker(replica, OBJECT).unwrap());
     }
+    cluster
+}
+
+#[test]
+fn bucket_without_a_holder_is_a_partial_outage() {
+    let mut cluster = start_cluster_without_holders();
     cluster.run_for(3 * SECOND);
-    health_states.push(cluster.get_cluster_status().health);
-    maintainers.iter().for_each(|replica| cluster.resume_replica(replica));
+    assert_eq!(cluster.get_cluster_status().health, Health::PartialOutage(PartialOutage::NoHolder));
+    cluster.get_maintainers(OBJECT).iter().for_each(|replica| cluster.resume_replica(replica));
     cluster.wait_until_healthy();
-    health_states.push(cluster.get_cluster_status().health);
-    assert_eq!(health_states, [Health::PartialOutage(PartialOutage::NoHolder), Health::Serving]);
+    assert_eq!(cluster.get_cluster_status().health, Health::Serving);
+}
+
+#[test]
+fn overdue_request_is_a_partial_outage_although_a_liar_claims_its_bucket() {
+    let mut cluster = start_cluster_without_holders();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let has_holder = |&object: &ObjectId| cluster.get_maintainers(object) != maintainers;
+    let other_object = (0..).map(ObjectId).find(has_holder).unwrap();
+    cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    let mut get_health_after = |duration_s| {
+        for _ in 0..2 * duration_s {
+            cluster.submit_operation(CLIENT, Operation::read(other_object));
+            cluster.run_for(SECOND / 2);
+        }
+        let reports = cluster.get_cluster_status().replicas.into_iter();
+        let mut statuses: Vec<_> = reports.filter_map(|report| report.status).collect();
+        statuses[0].absent_buckets = Default::default();
+        ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect()).health
+    };
+    assert_eq!(get_health_after(8), Health::Serving);
+    assert_eq!(get_health_after(4), Health::PartialOutage(PartialOutage::OverdueRequest));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Overload by callers that give up, and one client's effect on the others.
 
+use std::ops::RangeInclusive;
+
+use selex_client::{ClusterStatus, Health};
 use selex_sim::{Load, Operation, RequestHandle};
 use selex_types::{AdminCommand, Refusal, RequestOptions, RequestPriority, Stage};
 
@@ -440,4 +443,44 @@ fn repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered() {
     cluster.wait_for_checkpoint();
     let ordered_count = cluster.get_stable_snapshot().position().sequence.0;
     assert!(ordered_count == 1, "{ordered_count} requests were ordered for one key");
+}
+
+/// Offers `share` of the capacity for 8 s, in requests of `cost_us` with a timeout of 100 ms. Returns the
+/// status, and the percentage of the last 5 s's ordered requests whose callers got no reply.
+fn offer_short_calls(share: f64, cost_us: RangeInclusive<u32>) -> (ClusterStatus, u8) {
+    let mut cluster = start_loaded_cluster();
+    let load = create_load(share * 8000.0 / f64::from(cost_us.start() + cost_us.end()));
+    let load = Load { timeout: 100 * MILLISECOND, cost_us, ..load };
+    offer_load(&mut cluster, &load, 3 * SECOND, |_| vec![]);
+    let earlier_sequence = cluster.get_status(ReplicaId(0)).applied_sequence;
+    let [handles, _] = offer_load(&mut cluster, &load, 5 * SECOND, |_| vec![]);
+    let status = cluster.get_cluster_status();
+    let ordered_count = status.applied_sequence.unwrap().0 - earlier_sequence.0;
+    cluster.wait_for_all_answers();
+    let submissions = handles.iter().map(|&handle| cluster.get_submission(handle));
+    let accepted_count = submissions.filter_map(Submission::get_latency).count() as u64;
+    (status, (100 * ordered_count.saturating_sub(accepted_count) / ordered_count) as u8)
+}
+
+#[test]
+fn status_reports_the_share_of_replies_that_came_after_their_timeouts() {
+    for (share, cost_us, expected_health) in [
+        (0.5, 40_000..=40_000, Health::Serving),
+        (1.15, 30_000..=100_000, Health::Overloaded),
+        (0.5, 100_000..=100_000, Health::Overloaded),
+    ] {
+        let (status, expected_percent) = offer_short_calls(share, cost_us.clone());
+        let actual_percent = status.late_reply_percent.unwrap();
+        assert_eq!(status.health, expected_health, "{cost_us:?} us");
+        assert!(
+            actual_percent.abs_diff(expected_percent) <= 10,
+            "{actual_percent}%; expected {expected_percent}%"
+        );
+    }
+}
+
+#[test]
+fn refusals_of_calls_with_short_timeouts_are_overload() {
+    let (status, _) = offer_short_calls(1.15, 20_000..=20_000);
+    assert_eq!((status.health, status.late_reply_percent), (Health::Overloaded, Some(0)));
 }

@@ -93,8 +93,11 @@ impl Admission {
         context: &Context,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        request: Arc<PlannedRequest>,
+        mut request: Arc<PlannedRequest>,
     ) {
+        if request.received_at.is_none() {
+            Arc::make_mut(&mut request).received_at = Some(context.now);
+        }
         let digest = request.digest;
         let client = find_new_request_client(context, &self.recent_reads, &request);
         // An attempt that replaces a pooled one must pass the checks of a first attempt.

@@ -15,3 +15,5 @@ Python client restarts its codec process, and raises `ConfigurationError` if tha
 python/tests/test_client.py.
 
 **Cost:** A misspelled owner in a keyed HTTP call gets 504 instead of 400.
+
+Release 0.5 removed this case and its tests, since [the order resolves names](client-identities.md).

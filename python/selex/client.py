@@ -123,8 +123,8 @@ class _BaseClient:
             prepare_native = partial(self._connection.prepare_request, text, idempotency_key)
             return PreparedRequest(prepare_native, decode_reply)
         except (ValueError, LookupError, OSError) as error:
-            is_unknown_name = isinstance(error, LookupError)
-            if isinstance(error, ValueError) or (is_unknown_name and idempotency_key is None):
+            is_outdated = isinstance(error, LookupError)
+            if isinstance(error, ValueError) or (is_outdated and idempotency_key is None):
                 raise errors.RejectedError(f"{operation!r} is invalid: {error}") from None
             # Another client may have sent the same operation with this key.
             raise errors.ConfigurationError(f"cannot send {operation!r}: {error}") from None

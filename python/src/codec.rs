@@ -52,11 +52,11 @@ pub enum Codec {
 }
 
 impl Codec {
-    pub fn open(cluster_directory: &Path, program: Option<&Path>) -> Result<Self, String> {
+    pub fn open(program: Option<&Path>) -> Result<Self, String> {
         let Some(program) = program else {
             return Ok(Self::Margin);
         };
-        let program = CodecProgram::start(program, cluster_directory)
+        let program = CodecProgram::start(program)
             .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
         Ok(Self::Program(Box::new(Mutex::new(program))))
     }
@@ -138,9 +138,9 @@ pub struct CodecProgram {
 }
 
 impl CodecProgram {
-    fn start(program: &Path, cluster_directory: &Path) -> io::Result<Self> {
+    fn start(program: &Path) -> io::Result<Self> {
         let mut command = Command::new(program);
-        command.args(["codec", "--cluster"]).arg(cluster_directory).stdout(Stdio::piped());
+        command.arg("codec").stdout(Stdio::piped());
         // Relative paths must keep their meaning for a restart.
         command.current_dir(std::env::current_dir()?);
         // In a group of its own, it survives a Ctrl-C that the interpreter handles.

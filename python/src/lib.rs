@@ -61,8 +61,7 @@ impl Connection {
         let identity = client.load_identity(&key_file).map_err(convert_error)?;
         // A cancelled call must not leave its request queued for the rest of its timeout.
         identity.shorten_attempts();
-        let codec =
-            Arc::new(Codec::open(&cluster_directory, program.as_deref()).map_err(convert_error)?);
+        let codec = Arc::new(Codec::open(program.as_deref()).map_err(convert_error)?);
         let session =
             Mutex::new(Some(Session { client, identity, codec, feed: OnceLock::new(), runtime }));
         Ok(Self { session, process_id: std::process::id() })

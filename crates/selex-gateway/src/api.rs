@@ -1,8 +1,7 @@
 //! What the command line and the gateway need to know about a service's operations.
 
 use bytes::Bytes;
-use selex_config::ClusterDirectory;
-use selex_types::{ClientId, Failure};
+use selex_types::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use utoipa::ToSchema;
@@ -55,21 +54,4 @@ pub trait Api: 'static {
     fn describe_failure(_operation: &Self::Operation, failure: &Failure) -> String {
         failure.to_string()
     }
-
-    /// Replaces the client names in `operation` by their identifiers, which `find_client` returns.
-    fn resolve_client_names(
-        _operation: &mut Self::Operation,
-        _find_client: &dyn Fn(&str) -> Result<Option<ClientId>, String>,
-    ) -> Result<(), String> {
-        Ok(())
-    }
-}
-
-/// Returns the payload of `operation`, whose client names are those of the key files in `directory`.
-pub fn encode_for_cluster<A: Api>(
-    operation: &mut A::Operation,
-    directory: &ClusterDirectory,
-) -> Result<Bytes, String> {
-    A::resolve_client_names(operation, &|name| directory.find_client_id(name))?;
-    Ok(A::encode_operation(operation))
 }

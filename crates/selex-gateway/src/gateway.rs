@@ -9,7 +9,6 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 use selex_client::{CallContext, Client, Identity};
-use selex_config::ClusterDirectory;
 use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
 
@@ -20,7 +19,7 @@ use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
-use crate::{Api, Server, StartError, Token, encode_for_cluster};
+use crate::{Api, Server, StartError, Token};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
@@ -31,15 +30,12 @@ pub struct GatewayOptions {
     pub token: Token,
     /// How long an HTTP request waits for its outcome. Its deadline in the cluster's time is no later.
     pub timeout: Duration,
-    /// Its key files resolve the client names in operations.
-    pub directory: ClusterDirectory,
 }
 
 pub struct Gateway {
     client: Client,
     identity: Identity,
     timeout: Duration,
-    directory: ClusterDirectory,
     call_permits: Semaphore,
 }
 
@@ -51,13 +47,13 @@ impl Gateway {
         options: GatewayOptions,
     ) -> Result<Server, StartError> {
         let access = Access::Bearer(options.token);
-        let GatewayOptions { timeout, directory, .. } = options;
+        let timeout = options.timeout;
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone(), identity.clone());
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
-        let gateway = Self { client, identity, timeout, directory, call_permits };
+        let gateway = Self { client, identity, timeout, call_permits };
         let gateway = Arc::new(gateway);
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
@@ -76,13 +72,12 @@ impl Gateway {
 
     async fn send_operation<A: Api>(
         &self,
-        mut operation: A::Operation,
+        operation: A::Operation,
         key: Option<&HeaderValue>,
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
         let idempotency_key = key.map(|key| parse_key(key.as_bytes())).transpose()?;
-        let payload = encode_for_cluster::<A>(&mut operation, &self.directory)
-            .map_err(|cause| ErrorCode::Invalid.with_message(cause).widen_to_key(key.is_some()))?;
+        let payload = A::encode_operation(&operation);
         let options = RequestOptions { idempotency_key, ..Default::default() };
         let request = match A::is_write(&operation) {
             true => self.identity.prepare_write(payload.clone(), options, Instant::now()),

@@ -19,7 +19,7 @@ mod socket;
 mod stalls;
 
 pub use access::Token;
-pub use api::{Api, encode_for_cluster};
+pub use api::Api;
 pub use dashboard::Dashboard;
 pub use error::StartError;
 pub use gateway::{Gateway, GatewayOptions};

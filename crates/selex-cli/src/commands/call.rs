@@ -2,8 +2,7 @@
 
 use std::fmt::Display;
 
-use selex_client::{CallError, Rejection, Uncertainty};
-use selex_gateway::encode_for_cluster;
+use selex_client::{CallError, Rejection};
 use selex_types::{Failure, IdempotencyKey, RequestOptions};
 use serde_json::Value;
 
@@ -36,14 +35,8 @@ pub struct Arguments<A: Application> {
 
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
     let Arguments { cluster, caller, json, idempotency_key, operation } = arguments;
-    let (mut operation, directory) = (operation.into(), cluster.get_directory());
-    let payload =
-        encode_for_cluster::<A>(&mut operation, &directory).map_err(
-            |cause| match idempotency_key {
-                Some(_) => Outcome::Unknown.with_message(Uncertainty::KeyNotLookedUp { cause }),
-                None => anyhow::Error::msg(cause),
-            },
-        )?;
+    let (operation, directory) = (operation.into(), cluster.get_directory());
+    let payload = A::encode_operation(&operation);
     block_on(async {
         let (connection, identity) =
             caller.connect(directory, A::get_default_caller(&operation))?;

@@ -5,12 +5,9 @@
 
 use std::io::stdin;
 
-use selex_config::ClusterDirectory;
-use selex_gateway::encode_for_cluster;
 use serde::{Deserialize, Serialize};
 
 use crate::Api;
-use crate::connection::ClusterArgument;
 use crate::output::print_line;
 
 #[derive(Deserialize)]
@@ -27,7 +24,7 @@ enum Conversion<T> {
     },
 }
 
-/// `{"Ok": VALUE}`, `{"Err": MESSAGE}`, `{"UnresolvedName": MESSAGE}` or `{"OutdatedNotation": MESSAGE}`.
+/// `{"Ok": VALUE}`, `{"Err": MESSAGE}` or `{"OutdatedNotation": MESSAGE}`.
 #[derive(Serialize)]
 enum Output<T> {
     #[serde(rename = "Ok")]
@@ -35,24 +32,22 @@ enum Output<T> {
     #[serde(rename = "Ok")]
     Reply(T),
     Err(String),
-    /// The operation may be valid, but the cluster directory lacks the key file of a client name.
-    UnresolvedName(String),
     /// An earlier release accepted the line, so a call with an idempotency key may have had an effect.
     OutdatedNotation(String),
 }
 
-pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
-    let directory = cluster.get_directory();
-    stdin().lines().try_for_each(|line| {
-        print_line(serde_json::to_string(&convert_line::<A>(&line?, &directory))?)
-    })
+pub fn run_command<A: Api>() -> anyhow::Result<()> {
+    stdin()
+        .lines()
+        .try_for_each(|line| print_line(serde_json::to_string(&convert_line::<A>(&line?))?))
 }
 
-fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Output<A::Reply> {
+fn convert_line<A: Api>(line: &str) -> Output<A::Reply> {
     let parse_line = |line: String| serde_json::from_str(&line).map_err(|error| error.to_string());
     match A::normalize_json(line).and_then(parse_line) {
-        Ok(Conversion::Encode(mut operation)) => encode_for_cluster::<A>(&mut operation, directory)
-            .map_or_else(Output::UnresolvedName, |payload| Output::Payload(hex::encode(payload))),
+        Ok(Conversion::Encode(operation)) => {
+            Output::Payload(hex::encode(A::encode_operation(&operation)))
+        }
         Ok(Conversion::Decode { payload, reply }) => {
             A::decode_reply(&payload, &reply).map_or_else(Output::Err, Output::Reply)
         }

@@ -49,7 +49,6 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
             address: arguments.listen,
             token: Token::from_text(&token),
             timeout: Duration::from_secs(arguments.timeout.into()),
-            directory,
         };
         let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();

@@ -93,7 +93,7 @@ pub enum Command<A: Application> {
     Keygen(keygen::Arguments),
     /// Convert JSON lines to payloads, and replies to JSON lines, for the Python package
     #[command(hide = true)]
-    Codec(crate::connection::ClusterArgument),
+    Codec,
     #[command(flatten)]
     Application(A::Command),
 }
@@ -134,7 +134,7 @@ impl<A: Application> Command<A> {
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::History(arguments) => history::run_command(arguments),
             Self::Keygen(arguments) => keygen::run_command(arguments),
-            Self::Codec(cluster) => codec::run_command::<A>(cluster),
+            Self::Codec => codec::run_command::<A>(),
             Self::Application(command) => A::run_command(command),
         }
     }

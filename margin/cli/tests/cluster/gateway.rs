@@ -192,17 +192,6 @@ fn caller_that_shuts_down_its_sending_side_gets_its_response() {
 }
 
 #[test]
-fn keyed_repeat_with_a_name_that_only_this_machine_lacks_has_an_unknown_outcome() {
-    let workspace = Workspace::with_cluster("--replicas 4");
-    let gateway = Gateway::start(&workspace, "clearing-house-0", "");
-    let operation = json!({"operation": "open_portfolio", "portfolio": "A", "owner": "remote"});
-    assert_eq!(gateway.post_operation(&operation, &[]).0, 400);
-    assert_eq!(gateway.post_operation(&operation, &[("Idempotency-Key", "a")]).0, 504);
-    let arguments = "call open_portfolio A --owner remote --idempotency-key a";
-    assert_eq!(workspace.create_command(arguments).output().unwrap().status.code(), Some(5));
-}
-
-#[test]
 fn request_timeout_shortens_a_poll_for_changes() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let gateway = Gateway::start(&workspace, "firm-100", "--timeout 600");

@@ -31,6 +31,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [one-outcome-per-key](one-outcome-per-key.md) | One outcome per key for rejections, aborts, quoted keys and other notations |
 | [earlier-keys](earlier-keys.md) | An unknown outcome in place of searches for the keys of releases before 0.4 |
 | [growing-tables](growing-tables.md) | Tables of idempotency keys and trade identifiers that grow with their contents |
+| [gateway-defaults](gateway-defaults.md) | The generated token, monitoring on loopback, and the integer types of the OpenAPI document |
 | [gateway-idempotency](gateway-idempotency.md) | The gateway's idempotency keys across restarts |
 | [client-overhead](client-overhead.md) | The latency that the gateway and blocking Python calls add |
 | [feed-positions](feed-positions.md) | Why a feed's position names its cluster, and how it advances without changes |
@@ -82,6 +83,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |
 | [local-ports](local-ports.md) | Choosing the ports of local clusters |
 | [status](status.md) | What "serving" means |
+| [status-as-callers-see-it](status-as-callers-see-it.md) | Late replies, partial outages and the readiness of a gateway |
 | [status-under-overload](status-under-overload.md) | How waits, refusals and the age of prices are measured, and alerts with a liar |
 | [health-after-a-start](health-after-a-start.md) | Proving that a checkpoint is from after a replica's start |
 

@@ -100,6 +100,9 @@ pub enum PartialOutage {
     /// See [`selex_types::Progress::has_overdue_request`].
     #[error("an ordered request has not finished within 10 s, and later ones for its objects wait")]
     OverdueRequest,
+    /// See [`selex_types::HistoryStatus::is_full`].
+    #[error("the history is full, so all requests but administrators' commands are refused")]
+    HistoryFull,
 }
 
 impl Health {
@@ -250,7 +253,7 @@ impl ClusterStatus {
         let minutes = self.history_time_left_s.map(|time_s| time_s.div_ceil(60));
         let refusal = (client_count > 0).then(|| {
             format!(
-                "{client_count} clients exceed their shares of the history and are refused; the \
+                "Clients refused for exceeding their shares of the history: {client_count}. The \
                  replicas' logs name them."
             )
         });
@@ -266,7 +269,7 @@ impl ClusterStatus {
             });
         }
         let effect = if self.is_history_full {
-            "The history is full, so all requests but administrators' commands are refused.".into()
+            "Its missing records fill the history.".into()
         } else {
             let forecast = minutes.map(|minutes| {
                 format!("At the recent rate, all clients are refused in about {minutes} min.")
@@ -380,6 +383,9 @@ impl Reports<'_> {
             }
             if self.has_bucket_without_holder() {
                 return Health::PartialOutage(PartialOutage::NoHolder);
+            }
+            if self.is_confirmed(|status| status.history.is_full) {
+                return Health::PartialOutage(PartialOutage::HistoryFull);
             }
             if self.is_confirmed(|status| status.progress.has_overdue_request) {
                 return Health::PartialOutage(PartialOutage::OverdueRequest);

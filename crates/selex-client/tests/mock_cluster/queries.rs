@@ -129,6 +129,15 @@ fn health_names_an_archiver_that_a_weak_quorum_waits_for() {
 }
 
 #[test]
+fn full_history_is_a_partial_outage() {
+    let mut status = create_status();
+    (status.history.archived_sequence, status.history.is_full) = (Some(Sequence(0)), true);
+    let health = ClusterStatus::compare_reports(vec![Ok(status); 4]).describe_health();
+    assert!(health.starts_with("PARTIAL OUTAGE: the history is full"), "{health}");
+    assert!(health.contains("--detach"), "{health}");
+}
+
+#[test]
 fn replica_whose_votes_do_not_arrive_uses_a_tolerated_fault() {
     let create_report = |index| {
         let mut status = ReplicaStatus { replica: ReplicaId(index), ..create_status() };

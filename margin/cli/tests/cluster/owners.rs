@@ -57,7 +57,9 @@ fn owner_is_resolved_in_the_registry_and_again_in_an_audit() {
 
 #[test]
 fn new_client_gets_a_portfolio_of_an_earlier_release_only_on_request() {
-    let workspace = Workspace::with_cluster(&format!("--replicas 4 --import {EXPORT_PATH}"));
+    let workspace = Workspace::with_cluster(&format!(
+        "--replicas 4 --import {EXPORT_PATH} --discard idempotency-keys,reservations"
+    ));
     let _cluster = workspace.start_cluster();
     let arguments = "client add 500 --new-key-file firm.key";
     workspace.assert_error(arguments, "already owns 1 portfolio");

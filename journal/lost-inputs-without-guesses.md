@@ -22,6 +22,7 @@ The earlier attempt let a result count while a later block could still rename it
 
 - With the new rule alone, a power loss 50 ms after a request lost the intact object. Only the replicas that had tried to execute it had listed it as unanswered. They now announce the request, and f + 1 announcements make the others list it.
 - Marking a rejected key "unless the worker lacks the index node" gave two digests once that node returned. The block now decides that the node is lost if f + 1 votes name it.
+- A repeat of a rejection becomes unknown too once its key is marked. The fingerprints took that for a change of the logic, and stopped the replicas. A random scenario showed the changed repeat in 14 of 150 seeds.
 
 **Deleted.** The votes on names, two task modes, the saved list of objects with failed writes, and the special fingerprint of a rejection.
 

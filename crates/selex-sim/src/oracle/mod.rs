@@ -267,13 +267,23 @@ impl Oracle {
         if outcome.result == Err(Failure::OutcomeLost) || is_rejection_replaced {
             self.permit_index_changes(sequence);
         }
+        // So does a repeat of that rejection. The model checks that the key is the same.
+        let is_repeat_replaced = match outcome.result {
+            Err(Failure::IdempotencyKeyUnresolved { sequence: first }) => {
+                let find_result = |sequence| self.records.get(&sequence)?.result.as_ref();
+                first > self.modeled_sequence
+                    && matches!(find_result(first), Some(Err(Failure::InputLost)))
+                    && matches!(find_result(sequence), Some(Err(Failure::ObjectLost(_))))
+            }
+            _ => false,
+        };
         let record = self.records.entry(sequence).or_default();
         if let Some((index, digests)) =
             record.changed_write_index.take().zip(record.write_digests.as_mut())
         {
             digests[index] = outcome.write_digests[index];
         }
-        if is_rejection_replaced {
+        if is_rejection_replaced || is_repeat_replaced {
             (record.result, record.write_digests, record.receipt_digest) = (None, None, None);
         }
         // It contradicts no outcome. The model checks that an input is lost.

@@ -1,6 +1,7 @@
 //! The listing of lost objects, and the copies that return with old stores.
 
 use bytes::Bytes;
+use rand::{Rng, SeedableRng};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{Ending, Operation};
 use selex_types::ObjectStatement::{Lost, Returned};
@@ -294,9 +295,12 @@ fn rejection_of_a_suspended_request_names_the_same_object_after_an_unlisted_one_
     assert_eq!(result, Err(Failure::ObjectLost(OTHER_OBJECT)));
 }
 
-/// Also returns the key table of [`OBJECT`], which has one key and is only on disk.
 fn start_cluster_with_key_table() -> (Cluster, ObjectId) {
-    let mut cluster = start_cluster_after_checkpoint(10_000);
+    store_key_table(start_cluster_after_checkpoint(10_000))
+}
+
+/// Also returns the key table of [`OBJECT`], which has one key and is only on disk.
+fn store_key_table(mut cluster: Cluster) -> (Cluster, ObjectId) {
     cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "first");
     cluster.wait_for_all_answers();
     cluster.wait_for_checkpoint();
@@ -395,4 +399,36 @@ fn backlog_on_a_lost_object_is_rejected_although_a_replica_fails_meanwhile() {
         cluster.get_submission(requests[99]).get_answer().is_some(),
         "the last write has no answer"
     );
+}
+
+/// The oracle compares the outcomes of each request and each key, and a replica's exit fails the test.
+#[test]
+fn repeated_keys_get_no_wrong_answer_while_an_object_and_its_table_are_lost_and_return() {
+    for seed in 36..52 {
+        let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let (mut cluster, table) = store_key_table(Cluster::start(options));
+        back_up_and_lose_objects(&mut cluster, &[OBJECT]);
+        let [loss_index, restart_index, return_index] =
+            [0..60, 0..80, 60..100].map(|indexes| random.random_range(indexes));
+        for index in 0..100 {
+            if index == loss_index {
+                cluster.lose_object(table);
+            }
+            if index == return_index {
+                for replica in cluster.get_replicas().iter() {
+                    let returned = &[table, OBJECT][..2 - seed as usize % 2];
+                    returned.iter().for_each(|&object| cluster.restore_object(replica, object));
+                }
+            }
+            if [restart_index, return_index].contains(&index) {
+                cut_power(&mut cluster);
+            }
+            let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+            cluster.submit_with_key(CLIENT, transfer, &random.random_range(0..40).to_string());
+            cluster.run_for(random.random_range(0..200) * MILLISECOND);
+        }
+        cluster.wait_for_all_answers();
+        cluster.wait_for_checkpoint();
+    }
 }

@@ -189,8 +189,11 @@ impl RequestTracker {
     ) {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
-        // The replicas decide these together, so they say nothing of the service's logic.
-        let is_imposed = outcome.result.as_ref().is_err_and(Failure::is_imposed);
+        // The replicas decide these together, so they say nothing of the service's logic. A repeat's
+        // key becomes unresolved if a block replaces the outcome of its first use.
+        let is_imposed = outcome.result.as_ref().is_err_and(|failure| {
+            failure.is_imposed() || matches!(failure, Failure::IdempotencyKeyUnresolved { .. })
+        });
         let has_changed = self.fingerprints.is_recorded(sequence)
             && !self.fingerprints.is_equal(sequence, &stored.request.plan, outcome);
         if has_changed && outcome.result == Err(Failure::Aborted) {

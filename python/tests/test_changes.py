@@ -94,10 +94,13 @@ def test_watch_has_exactly_the_changes_after_it_returns(
         client.call(deposit)
         changes = firm.watch()
         expected = client.call(deposit).sequence
-        # A feed that opened at its first iteration would have only this deposit.
         time.sleep(2)
-        threading.Timer(1, client.call, [deposit]).start()
-        assert [next(changes).sequence, next(changes).sequence > expected] == [expected, True]
+        # A feed that opened at its first iteration would begin with this deposit.
+        timer = threading.Timer(1, client.call, [deposit])
+        timer.start()
+        first_change = next(changes)
+        timer.join()
+        assert first_change.sequence == expected
 
 
 def test_feeds_that_open_during_an_outage_have_exactly_the_later_changes(

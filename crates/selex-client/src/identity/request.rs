@@ -214,7 +214,7 @@ impl PreparedRequest {
         self.0.was_sent.load(Ordering::Relaxed)
     }
 
-    /// Returns `None` for an administrative command and for a restored request.
+    /// Returns `None` for an administrative command, a barrier and a restored request.
     pub(crate) fn get_flow(&self) -> Option<FlowId> {
         let Contents { session, options, command, .. } = self.0.contents.as_ref()?;
         matches!(command, Command::Service(_)).then_some((session.signer.client, options.priority))

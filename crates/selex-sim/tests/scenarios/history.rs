@@ -199,7 +199,10 @@ fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
 #[test]
 fn many_clients_are_stopped_before_they_displace_the_records_that_an_archiver_lacks() {
     let history_retention = HistoryRetention { max_bytes: Some(300_000), ..Default::default() };
-    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    // The shares of fewer than 21 clients can end before the history is full.
+    let client_weights = vec![1; 40];
+    let mut cluster =
+        Cluster::start(Options { history_retention, client_weights, ..Options::new(1) });
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     cluster.run_workload(12 * SECOND, 10);
     let status = get_history_status(&cluster);

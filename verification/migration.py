@@ -21,6 +21,7 @@ from scenarios import LIES
 # The sample state gives this portfolio to the gateway's firm.
 PORTFOLIO = 0
 ANSWER_TIMEOUT_S = 30
+DEPOSIT_AMOUNT = 10**12
 
 
 @dataclass
@@ -114,6 +115,9 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
     async with asyncio.timeout(ANSWER_TIMEOUT_S):
         migrated_collateral = await read_collateral(cluster)
         violations = list(find_old_violations(withdrawals, collateral, migrated_collateral))
+        # Otherwise the current margin model declines every withdrawal, which hides a second effect.
+        deposit = ("adjust_collateral", PORTFOLIO, "--amount", DEPOSIT_AMOUNT)
+        await cluster.run_command("call", *deposit)
         repeats = await asyncio.gather(
             *(repeat_call(cluster, *it.format_request()) for it in withdrawals)
         )
@@ -128,7 +132,8 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
         final_collateral = await read_collateral(cluster)
         await cluster.wait_until_repaired()
     print("replies:", Counter((it.get("logic_version"), it.get("status")) for it in replies))
-    violations += find_new_violations(withdrawals, replies, migrated_collateral, final_collateral)
+    collateral = migrated_collateral + DEPOSIT_AMOUNT
+    violations += find_new_violations(withdrawals, replies, collateral, final_collateral)
     return violations
 
 

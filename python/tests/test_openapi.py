@@ -83,7 +83,8 @@ def test_every_operation_and_its_changes_match(
             gateway.validate_body(requests[name], request_body)
             gateway.validate_body(replies[name], response)
             assert gateway.post_operation(requests[name])[0] == 200, name
-        last_sequence, changes = gateway.post_operation(DEPOSIT)[1]["sequence"], []
+        last_sequence = gateway.post_operation(DEPOSIT)[1]["sequence"]
+        changes: list[dict[str, Any]] = []
         while not changes or changes[-1]["sequence"] < last_sequence:
             batch = firm_gateway.get_changes(f"from_position={position}")[1]
             position, changes = batch["next_position"], changes + batch["changes"]

@@ -284,6 +284,14 @@ impl Client {
         receiver.await.unwrap_or(Err(Uncertainty::Stopped.into()))
     }
 
+    /// Starts further connections to the same replicas, which are authenticated with the key of `identity`.
+    pub(crate) fn connect_as(&self, identity: &Identity) -> Self {
+        let membership = self.watch_membership().borrow().clone();
+        let options =
+            ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
+        Self::with_options(self.cluster, membership, options)
+    }
+
     /// Asks one replica, which may lie. Fails as soon as its connection does.
     pub async fn query_replica(
         &self,

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use selex_types::{ClientId, Query, Sequence};
 
-use crate::{Client, ClientOptions, Identity, QueryError};
+use crate::{Client, Identity, QueryError};
 
 /// Connections that are authenticated with one client's key.
 pub struct KeyProbe {
@@ -17,10 +17,7 @@ pub struct KeyProbe {
 impl KeyProbe {
     /// Starts to connect to the replicas of `client`. Must be called within a Tokio runtime.
     pub fn connect(client: &Client, identity: &Identity) -> Self {
-        let membership = client.watch_membership().borrow().clone();
-        let options =
-            ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
-        let connections = Client::with_options(client.cluster_id(), membership, options);
+        let connections = client.connect_as(identity);
         Self { connections, client: identity.client_id() }
     }
 

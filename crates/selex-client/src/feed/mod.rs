@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::poll::ChangePoll;
 use crate::waiter::MAX_TIMEOUT;
-use crate::{Client, ClientOptions, Identity, QueryError};
+use crate::{Client, Identity, QueryError};
 
 /// Replicas certify new requests about once a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -104,10 +104,7 @@ struct FeedState {
 impl ChangeFeed {
     /// Connects to the cluster of `client` as `identity`. Must be called within a Tokio runtime.
     pub fn connect(client: &Client, identity: &Identity) -> Self {
-        let membership = client.watch_membership().borrow().clone();
-        let options =
-            ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
-        let connections = Client::with_options(client.cluster_id(), membership, options);
+        let connections = client.connect_as(identity);
         let is_restored = !client.get_source_clusters().is_empty();
         Self {
             connections,

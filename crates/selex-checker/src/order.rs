@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use selex_types::{LogicVersion, RequestId, RequestResult, Sequence, Timestamp, WallTime};
+use selex_types::{
+    AccessMode, LogicVersion, RequestId, RequestResult, Sequence, Timestamp, WallTime,
+};
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
 use crate::history::{History, HistoryFile};
@@ -263,7 +265,9 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
     let first_gap = Sequence(start + contiguous_count as u64).next();
     let unanswered_count = order.unresolved.len() as u64;
     let gap_count = gap_count.saturating_sub(order.key_repeat_count);
-    if gap_count > unanswered_count {
+    if gap_count > unanswered_count
+        && gap_count - unanswered_count > count_keyed_creations(order, history)
+    {
         let violation = Violation::UnexplainedSequences { gap_count, first_gap, unanswered_count };
         report.add_violation(violation);
     }
@@ -292,4 +296,15 @@ fn check_real_time_order(accepted: &[OrderedRequest], leads: &ClockLeads, report
             *earliest = Some(lower);
         }
     }
+}
+
+/// Counts the requests that may have taken a further sequence number to reserve their keys.
+fn count_keyed_creations(order: &Order, history: &History) -> u64 {
+    let Ok(service) = history.model.create_service(&history.settings) else { return 0 };
+    let requests = order.accepted.iter().map(|ordered| &ordered.request).chain(&order.unresolved);
+    let keyed = requests.filter(|request| request.action.get_idempotency_key().is_some());
+    let plans = keyed.filter_map(|request| request.plan_request(&*service)?.ok());
+    plans
+        .filter(|plan| plan.accesses.iter().any(|access| access.mode == AccessMode::Create))
+        .count() as u64
 }

@@ -121,3 +121,20 @@ fn index_with_the_replies_of_a_grown_table_passes() {
     }
     assert_eq!(server.check_history().violations, []);
 }
+
+#[test]
+fn only_a_keyed_creation_explains_a_sequence_number_before_it() {
+    let creation = Operation::Create(ABSENT_OBJECT);
+    for (operation, key, is_explained) in [
+        (&creation, Some("a"), true),
+        (&creation, None, false),
+        (&Operation::Write(vec![3]), Some("a"), false),
+    ] {
+        let mut server = Server::new();
+        server.call(&Operation::Write(vec![ABSENT_OBJECT]));
+        server.requests.clear();
+        server.call_with_key(operation, key);
+        let violations = server.check_history().violations;
+        assert_eq!(violations.is_empty(), is_explained, "{violations:?}");
+    }
+}

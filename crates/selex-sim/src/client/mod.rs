@@ -83,7 +83,13 @@ struct Call {
     handle: RequestHandle,
     is_abandoned: Arc<AtomicBool>,
     request: PreparedRequest,
-    results: mpsc::Sender<(Call, CallResult)>,
+    results: mpsc::Sender<(EndedCall, CallResult)>,
+}
+
+struct EndedCall {
+    handle: RequestHandle,
+    /// What stands for the request of a failed call. An accepted request is released at once.
+    current_request: Option<PreparedRequest>,
 }
 
 impl ResultSender for Call {
@@ -93,7 +99,9 @@ impl ResultSender for Call {
 
     fn send_result(self, result: CallResult) {
         if !self.is_closed() {
-            self.results.clone().send((self, result)).expect("the receiver outlives the tracker");
+            let current_request = result.is_err().then(|| self.request.get_current().clone());
+            let call = EndedCall { handle: self.handle, current_request };
+            self.results.send((call, result)).expect("the receiver outlives the tracker");
         }
     }
 }
@@ -109,8 +117,8 @@ pub(crate) struct Clients {
     submissions: Vec<Submission>,
     handles: BTreeMap<Digest, RequestHandle>,
     pub pending: BTreeSet<RequestHandle>,
-    result_sender: mpsc::Sender<(Call, CallResult)>,
-    results: mpsc::Receiver<(Call, CallResult)>,
+    result_sender: mpsc::Sender<(EndedCall, CallResult)>,
+    results: mpsc::Receiver<(EndedCall, CallResult)>,
     payload_count: u64,
     /// The first call with each key of the random workload. A key's text is its index.
     pub keyed_calls: Vec<(ClientId, Operation)>,
@@ -342,8 +350,8 @@ impl Cluster {
     }
 
     /// Checks the result of a call. `answer` is the message that ended it, if any.
-    fn finish_call(&mut self, call: Call, result: CallResult, answer: Option<&Answer>) {
-        let Call { handle, request, .. } = call;
+    fn finish_call(&mut self, call: EndedCall, result: CallResult, answer: Option<&Answer>) {
+        let EndedCall { handle, current_request } = call;
         let (now, weak_quorum) = (self.now(), self.placement.quorums().weak());
         let clients = &mut self.clients;
         let submission = &mut clients.submissions[handle.0];
@@ -386,9 +394,9 @@ impl Cluster {
         clients.pending.remove(&handle);
         if let Some(Answer::Ordered { result: Err(Failure::IdempotencyKeyReserved), .. }) =
             submission.get_answer()
-            && submission.is_unlimited
+            && let Some(request) = current_request.filter(|_| submission.is_unlimited)
         {
-            let successor = self.send_request(request.get_current(), Duration::MAX);
+            let successor = self.send_request(&request, Duration::MAX);
             self.clients.submissions[handle.0].successor = Some(successor);
         }
     }

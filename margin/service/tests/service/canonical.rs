@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use selex_margin::{Name, Operation, get_portfolio_object};
-use selex_service::{Context, Revision, Sequence, Service, add_key_tables, run_request};
+use selex_service::{
+    Context, Revision, Sequence, Service, add_key_tables, add_unindexed_key_tables, run_request,
+};
 use selex_types::{Failure, IdempotencyKey, RequestResult};
 use serde_json::{Value, json};
 
@@ -99,6 +101,9 @@ fn repeat_operation(
         let payload = operation.encode();
         let mut plan = fixture.service.plan_for_revision(&payload, revision).unwrap();
         add_key_tables(&mut plan, client, key, revision).unwrap();
+        if first_revision < Revision::R3 && revision == Revision::CURRENT {
+            add_unindexed_key_tables(&mut plan, client, key);
+        }
         let inputs = plan.accesses.iter().map(|it| fixture.objects.get(&it.object).cloned());
         let inputs: Vec<_> = inputs.map(Option::unwrap_or_default).collect();
         let context = Context::new(Sequence(1), fixture.time, HOUSE);
@@ -123,18 +128,23 @@ fn keyed_repeat_may_state_its_default_owner_or_another_linear_type() {
         serde_json::from_value(operation).unwrap()
     };
     let (caller, sequence) = (HOUSE.client.0, Sequence(1));
-    for revision in [Revision::R1, Revision::R2, Revision::CURRENT] {
+    for revision in [Revision::R1, Revision::R2, Revision::R3, Revision::CURRENT] {
         for (first, repeat) in [
             (create_opening(None), create_opening(Some(caller))),
             (create_opening(Some(caller)), create_opening(None)),
             (create_listing("fut"), create_listing("Future")),
         ] {
             let (reply, result) = repeat_operation(revision, first, repeat.clone());
+            // Earlier revisions stored a fingerprint that depends on the notation.
+            let is_unknown = result == Err(Failure::IdempotencyKeyUnresolved { sequence });
+            if revision < Revision::R3 && is_unknown {
+                continue;
+            }
             let expected = Err(Failure::Repeated { sequence, reply });
             assert_eq!(result, expected, "{repeat:?} after {revision:?}");
         }
     }
-    for revision in [Revision::R2, Revision::CURRENT] {
+    for revision in [Revision::R3, Revision::CURRENT] {
         let (_, result) =
             repeat_operation(revision, create_opening(None), create_opening(Some(caller + 1)));
         assert_eq!(result, Err(Failure::IdempotencyKeyConflict { sequence }));

@@ -315,6 +315,7 @@ impl ReplicatedState {
                 call_service(|| service.authorize_creation(caller, payload, revision))
                     .map_err(Failure::Service)?;
             }
+            tables::check_key_reservation(request)?;
             self.registry.charge_created_objects(caller.client, created_count)?;
         }
         let sequence = self.position.sequence;

@@ -11,10 +11,7 @@ use selex_service::{
     Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
     restrict_to_key_tables,
 };
-use selex_types::{
-    Access, AccessMode, Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules,
-    Snapshot,
-};
+use selex_types::{Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules, Snapshot};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -55,6 +52,15 @@ pub(super) fn add_unindexed_tables(request: &mut Arc<PlannedRequest>, rules: &Ru
     {
         let client = request.request.body.id.client;
         add_unindexed_key_tables(&mut Arc::make_mut(request).plan, client, key);
+    }
+}
+
+/// Refuses a creation until its client has learned that its key is reserved for it. The order could
+/// not undo the creation if the executors found that the key has another outcome.
+pub(super) fn check_key_reservation(request: &PlannedRequest) -> Result<(), Failure> {
+    match find_current_key(request) {
+        Some(key) if !key.is_marked_reserved() => Err(Failure::IdempotencyKeyReserved),
+        _ => Ok(()),
     }
 }
 
@@ -125,7 +131,6 @@ impl ReplicatedState {
         };
         // A rejection needs the resolved payload too, to recognize the repeat of a key.
         let result = charge.and(self.resolve_clients(service, caller, request));
-        let result = result.and_then(|()| self.check_key_reservation(request));
         result.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
             |failure| {
                 let body = &request.request.body;
@@ -144,22 +149,6 @@ impl ReplicatedState {
                 self.assign_resolved_request(service, caller, request)
             },
         )
-    }
-
-    /// Refuses a creation until its client has learned that its key is reserved for it. The order could
-    /// not undo the creation if the executors found that the key has another outcome.
-    fn check_key_reservation(&self, request: &PlannedRequest) -> Result<(), Failure> {
-        let is_creation = |&Access { object, mode }: &Access| {
-            mode == AccessMode::Create
-                && !object.exists_implicitly()
-                && !self.contains_object(object)
-        };
-        if request.plan.accesses.iter().any(is_creation)
-            && find_current_key(request).is_some_and(|key| !key.is_marked_reserved())
-        {
-            return Err(Failure::IdempotencyKeyReserved);
-        }
-        Ok(())
     }
 
     /// Sets [`PlannedRequest::resolved_payload`].

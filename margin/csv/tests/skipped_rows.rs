@@ -45,7 +45,9 @@ fn plain_title_is_skipped_and_reported() {
                   As of Friday, January 8, 2027|Printed Jan 9, 2027|Business date,2027-01-08|\
                   Bestand;08.01.2027|Positions in all accounts|Account HOUSE-1000|EUREX members|\
                   Collateral balances (USD) as of 2027-01-08T16:00:00Z|All amounts in USD|\
-                  Base currency: USD|Currency,USD|Report (all amounts in $)|Summat tuhansina";
+                  Base currency: USD|Currency,USD|Report (all amounts in $)|Summat tuhansina|\
+                  Balances in USD as of 2027-01-08|Millionaire Capital LLC|Printed at 10:00|\
+                  Business date,2027-01-08,,,,|Positions (final)";
     for title in titles.split('|') {
         for (name, text) in FILES {
             let expected = format!("row 2: skipped the title {title:?}");
@@ -66,6 +68,19 @@ fn row_with_a_numeric_cell_above_the_header_needs_skip_row() {
 }
 
 #[test]
+fn data_row_with_an_invalid_number_above_the_header_needs_skip_row() {
+    for (name, text, rows) in [
+        ("portfolios.csv", PORTFOLIOS, "P,A,1.2E+07,USD,|P,A,#REF!,USD,|P,A,,USD,"),
+        ("positions.csv", POSITIONS, "P,I,120 lots,n/a,T"),
+        ("prices.csv", PRICES, "ZN,110-16,,USD"),
+    ] {
+        for row in rows.split('|') {
+            assert_refused_until_skipped(name, &format!("{row}\n{text}"), 1, "may be data");
+        }
+    }
+}
+
+#[test]
 fn table_without_numbers_above_the_header_is_refused() {
     for rows in ["name;roles\nA;firm", "A,firm"] {
         let clients = format!("{rows}\nname,roles\nB,firm\n");
@@ -78,7 +93,10 @@ fn title_that_states_a_unit_needs_skip_row() {
     let titles = "Collateral (USD '000)|Amounts in $000|In USD thousand|USD million|Mio. USD|\
                   Collateral ($m)|In thousands|Collateral (in millions), final|in TEUR|\
                   In thousands of dollars|Beträge in Tausenden|Kwoty w EUR|Collateral (€)|\
-                  Amounts in CZK|Currency,CHF|Collateral (HK$)|USD/000|Collateral (000s)";
+                  Amounts in CZK|Currency,CHF|Collateral (HK$)|USD/000|Collateral (000s)|\
+                  Collateral (thousands)|Figures in millions unless stated|Thousands of dollars|\
+                  Collateral in thousands - 8 Jan 2027|Prices in cents per bushel|USDk|\
+                  Collateral TEUR|Amounts x 1.000|Collateral (x1000)|Balances in USD as billions";
     for title in titles.split('|') {
         let text = format!("{title}\n{PORTFOLIOS}");
         assert_refused_until_skipped("portfolios.csv", &text, 1, "may state a scale or a currency");

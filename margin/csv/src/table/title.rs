@@ -1,5 +1,5 @@
-//! The rule for the rows above the header: a title has no numeric cell, and states no unit other than
-//! the book's currency. Any other row is an error until the operator skips it.
+//! The rule for the rows above the header: a title has no numeric cell, does not fill the columns, and
+//! states no unit other than the book's currency. Any other row is an error until the operator skips it.
 
 use csv::ByteRecord;
 use jiff::civil::Date;
@@ -35,10 +35,15 @@ impl Title {
             has_numeric_cell(&record)
                 || required.iter().all(|column| !find_fields(&record, column).is_empty())
         };
-        // A row of a file without a required number needs no numeric cell.
-        let has_required_values = self.record.len() >= header.count_named_columns()
+        // A data row has no numeric cell if its numbers are invalid, or if the file requires none.
+        let column_count = header.count_named_columns();
+        let value_count = self.record.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
+        let has_required_values = self.record.len() >= column_count
             && required.iter().zip(header.fields.iter().flatten()).all(|(column, field)| {
-                !column.is_number && !self.record[field.index].trim_ascii().is_empty()
+                match column.is_number {
+                    true => 2 * value_count > column_count,
+                    false => !self.record[field.index].trim_ascii().is_empty(),
+                }
             });
         if has_required_values || DELIMITERS.into_iter().any(is_table_row) {
             return Some("is above the header, and may be data");
@@ -61,8 +66,17 @@ fn has_numeric_cell(record: &ByteRecord) -> bool {
     })
 }
 
-/// Whether `cell` has `000` or a currency, or ends with `in X` or `in X of Y`, except for the book's currency
-/// where no scale can be beside it: `(USD)`, or at the end, `in USD`, `Currency: USD` and `Total USD`.
+/// Whether `word` is a power of 1,000 or a cent, as in `thousands`, `'000` and `x1,000`.
+fn is_scale(word: &str) -> bool {
+    let word = word.trim_matches(|character: char| !character.is_alphanumeric()).to_lowercase();
+    let factor = word.trim_start_matches('x').replace([',', '.', '\''], "");
+    word.chars().filter(char::is_ascii_digit).eq("000".chars())
+        || ["1000", "1000000"].contains(&&factor[..])
+        || ["thousand", "million", "billion", "cent"].contains(&word.trim_end_matches('s'))
+}
+
+/// Whether `cell` has a scale or a currency, or ends with `in X` or `in X of Y`, except for the book's currency
+/// where no scale can be beside it: `(USD)`, `in USD as of`, or at the end, `in USD`, `Currency: USD` and `Total USD`.
 pub(super) fn may_state_unit(cell: &[u8], currency: &BookCurrency) -> bool {
     let text = String::from_utf8_lossy(cell);
     let words: Vec<_> = text.split_whitespace().collect();
@@ -72,14 +86,14 @@ pub(super) fn may_state_unit(cell: &[u8], currency: &BookCurrency) -> bool {
         let follows_in = index > 0 && trim_word(index - 1).eq_ignore_ascii_case("in");
         let is_last = next.is_none() || word.ends_with([')', ']']);
         if !currency.has_name(trim_word(index)) {
-            let is_scale = word.chars().filter(char::is_ascii_digit).eq("000".chars());
-            return is_scale
+            return is_scale(word)
                 || has_currency(word)
                 || follows_in && (is_last || next == Some(&"of"));
         }
         let follows_label = words[..index]
             .last()
             .is_none_or(|previous| previous.ends_with(':') || is_totals_label(previous.as_bytes()));
+        let is_last = is_last || words[index + 1..].starts_with(&["as", "of"]);
         !(is_last && (follows_in || follows_label || word.starts_with(['(', '['])))
     })
 }

@@ -1,7 +1,7 @@
 //! `selex gateway`: serves HTTP and JSON with one client's key.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -25,13 +25,21 @@ pub struct Arguments {
     #[arg(long, default_value = "127.0.0.1:8470", value_name = "IP:PORT")]
     listen: SocketAddr,
     /// Callers must send the bearer token in this file, which is generated if it does not exist
-    /// [default: the key file's path with the extension .token]
+    /// [default: NAME.token for the key file NAME.key or NAME]
     #[arg(long, env = "SELEX_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Answer 503 or 504 after this many seconds. No block with a later time orders the request.
     /// With a faulty leader, that can be up to 2 s later in real time, or a view timeout if that is longer
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), value_name = "SECONDS")]
     timeout: u32,
+}
+
+/// Keeps any extension but `.key`, since the gateways of `key.house` and `key.firm` must not share a token.
+fn get_default_token_path(key_path: &Path) -> PathBuf {
+    match key_path.extension().is_some_and(|extension| extension == "key") {
+        true => key_path.with_extension("token"),
+        false => key_path.with_added_extension("token"),
+    }
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
@@ -41,7 +49,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         let identity = client.load_identity(&arguments.key_file)?;
         let client_id = identity.client_id();
         let token_path =
-            arguments.token_file.unwrap_or_else(|| arguments.key_file.with_extension("token"));
+            arguments.token_file.unwrap_or_else(|| get_default_token_path(&arguments.key_file));
         let token = provide_token(&token_path).context(
             "the gateway has no token; correct its file, or choose another with --token-file",
         )?;

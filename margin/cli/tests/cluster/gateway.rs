@@ -125,6 +125,18 @@ fn default_gateway_refuses_callers_without_its_generated_token() {
 }
 
 #[test]
+fn key_files_that_differ_only_in_their_extension_get_separate_tokens() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let [house, firm] = ["clearing-house-0", "firm-100"].map(|name| {
+        let source = workspace.get_path(format!("cluster/clients/{name}.key"));
+        std::fs::copy(source, workspace.get_path(format!("key.{name}"))).unwrap();
+        let arguments = format!("gateway --key-file key.{name} --listen 127.0.0.1:0");
+        Gateway::from_command(workspace.create_command(&arguments))
+    });
+    assert_ne!(house.authorize_request("\r\n"), firm.authorize_request("\r\n"));
+}
+
+#[test]
 fn gateway_is_ready_only_while_the_cluster_accepts_its_key() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();

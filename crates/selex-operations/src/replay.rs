@@ -57,7 +57,7 @@ impl RecoveredState {
     ) -> Result<Self> {
         let snapshot = backup.checkpoint().snapshot.clone();
         let start = HistoryPosition::from_manifest(snapshot.manifest());
-        let last = select_last_sequence(&backup, options)?;
+        let last = options.archive.select_last_sequence(&backup, options.until_sequence)?;
         let service = (options.create_service)(&snapshot.control().parameters.service);
         let service =
             service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
@@ -113,19 +113,26 @@ impl RecoveredState {
     }
 }
 
-fn select_last_sequence(backup: &Backup, options: &ReplayOptions) -> Result<Sequence> {
-    let (archive, start) = (options.archive, backup.checkpoint().snapshot.position().sequence);
-    let (first, last) = (archive.base_sequence(), archive.last_sequence());
-    if backup.cluster() != archive.cluster() {
-        let cause =
-            format!("it is of cluster {}; expected {}", backup.cluster(), archive.cluster());
-        return Err(OperationError::invalid_file(backup.path(), cause));
-    }
-    if !(first..=last).contains(&start) {
-        return Err(OperationError::BackupOutsideArchive { backup: start, first, last });
-    }
-    match options.until_sequence.unwrap_or(last) {
-        until if (start..=last).contains(&until) => Ok(until),
-        until => Err(OperationError::UnreachableSequence { until, first: start, last }),
+impl Archive {
+    /// Returns the last request that a replay after `backup` applies, or why no replay reaches `until_sequence`.
+    pub fn select_last_sequence(
+        &self,
+        backup: &Backup,
+        until_sequence: Option<Sequence>,
+    ) -> Result<Sequence> {
+        let start = backup.checkpoint().snapshot.position().sequence;
+        let (first, last) = (self.base_sequence(), self.last_sequence());
+        if backup.cluster() != self.cluster() {
+            let cause =
+                format!("it is of cluster {}; expected {}", backup.cluster(), self.cluster());
+            return Err(OperationError::invalid_file(backup.path(), cause));
+        }
+        if !(first..=last).contains(&start) {
+            return Err(OperationError::BackupOutsideArchive { backup: start, first, last });
+        }
+        match until_sequence.unwrap_or(last) {
+            until if (start..=last).contains(&until) => Ok(until),
+            until => Err(OperationError::UnreachableSequence { until, first: start, last }),
+        }
     }
 }

@@ -64,6 +64,19 @@ fn restore_needs_the_sequence_after_which_requests_may_be_lost() {
 }
 
 #[test]
+fn restore_reports_a_backup_after_the_archive_before_it_asks_to_accept_a_loss() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    complete_archive(&workspace);
+    workspace.run_command("backup --output backup");
+    drop(cluster);
+    destroy_replicas(&workspace);
+    let command = format!("{RESTORE} --source-cluster source --archive archive");
+    assert_refused(&workspace, &command, "use a backup that was taken while the archive ran");
+}
+
+#[test]
 fn restore_is_refused_while_a_replica_of_its_source_runs() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

@@ -55,6 +55,9 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let (directory, key_source) = (cluster.get_directory(), recovery.source.get_directory());
     // Every refusal must come before a replay that may take hours.
     drop(StagingDirectory::create(directory.path())?);
+    if let Some(archive) = &archive {
+        archive.select_last_sequence(&backup, until_sequence)?;
+    }
     let read_later = |(archive, sequence)| LaterCommands::read(archive, sequence);
     let later = archive.as_ref().zip(until_sequence).map(read_later).unwrap_or_default();
     let source = key_source.clone().unwrap_or_else(|| ClusterDirectory::new(backup_path));

@@ -153,7 +153,7 @@ class OperationGenerator:
     def _list_settlement_choices(self, portfolio: Json) -> list[Choice]:
         latest = self.settlement_id
         identifier = {"settlement_id": latest + self.generator.choice([-1, 1, *[0] * 10])}
-        start = self._choose_option("settlement_id", latest, latest + 1)
+        start = {"settlement_id": self.generator.choice([latest, latest + 1, latest + 1])}
         return [
             (0.6, HOUSE, "start_settlement", start),
             (6, HOUSE, "report_settlement", portfolio | identifier),

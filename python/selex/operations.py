@@ -261,7 +261,7 @@ class SettlePortfolio(Operation[replies.SettlementReply]):
 class StartSettlement(Operation[replies.SettlementStatusReply]):
     """For the clearing house: settles all portfolios at the current prices.
 
-    `settlement_id` defaults to the open settlement, or else to the next.
+    `settlement_id` defaults to the open settlement, or to 1 before the first.
     """
 
     settlement_id: int | None = None

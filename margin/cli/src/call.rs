@@ -189,7 +189,7 @@ pub enum OperationArguments {
     SettlePortfolio { portfolio: Name },
     /// Settle all portfolios at the current prices; `selex settle` also reports them (clearing house)
     StartSettlement {
-        /// [default: the open settlement, or else the next]
+        /// [default: the open settlement, or 1 before the first]
         #[arg(long = "settlement-id")]
         settlement_id: Option<u32>,
     },

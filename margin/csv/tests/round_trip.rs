@@ -53,8 +53,12 @@ fn copy_through_files(source: &Fixture) -> Fixture {
 /// Returns the outcome without the fields that are new in an imported cluster.
 fn run_step(fixture: &mut Fixture, settlement_id: &mut u64, seed: u64) -> Result<Value, String> {
     fixture.advance_time(Duration::from_secs(if seed.is_multiple_of(97) { 25 * 3_600 } else { 1 }));
-    let Request { caller, name, fields } =
+    let Request { caller, name, mut fields } =
         generate_request(seed, Revision::CURRENT, *settlement_id);
+    // The error for the next identifier names the open one, which an import renumbers.
+    if name == "start_settlement" && fixture.view_market().get_open_settlement().is_some() {
+        fields = json!({});
+    }
     let mut reply = fixture.try_call(caller, name, fields)?;
     *settlement_id += u64::from(name == "start_settlement" && reply["status"] == "applied");
     // The import has stored the open settlement, so a report of 0 has nothing left to apply.

@@ -140,6 +140,8 @@ pub enum MarginError {
     UnretainedSettlement { settlement_id: u32, oldest_id: u32, count: u32 },
     #[error("settlement {0} is open; complete it before starting the next")]
     OpenSettlement(u32),
+    #[error("settlement {latest_id} is finished; pass settlement_id {next_id} to start the next")]
+    MissingSettlementId { latest_id: u32, next_id: u32 },
     #[error(
         "the market data has no space for this change beside the prices of settlement {0}; \
          complete the settlement first"

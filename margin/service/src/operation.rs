@@ -178,7 +178,7 @@ pub enum Operation {
     SettlePortfolio { portfolio: Name },
     /// Settles all portfolios at the current prices. It needs the clearing-house role.
     StartSettlement {
-        /// Counts from 1. Defaults to the open settlement, or else to the next.
+        /// Counts from 1. Defaults to the open settlement, or to 1 before the first.
         settlement_id: Option<u32>,
     },
     /// Returns a portfolio's amount in a recent settlement. It needs the clearing-house role.

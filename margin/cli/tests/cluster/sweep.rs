@@ -144,7 +144,9 @@ fn dry_run_interrupted_settlement_and_repeat_print_the_same_amounts() {
     }
 
     let gateway = Gateway::start(&workspace, "clearing-house-0", "");
-    let (status, reply) = gateway.post_operation(&json!({"operation": "start_settlement"}), &[]);
+    workspace.assert_error("call start_settlement", "pass settlement_id 2");
+    let start = json!({"operation": "start_settlement", "settlement_id": 2});
+    let (status, reply) = gateway.post_operation(&start, &[]);
     assert_eq!((status, &reply["settlement_id"]), (200, &json!(2)));
     let report = workspace.call_operation("report_settlement P0 --settlement-id 2");
     assert_eq!(report["amount"], "1000.00");

@@ -103,7 +103,7 @@ send_operations() {
   call_operation 0 keyed_listing --idempotency-key listing-$round list_instrument YM$round --type future \
     --currency USD --price 44000 --multiplier 5 --risk-class INDEX
   call_operation 0 price_floor set_price_floor YM$round --price-floor 45000
-  call_operation 0 start start_settlement
+  call_operation 0 start start_settlement --settlement-id $round
   call_operation 0 report report_settlement $a --settlement-id $round
   call_operation 0 later_prices update_prices NQ=21${round}00
   call_operation 0 later_deposit adjust_collateral $b --amount 1.00

@@ -12,7 +12,8 @@ use crate::portfolio::PortfolioView;
 use crate::risk::Balance;
 use crate::{Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, Settlement, Status};
 
-/// `settlement_id` defaults to the open settlement, or else to the next.
+/// `settlement_id` defaults to the open settlement, or else to the first. After a finished one, a repeat
+/// of its start looks like the start of the next, which it was before [`Revision::R4`].
 pub(super) fn start_settlement(
     object: &mut ObjectView,
     settlement_id: Option<u32>,
@@ -22,6 +23,9 @@ pub(super) fn start_settlement(
     let header = market.header;
     let latest = header.settlement;
     let next_id = latest.id.wrapping_add(1);
+    if settlement_id.is_none() && latest.id != 0 && !latest.is_open && revision >= Revision::R4 {
+        return Err(MarginError::MissingSettlementId { latest_id: latest.id, next_id });
+    }
     let settlement_id = settlement_id.unwrap_or(latest.get_pending_id());
     if settlement_id != next_id {
         market.find_settlement(settlement_id)?;

@@ -143,7 +143,8 @@ pub fn generate_request(seed: u64, revision: Revision, settlement_id: u64) -> Re
         _ if revision < Revision::R2 => {}
         "get_market" if draw_index(4) != 0 => {
             let (name, fields) = match draw_index(6) {
-                0 => ("start_settlement", json!({})),
+                0 if revision < Revision::R4 => ("start_settlement", json!({})),
+                0 => ("start_settlement", json!({"settlement_id": settlement_id + 1})),
                 1 => ("finish_settlement", json!({"settlement_id": settlement_id})),
                 _ => (
                     "report_settlement",

@@ -23,7 +23,9 @@ fn clear_trade(fixture: &mut Fixture, trade_id: &str, [buyer, seller]: [u64; 2],
 }
 
 fn start_settlement(fixture: &mut Fixture) -> Value {
-    fixture.call(HOUSE, "start_settlement", json!({}))
+    let market = fixture.execute_payload(HOUSE, &Operation::GetMarket {}.encode()).unwrap();
+    let id = market.get_settlement().unwrap().get_pending_id();
+    fixture.call(HOUSE, "start_settlement", json!({"settlement_id": id}))
 }
 
 fn report_settlement(fixture: &mut Fixture, portfolio: u64, id: u32) -> Value {
@@ -61,6 +63,19 @@ fn prices_and_trades_after_the_start_belong_to_the_next_settlement() {
 
     assert_fields(&start_settlement(&mut fixture), json!({"settlement_id": 2, "price_version": 6}));
     assert_eq!(report_amounts(&mut fixture, 2), [50, 20, -70]);
+}
+
+#[test]
+fn start_without_an_identifier_starts_only_the_first_settlement() {
+    let mut fixture = create_book();
+    for status in ["applied", "unchanged"] {
+        let reply = fixture.call(HOUSE, "start_settlement", json!({}));
+        assert_fields(&reply, json!({"status": status, "settlement_id": 1}));
+    }
+    finish_settlement(&mut fixture, 1);
+    fixture.assert_error(HOUSE, "start_settlement", json!({}), "pass settlement_id 2");
+    fixture.revision = Revision::R3;
+    assert_eq!(fixture.call(HOUSE, "start_settlement", json!({}))["settlement_id"], 2);
 }
 
 #[test]

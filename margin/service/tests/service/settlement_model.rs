@@ -97,7 +97,8 @@ impl Comparison {
                     parse_cents(self.model.settle_portfolio(portfolio));
             }
         }
-        let reply = self.actual.call(HOUSE, "start_settlement", json!({}));
+        let fields = json!({"settlement_id": self.settlement_id});
+        let reply = self.actual.call(HOUSE, "start_settlement", fields);
         assert_eq!(reply["settlement_id"], self.settlement_id, "{}", self.step_description);
     }
 

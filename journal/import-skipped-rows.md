@@ -25,4 +25,13 @@ Each exception in the lists existed because a refusal left the operator no way o
 
 A refused title no longer ends the reading of its file, which removes the needless currency error of [starts-4](starts-4-ordinary-titles-and-footers.md).
 
+## What the first rule missed
+
+Both releases imported `examples/futures` under 170 titles, most of them from the tests of release 0.4. The first rule skipped 69 that release 0.4 refused, among them
+`Collateral (thousands)` and `Figures in thousands unless stated`, so those books imported at a thousandth of their value. The rule now also refuses `1,000`, a currency code
+with one further letter, and the four English words that no form distinguishes from a name. Refusing every word in parentheses was rejected: it refuses `Positions (final)`,
+and still misses the second title. Abbreviations and other languages remain a stated limit.
+
+It also skipped a complete row whose only number is invalid, such as `X,GSI,1.2E+07,USD`. A row that has the required names and fills most columns is now an error.
+
 The tests are in `margin/csv/tests/skipped_rows.rs` and `control_totals.rs`. They replace those that the earlier entries on titles and footers name.

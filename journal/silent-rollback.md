@@ -33,7 +33,8 @@ call fail for 24 hours. Refusing the export would hurt daily reports, which lose
 The record of keys errs towards a refusal, since a key index remains after its keys have expired.
 
 **Settlement.** Refusing a repeat at an unchanged price version is a guess, since prices keep arriving. Only the caller knows which settlement it means, so each
-after the first needs `--id`.
+after the first needs `--id`. The operation `start_settlement` had the same default, and from revision 4 on needs its identifier too. An idempotency key is no
+exception, since it expires after a day.
 
 **Directory sync.** Some network file systems fail `fsync` of a directory with `EINVAL`, which failed every backup there. Ignoring the error would skip a sync, so one
 function now syncs the whole file system in that case, for commands and stores alike.

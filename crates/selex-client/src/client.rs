@@ -1,5 +1,6 @@
 //! The handle that callers use.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,11 +52,13 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Authenticates the connections. Only queries for the state and the history need it.
     pub administrator_key: Option<SecretKey>,
+    /// The source address of the connections. By default, the operating system selects one.
+    pub local_address: Option<IpAddr>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), administrator_key: None }
+        Self { timeout: Duration::from_secs(30), administrator_key: None, local_address: None }
     }
 }
 
@@ -88,7 +91,8 @@ impl Client {
             connection_failed: Notify::new(),
         });
         let (commands, receiver) = mpsc::unbounded_channel();
-        let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref());
+        let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref())
+            .with_local_address(options.local_address);
         tokio::spawn(Driver::new(endpoint, shared.clone()).handle_commands(receiver));
         tokio::spawn(crate::refresh::follow_membership(commands.downgrade(), shared.clone()));
         Self {

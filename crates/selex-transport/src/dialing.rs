@@ -1,12 +1,12 @@
 //! Opens a TCP connection to a host name or an address.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -33,12 +33,15 @@ pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>
 /// Returns the first connection that succeeds. Each address gets `timeout`.
 pub(crate) async fn connect_to_any(
     addresses: &[SocketAddr],
+    local_address: Option<IpAddr>,
     timeout: Duration,
 ) -> Result<TcpStream, TransportError> {
     let (mut untried, mut attempts) = (addresses.iter(), FuturesUnordered::new());
     let mut last_error = io::Error::other("the host name has no address").into();
     loop {
-        attempts.extend(untried.next().map(|&address| connect_to_address(address, timeout)));
+        attempts.extend(
+            untried.next().map(|&address| connect_to_address(address, local_address, timeout)),
+        );
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(socket)) => return Ok(socket),
@@ -52,23 +55,35 @@ pub(crate) async fn connect_to_any(
 
 async fn connect_to_address(
     address: SocketAddr,
+    local_address: Option<IpAddr>,
     timeout: Duration,
 ) -> Result<TcpStream, TransportError> {
     let second_attempt = async {
         sleep(CONNECT_TIMEOUT).await;
-        TcpStream::connect(address).await
+        connect_socket(address, local_address).await
     };
     tokio::select! {
         biased;
-        result = TcpStream::connect(address) => Ok(result?),
+        result = connect_socket(address, local_address) => Ok(result?),
         () = sleep(timeout) => Err(TransportError::HandshakeTimeout(timeout)),
         result = second_attempt => Ok(result?),
     }
 }
 
+async fn connect_socket(
+    address: SocketAddr,
+    local_address: Option<IpAddr>,
+) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(local_address) = local_address {
+        socket.bind((local_address, 0).into())?;
+    }
+    socket.connect(address).await
+}
+
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
 
     use super::*;
 
@@ -81,7 +96,7 @@ mod tests {
             [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
         let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
         let _queued = TcpStream::connect(addresses[0]).await.unwrap();
-        let socket = connect_to_any(&addresses, Duration::from_secs(20)).await.unwrap();
+        let socket = connect_to_any(&addresses, None, Duration::from_secs(20)).await.unwrap();
         assert_eq!(socket.peer_addr().unwrap(), addresses[1]);
     }
 }

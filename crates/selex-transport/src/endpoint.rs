@@ -3,6 +3,7 @@
 //! After TLS, the dialer sends a [`Hello`]. The listener answers with a verdict: a `u16` length and
 //! that many bytes of text, which is the reason for a refusal or empty.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub struct Endpoint {
     pub(crate) key: Option<Arc<SecretKey>>,
     pub(crate) sent_bytes: Arc<AtomicU64>,
     connector: TlsConnector,
+    local_address: Option<IpAddr>,
 }
 
 impl Endpoint {
@@ -65,7 +67,13 @@ impl Endpoint {
             key: key.cloned().map(Arc::new),
             sent_bytes: Arc::default(),
             connector: Arc::new(tls::build_client_config(key)).into(),
+            local_address: None,
         }
+    }
+
+    /// Dials from `local_address`. With `None`, the operating system selects one.
+    pub fn with_local_address(self, local_address: Option<IpAddr>) -> Self {
+        Self { local_address, ..self }
     }
 
     /// Returns the bytes of frames, with their headers, sent on all of this endpoint's connections.
@@ -92,7 +100,8 @@ impl Endpoint {
         timeout_scale: u32,
     ) -> Result<Connection, TransportError> {
         let addresses = resolve_address(address).await?;
-        let socket = connect_to_any(&addresses, CONNECT_TIMEOUT * timeout_scale).await?;
+        let socket =
+            connect_to_any(&addresses, self.local_address, CONNECT_TIMEOUT * timeout_scale).await?;
         let timeout = HANDSHAKE_TIMEOUT * timeout_scale;
         tokio::time::timeout(timeout, self.run_handshake(socket, expected_key, purpose))
             .await

@@ -26,7 +26,7 @@ pub async fn fetch_changes(
         | WatchError::UnknownSequence(_)
         | WatchError::AmbiguousSequence { .. } => "foreign_position",
         WatchError::Discarded { .. } => "discarded",
-        WatchError::Timeout(_) => "timeout",
+        WatchError::NotOpened(_) | WatchError::Timeout(_) => "timeout",
     };
     json!({"error": kind, "message": error.to_string()}).to_string()
 }

@@ -108,7 +108,7 @@ struct Change {
         (status = 409, body = ErrorBody, description = "The position is from another cluster, as after a restore."),
         (status = 410, body = ErrorBody, description = "The replicas no longer retain the position."),
         (status = 429, body = ErrorBody, description = "16 other calls are waiting for changes."),
-        (status = 504, body = ErrorBody, description = "Too few replicas answered."),
+        (status = 504, body = ErrorBody, description = "Too few replicas answered, or the cluster did not open the feed."),
     )
 )]
 pub(crate) async fn get_changes(
@@ -141,6 +141,8 @@ pub(crate) async fn get_changes(
             | WatchError::AmbiguousSequence { .. }),
         ) => Err(ErrorCode::ForeignPosition.with_message(error)),
         Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
-        Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
+        Err(error @ (WatchError::NotOpened(_) | WatchError::Timeout(_))) => {
+            Err(ErrorCode::OutcomeUnknown.with_message(error))
+        }
     }
 }

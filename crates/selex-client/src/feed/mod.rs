@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::poll::ChangePoll;
 use crate::waiter::MAX_TIMEOUT;
-use crate::{Client, Identity, QueryError};
+use crate::{CallError, Client, Identity, QueryError};
 
 /// Replicas certify new requests about once a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -75,6 +75,9 @@ pub enum WatchError {
         /// The first request whose changes were asked for and are not available.
         first_missing: Sequence,
     },
+    /// The cluster did not order the barrier that opens a feed within the timeout.
+    #[error("the cluster did not open the feed: {0}")]
+    NotOpened(CallError),
     /// Too few replicas sent matching responses within this timeout.
     #[error("fewer than f + 1 replicas confirmed any changes or a position in {0:?}")]
     Timeout(Duration),
@@ -129,23 +132,29 @@ impl ChangeFeed {
         let mut poll = self.create_poll(Sequence(u64::MAX), true);
         let is_authorized =
             |poll: &ChangePoll| poll.iter_batches().count() >= self.get_quorums().weak();
-        let open_feed = async {
-            let position = tokio::select! {
-                position = self.order_barrier(deadline) => position,
-                Err(refusal) = poll.run_until(|_| false) => return Err(refusal),
-            };
-            poll.run_until(is_authorized).await?;
-            Ok(*self.state.lock().last_position.insert(position))
+        let position = tokio::select! {
+            result = self.order_barrier(deadline, timeout) => result.map_err(WatchError::NotOpened)?,
+            Err(refusal) = poll.run_until(|_| false) => return Err(refusal),
         };
-        timeout_at(deadline, open_feed).await.unwrap_or(Err(WatchError::Timeout(timeout)))
+        let authorization = timeout_at(deadline, poll.run_until(is_authorized)).await;
+        authorization.unwrap_or(Err(WatchError::Timeout(timeout)))?;
+        Ok(*self.state.lock().last_position.insert(position))
     }
 
-    /// Repeats a barrier until one is accepted. None is ordered after `deadline`.
-    async fn order_barrier(&self, deadline: Instant) -> Sequence {
+    /// Repeats a barrier until one is accepted, or until `deadline`, which ends `timeout`.
+    async fn order_barrier(
+        &self,
+        deadline: Instant,
+        timeout: Duration,
+    ) -> Result<Sequence, CallError> {
         loop {
             match self.client.order_barrier(&self.identity, deadline - Instant::now()).await {
-                Ok(sequence) => return sequence,
-                Err(_) => sleep(POLL_INTERVAL).await,
+                // Only the call that has used up the timeout has seen the replicas' refusals.
+                Err(CallError::Expired { cause, .. }) => {
+                    return Err(CallError::Expired { timeout, cause });
+                }
+                Err(_) if Instant::now() + POLL_INTERVAL < deadline => sleep(POLL_INTERVAL).await,
+                result => return result,
             }
         }
     }

@@ -102,3 +102,18 @@ async fn responses_that_outlast_a_call_complete_a_later_one() {
     }
     panic!("100 calls have timed out");
 }
+
+#[tokio::test]
+async fn feed_that_does_not_open_names_the_cause() {
+    let cluster = MockCluster::start(|_, message| match message {
+        ClientMessage::Query { query: Query::Changes { .. }, .. } => {
+            Response::Query(Changes(create_batch("1")))
+        }
+        _ => expire_or(message, Response::Refusal(Refusal::ArchiverBehind)),
+    })
+    .await;
+    cluster.wait_for_cluster_time().await;
+    let feed = ChangeFeed::connect(&cluster.client, &cluster.identity);
+    let error = feed.fetch_position(2 * SECOND).await.unwrap_err();
+    assert!(error.to_string().contains("selex archive"), "{error}");
+}

@@ -250,11 +250,11 @@ impl Oracle {
         }
     }
 
-    /// Returns whether a block has rejected the request of `record`, and no replica has skipped it yet.
+    /// Returns whether a block has rejected the request of `record`, and no replica has executed or skipped it.
     fn is_rejected(&self, sequence: Sequence, record: &Record) -> bool {
         let accesses = record.task.iter().flat_map(|task| &task.plan.accesses);
         let inputs = Vec::from_iter(accesses.map(|access| access.object));
-        record.result != Some(Err(Failure::InputLost))
+        !matches!(record.result, Some(Ok(_) | Err(Failure::InputLost)))
             && !self.rejections.get_rejection(sequence, &inputs).is_empty()
     }
 

@@ -17,4 +17,7 @@ The same check refuses votes of release 0.4 on a lost input after the checkpoint
 
 **Cost.** If the earlier release cannot take a checkpoint, as in [archives-1](archives-1-upgrade-aborted-an-accepted-request.md), the operator must find out that the request was not aborted, and remove the crash logs.
 
-**What remains.** A rejection for a lost object by release 0.2 or 0.3 left no vote, and is not detected. Without a checkpoint after it, it becomes `OutcomeLost`.
+**A wrong guess.** A rejection for a lost object by release 0.3 left no vote, so it first went unchecked and became `OutcomeLost`. On real processes, a restore then applied a deposit that its caller had seen rejected.
+That release gives such a rejection a special fingerprint, so the check refuses those too.
+
+**What remains.** Release 0.2 has the same case, but its fingerprint also covers the digests of the written objects, which the stored blocks do not give. Fingerprints are not synced, so a power loss can hide a rejection of release 0.3.

@@ -2,6 +2,7 @@
 //! stable checkpoint covers it. A start would execute that request again, and change its outcome.
 //!
 //! Releases 0.2 and 0.3 aborted requests outside the order, so only their crash logs show an abort.
+//! Release 0.3 rejected a request with a lost input without votes, so only its fingerprint shows that.
 //! Release 0.4 had other rules for the votes on a lost input.
 
 use std::collections::{BTreeMap, HashSet};
@@ -12,16 +13,19 @@ use selex_agreement::read_longest_chains;
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_protocol::coordinator::list_block_tasks;
 use selex_service::ServiceFactory;
-use selex_store::{CheckpointStore, StoreError};
+use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_types::{Block, BlockPayload, NoResultCause, Quorums, ReplicaSet, Revision, Sequence};
 
 use crate::coordinator::has_votes_of_release_0_4;
 use crate::creation::find_data_directories;
 use crate::layout::{
-    AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, CRASH_LOG_FILE, RUNNING_TASKS_FILE,
+    ABORT_VOTES_FILE, AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, CRASH_LOG_FILE, HISTORY_DIRECTORY,
+    RUNNING_TASKS_FILE,
 };
 use crate::worker::{is_aborted_by_earlier_release, read_crash_entries};
 
+/// Release 0.3 gave it to the fingerprint of every rejection for a lost object.
+const OBJECT_LOST_CHECKSUM: u32 = u32::from_le_bytes(*b"lost");
 const DRAIN_ADVICE: &str = "start all replicas with the earlier release and without clients, wait until \
     `selex status` shows that a stable checkpoint covers every request, and stop them";
 
@@ -78,7 +82,10 @@ pub(crate) fn check_data(
         other_paths.flat_map(|path| read_crash_entries(&path.join(CRASH_LOG_FILE))).flatten(),
     );
     let has_votes = path.map(has_votes_of_release_0_4).transpose()? == Some(true);
-    if entries.is_empty() && !has_votes {
+    // Each start of release 0.4 or later writes the vote file.
+    let earlier_path = path.filter(|path| has_votes || !path.join(ABORT_VOTES_FILE).exists());
+    let last_rejection = earlier_path.map_or(Ok(None), find_last_rejection)?;
+    if entries.is_empty() && !has_votes && last_rejection.is_none() {
         return Ok(());
     }
     let store_path = path.map(|path| path.join(CHECKPOINT_DIRECTORY)).filter(|path| path.exists());
@@ -89,12 +96,20 @@ pub(crate) fn check_data(
     let Some((path, snapshot)) = path.zip(checkpoint.map(|checkpoint| checkpoint.snapshot)) else {
         return worker_path.map_or(Ok(()), |path| check_separate_worker(&path));
     };
+    let position = snapshot.position();
+    if let Some(sequence) = last_rejection.filter(|&sequence| sequence > position.sequence) {
+        bail!(
+            "release 0.3 has rejected request {sequence} for a lost object, and the stable checkpoint \
+             ends at request {}; {DRAIN_ADVICE}",
+            position.sequence
+        );
+    }
     let may_have_aborts = !entries.is_empty() && snapshot.control().rules.revision < Revision::R3;
     let log_path = path.join(AGREEMENT_DIRECTORY);
     if !(may_have_aborts || has_votes) || !log_path.exists() {
         return Ok(());
     }
-    let (cluster, position) = (directory.load_cluster()?, snapshot.position());
+    let cluster = directory.load_cluster()?;
     let key = directory.load_process_key(coordinator)?.public_key();
     let service = factory(&cluster.parameters.service).map_err(anyhow::Error::msg)?;
     for blocks in read_longest_chains(&log_path, cluster.id, coordinator.replica, key, position)? {
@@ -141,6 +156,17 @@ pub(crate) fn check_separate_worker(path: &Path) -> anyhow::Result<()> {
 fn has_earlier_crash_log(path: &Path) -> bool {
     path.join(CRASH_LOG_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0)
         && !path.join(RUNNING_TASKS_FILE).exists()
+}
+
+/// Returns the last request that release 0.3 has rejected for a lost object in the data directory `path`.
+fn find_last_rejection(path: &Path) -> Result<Option<Sequence>, StoreError> {
+    let path = path.join(HISTORY_DIRECTORY);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let rejections = (HistoryStore::read_fingerprints(&path)?.into_iter())
+        .filter(|entry| entry.checksum == OBJECT_LOST_CHECKSUM && entry.is_success.is_none());
+    Ok(rejections.map(|entry| entry.sequence).max())
 }
 
 /// Returns a request after `stable_sequence` for which `blocks` have f + 1 votes on a lost input.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use selex_filesystem::DeviceReader;
 use selex_types::{
     ClusterId, HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten,
-    StoredHistory, decode,
+    OutcomeFingerprint, StoredHistory, decode,
 };
 
 use crate::directory::{AppendFile, Directory, Format, WriteMode};
@@ -79,6 +79,11 @@ impl HistoryStore {
             active_segments: [None, None, None],
         };
         Ok((Self { directory, writer: Mutex::new(FailStop::new(writer)) }, stored))
+    }
+
+    /// Returns the fingerprints of the store in `directory`. Unlike [`Self::open`], it repairs no index.
+    pub fn read_fingerprints(directory: &Path) -> Result<Vec<OutcomeFingerprint>> {
+        Ok(FingerprintLog::open(Directory::open(directory, FORMAT)?)?.1)
     }
 
     /// Performs `write`. Its items are durable once this returns.

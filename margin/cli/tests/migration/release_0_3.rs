@@ -1,5 +1,8 @@
 //! The data that `create_release_0_3.sh` wrote.
 
+use selex_store::HistoryStore;
+use selex_types::{HistoryWrite, OutcomeFingerprint, Sequence};
+
 use crate::{lock_addresses, rounds, unpack_fixture};
 
 const RELEASE: &str = "0.3";
@@ -37,5 +40,24 @@ fn abort_that_no_checkpoint_covers_is_refused_before_anything_changes() {
         workspace.run_command("migrate");
         let _cluster = workspace.start_cluster();
         workspace.wait_until_healthy();
+    }
+}
+
+/// The request would get `OutcomeLost`, so a restore would apply what its caller saw rejected.
+#[test]
+fn rejection_for_a_lost_object_that_no_checkpoint_covers_is_refused() {
+    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
+    let record_rejection = |sequence| {
+        let (sequence, checksum) = (Sequence(sequence), u32::from_le_bytes(*b"lost"));
+        let fingerprints = vec![OutcomeFingerprint { sequence, checksum, is_success: None }];
+        let path = workspace.get_path("cluster/replica-2/data/history");
+        let (store, _) = HistoryStore::open(&path).unwrap();
+        store.write(&HistoryWrite { fingerprints, ..HistoryWrite::default() }).unwrap();
+    };
+    record_rejection(1);
+    workspace.run_command("migrate");
+    record_rejection(7100);
+    for arguments in ["migrate", "up", "replica --replica 2"] {
+        workspace.assert_error(arguments, "has rejected request 7100 for a lost object");
     }
 }

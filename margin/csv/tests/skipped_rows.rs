@@ -146,7 +146,9 @@ fn any_other_footer_needs_skip_row() {
             "but the rows sum to 3000 and the row count is 2",
         ),
         (
-            "Total (in thousands),,3000|Total ($m),,3000|Total,,3000,EUR|Total: €3000",
+            "Total (in thousands),,3000|Total ($m),,3000|Total,,3000,EUR|Total: €3000|\
+             Total (USD '000),,3000|Total (USD tis.),,3000|Total amounts are in thousands|\
+             Total,,3000,TUSD|Total,,3000,,in millions|Total,,3000,,'000|Total,,3000,$000",
             "may state a scale or a currency",
         ),
         ("Total,,|Total amounts are unaudited", "has no sum of collateral and no row count"),

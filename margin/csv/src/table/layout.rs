@@ -13,8 +13,8 @@ use super::chunk::{Chunk, create_reader, read_record};
 use super::header::Header;
 use super::number::{DecimalMark, Number, is_number, parse_formatted_number, parse_plain_number};
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
+use super::stated_unit::{MAY_STATE_UNIT, is_unit_note, may_state_unit};
 use super::summary::TableSummary;
-use super::title::{MAY_STATE_UNIT, may_state_unit};
 use super::totals::{
     TotalsRow, is_grand_total_label, is_totals_label, is_totals_row, list_labels,
     starts_with_bare_label,
@@ -322,7 +322,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         // A spreadsheet may have its title in the header row, over an empty column.
         let names = self.header.unknown_indexes.iter().map(|&index| &self.header.names[index]);
         let names: Vec<_> = names.filter(|name| !name.trim_ascii().is_empty()).collect();
-        for name in names.iter().filter(|name| may_state_unit(name, currency)) {
+        let notes = names.iter().filter(|name| is_unit_note(&String::from_utf8_lossy(name)));
+        for name in notes.filter(|name| may_state_unit(name, currency)) {
             let name = quote_value(name);
             let message =
                 format_args!("the column {name} {MAY_STATE_UNIT}, and start its name with #");

@@ -7,6 +7,7 @@ mod header;
 mod layout;
 mod number;
 mod shape;
+mod stated_unit;
 mod summary;
 mod title;
 mod totals;

@@ -4,7 +4,7 @@ use csv::ByteRecord;
 
 use super::header::Field;
 use super::number::{DecimalMark, Number, is_number, parse_formatted_number};
-use super::title::{MAY_STATE_UNIT, may_state_unit};
+use super::stated_unit::{MAY_STATE_UNIT, may_state_unit};
 use super::unit::BookCurrency;
 use crate::schema::{CURRENCY, Column, MULTIPLIER};
 
@@ -117,7 +117,12 @@ impl TotalsRow {
 /// Returns the cells of a totals row that are not the sums of its first `column_count` columns.
 pub(super) fn list_labels(record: &ByteRecord, column_count: usize) -> Vec<Vec<u8>> {
     let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty());
-    let labels = cells.filter(|&(index, cell)| index >= column_count || !is_number(cell));
+    // `'000` and `$000` are scales.
+    let is_sum = |cell: &[u8]| {
+        let has_only_zeros = cell.iter().filter(|byte| byte.is_ascii_digit()).eq(b"000");
+        is_number(cell) && !(has_only_zeros && cell.ends_with(b"000"))
+    };
+    let labels = cells.filter(|&(index, cell)| index >= column_count || !is_sum(cell));
     labels.map(|(_, cell)| cell.into()).collect()
 }
 

@@ -120,16 +120,6 @@ impl BookCurrency {
     }
 }
 
-/// Whether `word` has a currency's symbol, or its code in upper case with at most one further letter,
-/// which may be a scale, as in `TEUR` and `USDk`.
-pub(super) fn has_currency(word: &str) -> bool {
-    let letters = word.split(|character: char| !character.is_alphabetic());
-    CURRENCIES.iter().any(|&(code, symbol)| {
-        letters.clone().any(|part| part.len() <= code.len() + 1 && part.contains(code))
-            || !symbol.is_empty() && word.contains(symbol)
-    })
-}
-
 fn has_symbol(code: &str, symbol: &str) -> bool {
     CURRENCIES.contains(&(code, symbol))
 }

@@ -74,7 +74,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Start the archiver: clients that fill the history are refused, or soon will be."}
       - alert: SelexHistoryFillsSoon
-        expr: quantile(0.5, min by (instance) (selex_history_time_left_seconds{job="selex"} and selex_archiver_attached == 1)) < 3600 and count(selex_history_time_left_seconds{job="selex"}) > count(selex_archiver_attached{job="selex"}) / 3
+        expr: quantile(0.5, min by (instance) (selex_history_time_left_seconds{job="selex"} and selex_archiver_attached == 1)) < 3600
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The archiver is behind, and all clients will be refused within an hour."}

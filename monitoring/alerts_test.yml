@@ -173,9 +173,9 @@ tests:
       - {series: 'selex_archiver_attached{job="selex",instance="r1"}', values: 1x60}
       - {series: 'selex_archiver_attached{job="selex",instance="r2"}', values: 1x60}
       - {series: 'selex_archiver_attached{job="selex",instance="r3"}', values: 1x60}
-      - {series: 'selex_history_time_left_seconds{job="selex",instance="r0"}', values: _x12 3000x48}
-      - {series: 'selex_history_time_left_seconds{job="selex",instance="r1"}', values: _x12 3000x48}
-      - {series: 'selex_history_time_left_seconds{job="selex",instance="r2"}', values: _x12 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r0"}', values: 31536000x11 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r1"}', values: 31536000x11 3000x48}
+      - {series: 'selex_history_time_left_seconds{job="selex",instance="r2"}', values: 31536000x11 3000x48}
       - {series: 'selex_history_time_left_seconds{job="selex",instance="r3"}', values: 0x60}
     alert_rule_test:
       - alertname: SelexHistoryFillsSoon

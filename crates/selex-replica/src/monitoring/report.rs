@@ -13,6 +13,8 @@ use selex_types::{
 
 use super::histograms::HistogramFamily;
 
+const MAX_FORECAST_S: u64 = 365 * 24 * 3600;
+
 /// A metric's name, description and value.
 type Sample = (&'static str, &'static str, u64);
 
@@ -248,7 +250,7 @@ fn list_progress_gauges(status: &ReplicaStatus) -> Vec<Sample> {
 fn list_history_gauges(history: &HistoryStatus) -> Vec<Sample> {
     let HistoryStatus { archived_sequence, archive_lag_percent, over_share_client_count, .. } =
         *history;
-    let mut gauges = vec![
+    vec![
         ("history_bytes", "The history's size on disk.", history.byte_count),
         ("history_max_bytes", "The history's size limit.", history.max_bytes),
         ("history_first_sequence", "Where the complete history begins.", history.first_sequence.0),
@@ -261,10 +263,12 @@ fn list_history_gauges(history: &HistoryStatus) -> Vec<Sample> {
         ),
         ("history_refused_clients", "Clients over their share.", over_share_client_count.into()),
         ("history_full", "1 if unarchived records stop all clients.", history.is_full.into()),
-    ];
-    let help = "The forecast until clients are stopped or, without an archiver, records go early.";
-    gauges.extend(history.time_left_s.map(|time_s| ("history_time_left_seconds", help, time_s)));
-    gauges
+        (
+            "history_time_left_seconds",
+            "The forecast until clients are stopped or, without an archiver, records go early.",
+            history.time_left_s.unwrap_or(u64::MAX).min(MAX_FORECAST_S),
+        ),
+    ]
 }
 
 fn list_unready_reasons(status: &ReplicaStatus, connected_peer_count: usize) -> Vec<String> {

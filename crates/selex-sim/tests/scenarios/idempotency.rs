@@ -194,8 +194,11 @@ fn quota_refuses_new_keys_without_an_effect_and_answers_repeats() {
 
 #[test]
 fn key_adds_only_fetches_of_its_index_to_a_request_on_one_object() {
-    let mut cluster =
-        Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(3) });
+    let mut options = Options { worker_count: 2, max_standby_count: 0, ..Options::new(3) };
+    // A hedge fetches its inputs with or without a key.
+    options.tuning.hedge_percent = 0;
+    options.tuning.hedge_burst = std::time::Duration::ZERO;
+    let mut cluster = Cluster::start(options);
     cluster.wait_until_settled();
     cluster.take_fetches();
     for index in 0..600 {

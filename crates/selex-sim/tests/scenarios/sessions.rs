@@ -252,7 +252,15 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let is_refused = |submission: &&Submission| {
         submission.refusals.iter().any(|(_, reason)| *reason == Refusal::ReplyQuotaExceeded)
     };
-    assert!(submissions.clone().filter(is_refused).count() >= 6);
+    // The quota holds 63 replies, and the oldest request is exempt. The others are refused, or are
+    // still pooled when the first retry acknowledges replies.
+    let retried = submissions.clone().filter(is_refused).map(Submission::get_answer);
+    let retried_sequences = retried.filter_map(|answer| match answer {
+        Some(Answer::Ordered { sequence, .. }) => Some(sequence.0),
+        _ => None,
+    });
+    let first_retried = retried_sequences.min();
+    assert!(matches!(first_retried, Some(64 | 65)), "{first_retried:?}");
     assert!(submissions.into_iter().all(|submission| submission.get_result().is_ok()));
 }
 

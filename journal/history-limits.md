@@ -30,6 +30,10 @@ In `ordinary_heavy_traffic_is_not_limited`, 74 MB/s from 5, 30 or 3,000 firms pa
 **Found on the way.** After a detachment, one replica that had missed it and f liars could attach the archiver again. That would now stop all clients, so a replica that has seen a detachment needs 2f + 1 peers
 to undo it. A first version kept refused requests in the pool if they were proposed, although their block might never become final. And the size limit followed a free space that only a write refreshed, while a full history writes nothing.
 
+A later test on real processes found that this still refused ordinary traffic: of four firms with 60%, 26%, 7% and 7% of the calls, the first got 6,618 of 10,500, and all of them under release 0.4.
+The second firm was within its allowance, but as one of the K busiest it added nothing to that of the first. Now it does, in one further pass. A fixed point would let each colluding client
+multiply the next one's allowance by four. One pass gives them no more than a further flooding client does.
+
 **Measured** on four replicas on one busy machine, one run each, with a history of 4 or 8 MiB:
 
 | Case | Result |

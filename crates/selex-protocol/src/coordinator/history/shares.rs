@@ -8,7 +8,7 @@
 //!
 //! Without one, a full history is normal, and a fixed share would refuse the large firms of any busy
 //! cluster. So a client is charged only for what it writes beyond its weight's rate and beyond a
-//! multiple of the ordinary traffic, which is that of all but the few busiest clients.
+//! multiple of the ordinary traffic, which is that of all but the few busiest clients that exceed it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -171,14 +171,20 @@ impl ClientShares {
             let allowed_bytes = bytes_per_weight.saturating_mul(account.weight.max(1).into());
             account.charged_bytes = account.charged_bytes.saturating_sub(allowed_bytes);
         }
-        let busiest = self.list_most_charged(0, self.get_busiest_count());
-        let others = self.accounts.iter().filter(|(client, _)| !busiest.contains(client));
-        let ordinary_bytes: u64 = others.map(|(_, account)| account.new_bytes).sum();
+        // A busy client within the first allowance is ordinary too. Each further pass would multiply
+        // what colluding clients may write.
+        let allowed_bytes = self.compute_traffic_allowance(self.compute_traffic_allowance(0));
         for account in self.accounts.values_mut() {
-            let bytes =
-                account.charged_bytes.saturating_sub(ORDINARY_TRAFFIC_FACTOR * ordinary_bytes);
+            let bytes = account.charged_bytes.saturating_sub(allowed_bytes);
             account.charged_bytes = bytes.min(space.max_bytes);
         }
+    }
+
+    /// Returns a multiple of the new bytes of all but the busiest clients whose charges exceed `min_bytes`.
+    fn compute_traffic_allowance(&self, min_bytes: u64) -> u64 {
+        let busiest = self.list_most_charged(min_bytes, self.get_busiest_count());
+        let others = self.accounts.iter().filter(|(client, _)| !busiest.contains(client));
+        ORDINARY_TRAFFIC_FACTOR * others.map(|(_, account)| account.new_bytes).sum::<u64>()
     }
 
     /// Assumes that the archiver's progress has reduced all clients' bytes in proportion.

@@ -88,6 +88,15 @@ fn ordinary_heavy_traffic_is_not_limited() {
 }
 
 #[test]
+fn busy_client_within_its_allowance_counts_as_ordinary_traffic() {
+    let rates = [12_000_000, 5_000_000, 1_500_000, 1_500_000];
+    assert_eq!(measure_rates(&rates.map(|rate| (1, rate)), 3600), rates);
+    // It raises a flood's allowance by three times its own rate.
+    let rates = measure_rates(&[FLOOD, (1, 200_000), (1, 50_000)], 86_400);
+    assert!((814_000..821_000).contains(&rates[0]), "{rates:?}");
+}
+
+#[test]
 fn client_is_not_limited_while_it_displaces_no_record() {
     let is_refused = |byte_count, released| {
         let space =

@@ -46,7 +46,7 @@ pub struct Server {
 impl Server {
     pub(crate) async fn bind(address: SocketAddr, router: Router) -> Result<Self, StartError> {
         let convert_error = |cause| StartError::Bind { address, cause };
-        let listener = TcpListener::bind(address).await.map_err(convert_error)?;
+        let listener = selex_transport::bind_socket(address).await.map_err(convert_error)?;
         let local_address = listener.local_addr().map_err(convert_error)?;
         Ok(Self {
             local_address,

@@ -17,6 +17,7 @@ const WAKES_PER_BLOCK: u32 = 12;
 
 thread_local! {
     static REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
+    static SOCKET_OPERATION_COUNT: Cell<u32> = const { Cell::new(0) };
     static PERIOD_START: Cell<Instant> = Cell::new(Instant::now());
     static IS_RATE_HIGH: Cell<bool> = const { Cell::new(false) };
     static LOAD_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -36,13 +37,19 @@ pub(crate) fn count_request() {
     REQUEST_COUNT.set(REQUEST_COUNT.get().saturating_add(1));
 }
 
+/// Counts a shard's reads and writes. The thread's rate is theirs if it exceeds that of requests.
+pub(crate) fn count_socket_operations(count: usize) {
+    SOCKET_OPERATION_COUNT.set(SOCKET_OPERATION_COUNT.get().saturating_add(count as u32));
+}
+
 /// Call it when the runtime has no more work, before it waits for events.
 pub(crate) fn delay_next_wake() {
     let now = Instant::now();
     let elapsed = now - PERIOD_START.get();
     if elapsed >= PERIOD {
         PERIOD_START.set(now);
-        let rate = f64::from(REQUEST_COUNT.take()) / elapsed.as_secs_f64();
+        let count = REQUEST_COUNT.take().max(SOCKET_OPERATION_COUNT.take());
+        let rate = f64::from(count) / elapsed.as_secs_f64();
         IS_RATE_HIGH.set(rate >= MIN_REQUESTS_PER_SECOND);
     }
     let rate_interval = if IS_RATE_HIGH.get() { MIN_WAKE_INTERVAL } else { Duration::ZERO };

@@ -22,7 +22,7 @@ use crate::worker::{WorkerDriver, WorkerOptions};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 /// From this limit on, each port accepts its full number of connections.
-const RECOMMENDED_OPEN_FILE_COUNT: u64 = 16_384;
+const RECOMMENDED_OPEN_FILE_COUNT: u64 = 32_768;
 
 /// The identity and surroundings of this process.
 #[derive(Clone)]
@@ -131,19 +131,25 @@ pub(crate) fn start_event_loop(name: &str) -> anyhow::Result<Handle> {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return Ok(Handle::current());
     }
-    spawn_event_loop(name)
+    spawn_event_loop(name, name, || {})
 }
 
-/// Starts a runtime on a new thread with `name`.
-pub(crate) fn spawn_event_loop(name: &str) -> anyhow::Result<Handle> {
+/// Starts a runtime on a new thread with `name`, on the core of the thread with `core_name`. It calls
+/// `before_wait` whenever it has no more work.
+pub(crate) fn spawn_event_loop(
+    name: &str,
+    core_name: &str,
+    before_wait: fn(),
+) -> anyhow::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .thread_name(threads::JOB)
         .on_thread_start(threads::pin_thread)
+        .on_thread_park(before_wait)
         .enable_all()
         .build()?;
-    let handle = runtime.handle().clone();
+    let (handle, core_name) = (runtime.handle().clone(), core_name.to_owned());
     let run_tasks = move || {
-        threads::pin_thread();
+        threads::pin_thread_as(&core_name);
         runtime.block_on(std::future::pending::<()>())
     };
     std::thread::Builder::new().name(name.into()).spawn(run_tasks)?;

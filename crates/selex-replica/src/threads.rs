@@ -10,7 +10,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 pub(crate) const TRACKING: &str = "tracking";
 pub(crate) const ORDERING: &str = "ordering";
 pub(crate) const AGREEMENT: &str = "agreement";
-/// The thread for clients' handshakes and feeds, in a process with one protocol thread.
+/// The thread for clients' handshakes. In a process with one protocol thread, it also serves feeds.
 pub(crate) const ACCEPTOR: &str = "acceptor";
 pub(crate) const VERIFIER_PREFIX: &str = "verify-";
 /// The name of the threads for blocking work.
@@ -29,6 +29,11 @@ pub(crate) fn divide_threads(thread_count: u16) -> (usize, usize) {
 
 pub(crate) fn name_connection_thread(index: usize) -> String {
     format!("connection-{index}")
+}
+
+/// The thread of a shard of client connections shares the core of a connection thread.
+pub(crate) fn name_shard_thread(index: usize) -> String {
+    format!("clients-{index}")
 }
 
 /// Makes [`pin_thread`] effective if the process may run on exactly `thread_count` cores, and those

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustls::Side;
 use selex_types::PublicKey;
 use selex_types::limits::MAX_TEXT_BYTES;
 use tokio::io::{AsyncWriteExt, BufReader};
@@ -31,7 +32,7 @@ pub struct Limits {
     /// queue of this size.
     pub max_queue_bytes: usize,
     /// The connection closes after this long without a byte from the peer. At least 2 s. For
-    /// [`Purpose::Fetch`], it starts when a frame is sent.
+    /// [`Purpose::Fetch`], it starts when a frame is sent. It does not apply to a silent client.
     pub idle_timeout: Duration,
 }
 
@@ -109,13 +110,21 @@ impl Connection {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
         }
+        let side = get_side(&self.stream);
         let stream = Arc::new(Mutex::new(self.stream));
         let (failure_sender, failure_receiver) = oneshot::channel();
-        let liveness = Arc::new(Liveness::new(self.purpose, limits.idle_timeout));
+        let liveness = Arc::new(Liveness::new(self.purpose, side, limits.idle_timeout));
         let receiver =
             FrameReceiver::new(stream.clone(), limits, liveness.clone(), failure_receiver);
         let permit = self.listener_permit;
         (Writer::new(stream, queue, liveness, self.sent_bytes, permit, failure_sender), receiver)
+    }
+}
+
+pub(crate) fn get_side(stream: &Stream) -> Side {
+    match stream {
+        Stream::Client(_) => Side::Client,
+        Stream::Server(_) => Side::Server,
     }
 }
 

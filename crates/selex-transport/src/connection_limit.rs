@@ -1,4 +1,4 @@
-//! Bounds a listener's open connections, in all and for each remote host.
+//! Bounds a listener's open connections.
 //!
 //! Dialers may be anonymous. So that a few hosts cannot lock all others out, a full listener makes
 //! room by closing the newest connection of the host that has the most.
@@ -7,12 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-
-const MAX_CONNECTION_COUNT: usize = 4096;
-/// A listener's share of the limit on open files, and a host's share of the listener.
-const SHARE_DIVISOR: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct ConnectionLimit {
@@ -33,14 +30,10 @@ pub(crate) struct ConnectionPermit {
     limit: ConnectionLimit,
     host: IpAddr,
     id: u64,
-    eviction: oneshot::Receiver<()>,
+    eviction: Option<oneshot::Receiver<()>>,
 }
 
 impl ConnectionLimit {
-    pub fn for_process() -> Self {
-        Self::new(selex_filesystem::limit_by_open_files(MAX_CONNECTION_COUNT, SHARE_DIVISOR as u64))
-    }
-
     pub fn new(max_count: usize) -> Self {
         Self { max_count, connections: Arc::default() }
     }
@@ -49,11 +42,6 @@ impl ConnectionLimit {
     pub fn acquire_permit(&self, host: IpAddr) -> Result<ConnectionPermit, String> {
         let mut connections = self.connections.lock();
         let host_count = connections.by_host.get(&host).map_or(0, BTreeMap::len);
-        if host_count == self.max_count.div_ceil(SHARE_DIVISOR) {
-            return Err(format!(
-                "{host} has its limit of {host_count} connections to the listener"
-            ));
-        }
         if connections.total_count == self.max_count {
             let (evicted_host, id) =
                 connections.select_eviction(host_count + 1).ok_or_else(|| {
@@ -65,7 +53,7 @@ impl ConnectionLimit {
         connections.by_host.entry(host).or_default().insert(id, sender);
         connections.next_id += 1;
         connections.total_count += 1;
-        Ok(ConnectionPermit { limit: self.clone(), host, id, eviction })
+        Ok(ConnectionPermit { limit: self.clone(), host, id, eviction: Some(eviction) })
     }
 }
 
@@ -87,8 +75,9 @@ impl Connections {
 }
 
 impl ConnectionPermit {
-    pub async fn wait_for_eviction(&mut self) {
-        let _ = (&mut self.eviction).await;
+    /// Returns a future that completes when the permit is evicted or dropped. Call it once.
+    pub fn take_eviction(&mut self) -> impl Future<Output = ()> + use<> {
+        self.eviction.take().expect("a connection is started once").map(drop)
     }
 }
 
@@ -100,9 +89,9 @@ impl Drop for ConnectionPermit {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
+
+    const MAX_CONNECTION_COUNT: usize = 4096;
 
     #[test]
     fn hosts_share_a_full_listener_equally() {
@@ -111,14 +100,14 @@ mod tests {
             std::iter::from_fn(|| limit.acquire_permit([127, 0, 0, host].into()).ok()).collect()
         };
         let mut permits = [1, 2, 3, 4, 5].map(acquire_all);
-        assert_eq!(permits.each_ref().map(Vec::len), [1024, 1024, 1024, 1024, 819]);
+        assert_eq!(permits.each_ref().map(Vec::len), [4096, 2048, 1365, 1024, 819]);
         for host_permits in &mut permits {
-            host_permits.retain_mut(|permit| permit.wait_for_eviction().now_or_never().is_none());
+            host_permits.retain_mut(|permit| permit.take_eviction().now_or_never().is_none());
             assert!((819..=820).contains(&host_permits.len()));
         }
         assert_eq!(permits.iter().flatten().count(), MAX_CONNECTION_COUNT);
         drop(permits);
         assert!(limit.connections.lock().by_host.is_empty());
-        assert_eq!(acquire_all(5).len(), 1024);
+        assert_eq!(acquire_all(5).len(), MAX_CONNECTION_COUNT);
     }
 }

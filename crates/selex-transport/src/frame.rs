@@ -4,7 +4,7 @@
 //! the top two bits and the length in the rest. Bulk frames travel in fragments, so that other
 //! frames can pass between them.
 
-use bytes::Bytes;
+use std::borrow::Cow;
 
 use crate::TransportError;
 
@@ -44,12 +44,13 @@ pub(crate) struct Decoder {
 }
 
 impl Decoder {
-    /// Advances `input` to the end of the next frame, or to its own end if it completes none.
-    pub fn decode_frame(
+    /// Advances `input` to the end of the next frame, or to its own end if it completes none. A
+    /// frame that lies within `input` is not copied.
+    pub fn decode_frame<'a>(
         &mut self,
-        input: &mut &[u8],
+        input: &mut &'a [u8],
         limit: usize,
-    ) -> Result<Option<Bytes>, TransportError> {
+    ) -> Result<Option<Cow<'a, [u8]>>, TransportError> {
         while !input.is_empty() {
             let is_new_segment = self.header_length < HEADER_BYTES;
             let header_part = take_prefix(input, HEADER_BYTES - self.header_length);
@@ -67,6 +68,10 @@ impl Decoder {
                 let byte_count = body.len() + length;
                 if byte_count > limit {
                     return Err(TransportError::FrameTooLarge { byte_count, limit });
+                }
+                if kind == SegmentKind::Whole && length <= input.len() {
+                    self.header_length = 0;
+                    return Ok(Some(take_prefix(input, length).into()));
                 }
                 body.reserve_exact(length);
                 self.missing_bytes = length;

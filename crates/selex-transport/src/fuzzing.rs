@@ -23,7 +23,8 @@ pub(crate) fn decode_stream(
     let (mut decoder, mut frames) = (Decoder::default(), Vec::new());
     for mut slice in stream.chunks(slice_bytes) {
         while !slice.is_empty() {
-            frames.extend(decoder.decode_frame(&mut slice, MAX_FRAME_BYTES)?);
+            let frame = decoder.decode_frame(&mut slice, MAX_FRAME_BYTES)?;
+            frames.extend(frame.map(|frame| Bytes::from(frame.into_owned())));
         }
     }
     Ok(frames)

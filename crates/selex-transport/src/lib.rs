@@ -5,7 +5,8 @@
 //!
 //! | Type | Delivery | For |
 //! |---|---|---|
-//! | [`Connection`] | reliable and ordered, until it fails | workers, accepted clients |
+//! | [`Connection`] | reliable and ordered, until it fails | workers |
+//! | [`ConnectionSet`] | the same, for many connections in one task | accepted clients |
 //! | [`Link`] | lossy, reconnects by itself | dialing replicas and other workers |
 //! | [`Mesh`] | one lossy link per member | coordinators |
 //!
@@ -14,6 +15,7 @@
 
 mod connection;
 mod connection_limit;
+mod connection_set;
 mod dialing;
 mod endpoint;
 mod error;
@@ -24,6 +26,7 @@ mod link;
 mod listener;
 mod liveness;
 mod mesh;
+mod polled_connection;
 mod queue;
 mod receiver;
 mod socket;
@@ -31,10 +34,11 @@ mod tls;
 mod writer;
 
 pub use connection::{Connection, Limits};
+pub use connection_set::{ConnectionKey, ConnectionSet};
 pub use endpoint::{Endpoint, Purpose};
 pub use error::{SendError, TransportError};
 pub use link::{Link, LinkEvent};
-pub use listener::{Listener, accept_socket};
+pub use listener::{Listener, ListenerCapacity, accept_socket, bind_socket};
 pub use mesh::{Mesh, MeshReceiver};
 pub use queue::{FrameSender, Priority};
 pub use receiver::FrameReceiver;

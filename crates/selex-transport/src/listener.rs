@@ -1,14 +1,16 @@
 //! The listener's side of the handshake.
 
 use std::collections::HashMap;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use selex_filesystem::limit_by_open_files;
 use selex_types::limits::WIRE_VERSION;
 use selex_types::{ClusterId, decode};
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 
@@ -18,13 +20,48 @@ use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
 use crate::link::RETRY_TIMEOUT_SCALE;
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
-/// One more handshake aborts another, so stalled dialers cannot lock others out.
-const MAX_HANDSHAKE_COUNT: usize = 256;
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+/// What the stores and the other ports can need of the limit on open files.
+const RESERVED_FILE_COUNT: usize = 9216;
 /// Equals a dialer's longest attempt. Behind a proxy, a connection is accepted up to a round trip before its
 /// first bytes arrive, so the handshake takes two round trips on this side too.
 const INBOUND_HANDSHAKE_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_mul(RETRY_TIMEOUT_SCALE);
 /// The pause after an error of `accept`, such as a lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The bounds of a listener. A low limit on open files lowers them, so that connections cannot take
+/// the descriptors that the stores need.
+#[derive(Clone, Copy, Debug)]
+pub struct ListenerCapacity {
+    max_connection_count: usize,
+    /// One more handshake aborts another, so stalled dialers cannot lock others out.
+    max_handshake_count: usize,
+}
+
+impl ListenerCapacity {
+    fn new(max_connection_count: usize, max_handshake_count: usize) -> Self {
+        Self {
+            max_connection_count: limit_by_open_files(max_connection_count, 4),
+            max_handshake_count: limit_by_open_files(max_handshake_count, 16),
+        }
+    }
+
+    /// For a coordinator's peers and workers.
+    pub fn for_peers() -> Self {
+        Self::new(1024, 256)
+    }
+
+    /// For a coordinator's clients, which may all connect at once.
+    pub fn for_clients() -> Self {
+        const MAX_COUNT: usize = 16_384;
+        let mut capacity = Self::new(MAX_COUNT, 4096);
+        let file_count = limit_by_open_files(MAX_COUNT + RESERVED_FILE_COUNT, 1);
+        let unreserved_count = file_count.saturating_sub(RESERVED_FILE_COUNT);
+        capacity.max_connection_count = capacity.max_connection_count.max(unreserved_count);
+        capacity
+    }
+}
 
 /// Accepts connections, and runs their handshakes concurrently.
 pub struct Listener {
@@ -49,8 +86,17 @@ impl Listener {
     /// # Panics
     /// If `endpoint` has no key.
     pub async fn bind(endpoint: &Endpoint, address: &str) -> Result<Self, TransportError> {
+        Self::bind_with_capacity(endpoint, address, ListenerCapacity::new(4096, 256)).await
+    }
+
+    /// Does what [`Self::bind`] does, with other bounds.
+    pub async fn bind_with_capacity(
+        endpoint: &Endpoint,
+        address: &str,
+        capacity: ListenerCapacity,
+    ) -> Result<Self, TransportError> {
         let key = endpoint.key.as_deref().expect("a listening endpoint has a key");
-        let socket = TcpListener::bind(address)
+        let socket = bind_socket(address)
             .await
             .map_err(|cause| TransportError::Bind { address: address.to_owned(), cause })?;
         Ok(Self {
@@ -59,11 +105,11 @@ impl Listener {
             context: HandshakeContext {
                 endpoint: endpoint.clone(),
                 acceptor: Arc::new(tls::build_server_config(key)).into(),
-                limit: ConnectionLimit::for_process(),
+                limit: ConnectionLimit::new(capacity.max_connection_count),
             },
             handshakes: JoinSet::new(),
             handshakes_by_age: Vec::new(),
-            max_handshake_count: selex_filesystem::limit_by_open_files(MAX_HANDSHAKE_COUNT, 16),
+            max_handshake_count: capacity.max_handshake_count,
         })
     }
 
@@ -143,6 +189,20 @@ impl HandshakeContext {
             }
         }
     }
+}
+
+/// Does what [`TcpListener::bind`] does, with a backlog that holds a burst of connections.
+pub async fn bind_socket(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
+    let listen = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    let no_address = Err(io::Error::other("the host name has no address"));
+    lookup_host(address)
+        .await?
+        .fold(no_address, |result, address| result.or_else(|_| listen(address)))
 }
 
 /// Returns the next socket of `listener`, and retries after errors. Cancel-safe.

@@ -2,7 +2,8 @@
 //!
 //! A worker has hundreds of fetch connections, most of them idle. On those, a heartbeat only
 //! acknowledges frames that no other write has followed, and only silence after a frame counts
-//! toward the idle timeout. All other connections are monitored continuously.
+//! toward the idle timeout. A coordinator has thousands of clients, and loses nothing by one that has
+//! vanished, so a client's heartbeats are rare. All other connections are monitored continuously.
 //!
 //! Ticks are counted instead of time, so a pause of this process does not look like silence.
 
@@ -11,12 +12,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use rustls::Side;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::{Purpose, TransportError};
 
 /// A heartbeat that is due leaves after one to two intervals without a write.
-const TICK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps an unused connection in the tables of firewalls.
 const UNUSED_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(20);
 /// Frees an unused connection whose peer has vanished.
@@ -25,7 +27,9 @@ const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
 /// Shared by a connection's writer and receiver. Each has its own timer.
 #[derive(Default)]
 pub(crate) struct Liveness {
-    is_continuous: bool,
+    /// How the peer monitors this end, and how this end monitors the peer.
+    outbound: Monitoring,
+    inbound: Monitoring,
     idle_timeout: Duration,
     is_acknowledgement_due: AtomicBool,
     is_acknowledgement_expected: AtomicBool,
@@ -34,6 +38,15 @@ pub(crate) struct Liveness {
     /// The ticks since the last read in which the peer did not have to send, and in which it had to.
     unused: TickCounter,
     overdue: TickCounter,
+}
+
+/// When an end has to send.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Monitoring {
+    #[default]
+    Continuous,
+    AfterFrames,
+    Rare,
 }
 
 #[derive(Default)]
@@ -51,15 +64,21 @@ impl TickCounter {
 }
 
 impl Liveness {
-    pub fn new(purpose: Purpose, idle_timeout: Duration) -> Self {
-        Self { is_continuous: purpose != Purpose::Fetch, idle_timeout, ..Self::default() }
+    pub fn new(purpose: Purpose, side: Side, idle_timeout: Duration) -> Self {
+        let (outbound, inbound) = match (purpose, side) {
+            (Purpose::Fetch, _) => (Monitoring::AfterFrames, Monitoring::AfterFrames),
+            (Purpose::Client, Side::Client) => (Monitoring::Rare, Monitoring::Continuous),
+            (Purpose::Client, Side::Server) => (Monitoring::Continuous, Monitoring::Rare),
+            (Purpose::Peer | Purpose::Worker, _) => Default::default(),
+        };
+        Self { outbound, inbound, idle_timeout, ..Self::default() }
     }
 
     /// Returns a timer that ticks once after a pause of the process, however long that was. The
-    /// timers of fetch connections rarely cause a write, so they tick together, in one wake-up.
+    /// timers that rarely cause a write tick together, in one wake-up.
     pub fn create_timer(&self) -> Interval {
         static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-        let origin = if self.is_continuous { Instant::now() } else { *ORIGIN };
+        let origin = if self.outbound == Monitoring::Continuous { Instant::now() } else { *ORIGIN };
         let tick_count = origin.elapsed().div_duration_f64(TICK_INTERVAL) as u32 + 1;
         let mut timer =
             tokio::time::interval_at(origin + TICK_INTERVAL * tick_count, TICK_INTERVAL);
@@ -89,8 +108,11 @@ impl Liveness {
     pub fn handle_writer_tick(&self) -> bool {
         // A caller that applies backpressure leaves frames unread, and their sender must not time out.
         let is_reading = self.since_read_attempt.count_tick() <= TICK_INTERVAL;
-        let is_unused =
-            !self.is_continuous && is_reading && !self.is_acknowledgement_due.load(Relaxed);
+        let is_unused = match self.outbound {
+            Monitoring::Continuous => false,
+            Monitoring::AfterFrames => is_reading && !self.is_acknowledgement_due.load(Relaxed),
+            Monitoring::Rare => true,
+        };
         let interval = if is_unused { UNUSED_HEARTBEAT_INTERVAL } else { TICK_INTERVAL };
         self.since_write.count_tick() >= interval
     }
@@ -98,7 +120,11 @@ impl Liveness {
     /// Call it only while the socket has nothing to read.
     pub fn handle_receiver_tick(&self) -> Result<(), TransportError> {
         self.since_read_attempt.reset();
-        let is_expected = self.is_continuous || self.is_acknowledgement_expected.load(Relaxed);
+        let is_expected = match self.inbound {
+            Monitoring::Continuous => true,
+            Monitoring::AfterFrames => self.is_acknowledgement_expected.load(Relaxed),
+            Monitoring::Rare => false,
+        };
         let (counter, timeout) = match is_expected {
             true => (&self.overdue, self.idle_timeout),
             false => (&self.unused, UNUSED_TIMEOUT),
@@ -137,13 +163,20 @@ mod tests {
     }
 
     fn create_ends(purpose: Purpose) -> [Liveness; 2] {
-        [(); 2].map(|()| Liveness::new(purpose, IDLE_TIMEOUT))
+        [Side::Client, Side::Server].map(|side| Liveness::new(purpose, side, IDLE_TIMEOUT))
     }
 
     #[test]
-    fn only_unused_fetch_connections_have_rare_heartbeats() {
+    fn unused_fetch_connections_have_rare_heartbeats() {
         assert_eq!(count_heartbeats(create_ends(Purpose::Peer).each_ref(), true), [60, 60]);
         assert_eq!(count_heartbeats(create_ends(Purpose::Fetch).each_ref(), true), [2, 2]);
+    }
+
+    #[test]
+    fn client_has_rare_heartbeats_and_still_detects_a_silent_replica() {
+        assert_eq!(count_heartbeats(create_ends(Purpose::Client).each_ref(), true), [2, 60]);
+        let timeouts = create_ends(Purpose::Client).each_ref().map(measure_timeout);
+        assert_eq!(timeouts, [IDLE_TIMEOUT, UNUSED_TIMEOUT]);
     }
 
     #[test]

@@ -17,10 +17,10 @@ use crate::frame::MAX_SEGMENT_BYTES;
 use crate::{SendError, TransportError};
 
 /// After a burst, short writes are limited to one per interval (journal/write-pacing.md).
-const WRITE_INTERVAL: Duration = Duration::from_millis(3);
-const WRITE_BURST: Duration = WRITE_INTERVAL.saturating_mul(16);
+pub(crate) const WRITE_INTERVAL: Duration = Duration::from_millis(3);
+pub(crate) const WRITE_BURST: Duration = WRITE_INTERVAL.saturating_mul(16);
 /// This many bytes are written without delay.
-const FULL_WRITE_BYTES: usize = 64 << 10;
+pub(crate) const FULL_WRITE_BYTES: usize = 64 << 10;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(10);
 /// A lossy queue drops older frames, so a peer that returns gets current data first.
 const MAX_FRAME_AGE: Duration = Duration::from_secs(2);

@@ -84,6 +84,7 @@ impl Input {
             };
             let mut unread = available;
             let frame = self.decoder.decode_frame(&mut unread, self.limits.max_frame_bytes)?;
+            let frame = frame.map(|frame| Bytes::from(frame.into_owned()));
             self.liveness.record_read(frame.is_some() || self.decoder.has_partial_frame());
             let consumed_bytes = available.len() - unread.len();
             Pin::new(&mut *stream).consume(consumed_bytes);

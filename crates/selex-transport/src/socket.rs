@@ -4,6 +4,7 @@
 //! script, may have restored that signal's default action.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -12,6 +13,10 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 pub(crate) struct Socket(pub TcpStream);
+
+pub(crate) fn send_slices(socket: &impl AsFd, slices: &[IoSlice]) -> io::Result<usize> {
+    SockRef::from(socket).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+}
 
 impl AsyncRead for Socket {
     fn poll_read(
@@ -37,7 +42,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let send = || SockRef::from(&self.0).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL);
+        let send = || send_slices(&self.0, slices);
         loop {
             ready!(self.0.poll_write_ready(context))?;
             match self.0.try_io(Interest::WRITABLE, send) {

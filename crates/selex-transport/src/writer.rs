@@ -73,7 +73,7 @@ impl Writer {
     /// Runs until the connection fails, its receiver is dropped, or its senders have finished.
     pub async fn run(mut self) {
         let queue = self.output.queue.clone();
-        let eviction = self.listener_permit.as_mut().map(ConnectionPermit::wait_for_eviction);
+        let eviction = self.listener_permit.as_mut().map(ConnectionPermit::take_eviction);
         let result = tokio::select! {
             biased;
             result = self.output.write_batches() => result,

@@ -1,65 +1,51 @@
-//! A driver's table of open client connections. Injected faults apply here.
-
-use std::collections::HashMap;
-use std::sync::Arc;
+//! Collects a driver's messages to clients, in one batch for each shard. Injected faults apply here.
 
 use selex_faults::Delivery;
 use selex_protocol::coordinator::ConnectionId;
 use selex_types::ServerMessage;
 
-use super::clients::ClientConnection;
+use super::client_shard::{Replies, get_shard_index};
+use super::clients::Shards;
 use super::peers::PeerLinks;
 
-/// Beyond this many unsent bytes in all, the connection that has the most is closed.
-const MAX_UNSENT_BYTES: usize = 256 << 20;
-
 pub(super) struct ClientTable {
-    connections: HashMap<ConnectionId, Arc<ClientConnection>>,
+    shards: Shards,
+    batches: Vec<Replies>,
     peers: PeerLinks,
 }
 
 impl ClientTable {
-    pub fn new(peers: PeerLinks) -> Self {
-        Self { connections: HashMap::new(), peers }
+    pub fn new(shards: Shards, peers: PeerLinks) -> Self {
+        Self { batches: vec![Vec::new(); shards.len()], shards, peers }
     }
 
     pub fn count_connections(&self) -> usize {
-        self.connections.len()
+        self.shards.iter().map(|shard| shard.count_connections()).sum()
     }
 
-    pub fn insert_connection(&mut self, client: Arc<ClientConnection>) {
-        self.connections.insert(client.id, client);
-    }
-
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.connections.remove(&connection);
-    }
-
-    pub fn send_message(&self, connection: ConnectionId, message: ServerMessage) {
-        let Some(client) = self.connections.get(&connection) else { return };
+    /// The message leaves with the next [`Self::flush`], unless its connection has closed.
+    pub fn send_message(&mut self, connection: ConnectionId, message: ServerMessage) {
+        let index = get_shard_index(connection);
+        let Some(batch) = self.batches.get_mut(index) else { return };
         let Some(context) = self.peers.get_fault_context() else {
-            return client.send_message(&message);
+            return batch.push((connection, message));
         };
-        if let Some(Delivery { message, delay }) =
-            context.rewrite_client_message(connection.0, message)
-        {
-            let client = client.clone();
-            self.peers.delay_line.send_after(delay, move || client.send_message(&message));
+        match context.rewrite_client_message(connection.0, message) {
+            Some(Delivery { message, delay }) if delay.is_zero() => {
+                batch.push((connection, message))
+            }
+            Some(Delivery { message, delay }) => {
+                let shard = self.shards[index].clone();
+                let send = move || shard.send_replies(&mut vec![(connection, message)]);
+                self.peers.delay_line.send_after(delay, send);
+            }
+            None => {}
         }
     }
 
-    pub fn enforce_unsent_limit(&self) {
-        let get_unsent_bytes = |client: &&Arc<ClientConnection>| client.get_unsent_bytes();
-        let mut total_bytes: usize =
-            self.connections.values().map(|client| get_unsent_bytes(&client)).sum();
-        if total_bytes <= MAX_UNSENT_BYTES {
-            return;
-        }
-        let mut clients: Vec<_> = self.connections.values().collect();
-        clients.sort_by_cached_key(get_unsent_bytes);
-        while let Some(client) = clients.pop().filter(|_| total_bytes > MAX_UNSENT_BYTES) {
-            total_bytes = total_bytes.saturating_sub(get_unsent_bytes(&client));
-            client.close();
+    pub fn flush(&mut self) {
+        for (shard, batch) in self.shards.iter().zip(&mut self.batches) {
+            shard.send_replies(batch);
         }
     }
 }

@@ -7,17 +7,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_protocol::coordinator::{
-    BlockVerdict, DecodedBlock, Input, InvalidRequest, OrderingEvents, OrderingInput,
-    TrackingEvents, UnverifiedRequest,
+    BlockVerdict, ConnectionId, DecodedBlock, Input, InvalidRequest, OrderingEvents, OrderingInput,
+    Requester, TrackingEvents, UnverifiedRequest,
 };
-use selex_types::{Block, Digest, Query, RequestId, Timestamp, WorkerEvent, WorkerId, WorkerInfo};
+use selex_service::Service;
+use selex_types::{
+    Block, ClientMessage, Digest, PublicKey, Query, RequestId, Timestamp, WorkerEvent, WorkerId,
+    WorkerInfo,
+};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::clients::{ClientConnection, ClientPermit};
+use super::client_shard::ClientPermit;
 use super::workers::CommandSender;
 use crate::monitoring::Report;
-use selex_protocol::coordinator::ConnectionId;
 
 /// Events that are never delayed behind others.
 pub(super) enum ControlEvent {
@@ -48,26 +51,49 @@ pub(super) struct PeerEvent {
     pub _permit: Option<OwnedSemaphorePermit>,
 }
 
-pub(super) enum ClientEvent {
-    Opened(Arc<ClientConnection>),
-    Messages { batch: ClientBatch, permit: ClientPermit },
-    Closed(ConnectionId),
-}
-
-/// Messages of one connection, by kind. No answer depends on the order between kinds.
+/// The messages that a shard has read in one round, by kind. No answer depends on the order between
+/// kinds.
 #[derive(Default)]
 pub(super) struct ClientBatch {
-    pub requests: Vec<UnverifiedRequest>,
-    pub invalid_requests: Vec<InvalidRequest>,
-    pub polls: Vec<(RequestId, Digest, Timestamp)>,
-    pub is_time_requested: bool,
-    /// Each with its `query_id`.
-    pub queries: Vec<(u64, Query)>,
+    /// Those of one connection's turn are adjacent.
+    pub requests: Vec<(ConnectionId, UnverifiedRequest)>,
+    pub invalid_requests: Vec<(ConnectionId, InvalidRequest)>,
+    pub polls: Vec<(ConnectionId, RequestId, Digest, Timestamp)>,
+    pub time_requests: Vec<ConnectionId>,
+    pub queries: Vec<(Requester, Query)>,
 }
 
 impl ClientBatch {
+    /// Hashes and plans a request, so that the driver's thread only passes a pointer to it. `key` is
+    /// the one that the connection proved.
+    pub fn add_message(
+        &mut self,
+        service: &dyn Service,
+        connection: ConnectionId,
+        key: Option<PublicKey>,
+        message: ClientMessage,
+    ) {
+        match message {
+            ClientMessage::Submit(request, progress) => {
+                match UnverifiedRequest::with_progress(service, request, progress) {
+                    Ok(request) => self.requests.push((connection, request)),
+                    Err(invalid) => self.invalid_requests.push((connection, invalid)),
+                }
+            }
+            ClientMessage::Poll { id, request_digest, deadline } => {
+                self.polls.push((connection, id, request_digest, deadline))
+            }
+            ClientMessage::GetTime if self.time_requests.last() == Some(&connection) => {}
+            ClientMessage::GetTime => self.time_requests.push(connection),
+            ClientMessage::Query { query_id, query } => {
+                self.queries.push((Requester { connection, query_id, key }, query))
+            }
+        }
+    }
+
     pub fn count_messages(&self) -> usize {
-        self.requests.len() + self.invalid_requests.len() + self.polls.len() + self.queries.len()
+        let Self { requests, invalid_requests, polls, time_requests, queries } = self;
+        requests.len() + invalid_requests.len() + polls.len() + time_requests.len() + queries.len()
     }
 }
 
@@ -89,21 +115,17 @@ pub(super) enum WorkerLinkEvent {
 }
 
 /// What the ordering half's driver sends to the tracking half's.
-pub(super) enum OrderingMessage {
-    Opened(Arc<ClientConnection>),
-    /// The permits are those of the queries among the events.
-    Events {
-        events: OrderingEvents,
-        _permits: Vec<Arc<ClientPermit>>,
-    },
-    Closed(ConnectionId),
+pub(super) struct OrderingMessage {
+    pub events: OrderingEvents,
+    /// Those of the queries among the events.
+    pub _permits: Vec<Arc<ClientPermit>>,
 }
 
 /// Sending fails only while the process exits, so errors are ignored.
 #[derive(Clone)]
 pub(super) struct EventSender {
     agreement: UnboundedSender<AgreementEvent>,
-    clients: UnboundedSender<ClientEvent>,
+    clients: UnboundedSender<(ClientBatch, ClientPermit)>,
     control: UnboundedSender<ControlEvent>,
     ordering: UnboundedSender<OrderingMessage>,
     peers: UnboundedSender<PeerEvent>,
@@ -112,7 +134,7 @@ pub(super) struct EventSender {
 
 pub(super) struct OrderingInbox {
     pub agreement: UnboundedReceiver<AgreementEvent>,
-    pub clients: UnboundedReceiver<ClientEvent>,
+    pub clients: UnboundedReceiver<(ClientBatch, ClientPermit)>,
     /// It wakes no one: its events matter only for the next call, request or tick.
     pub tracking: std::sync::mpsc::Receiver<TrackingEvents>,
 }
@@ -166,8 +188,8 @@ impl EventSender {
         drop(self.peers.send(event));
     }
 
-    pub fn send_client_event(&self, event: ClientEvent) {
-        drop(self.clients.send(event));
+    pub fn send_client_batch(&self, batch: ClientBatch, permit: ClientPermit) {
+        drop(self.clients.send((batch, permit)));
     }
 
     pub fn send_worker_event(&self, link: WorkerLinkId, event: WorkerLinkEvent) {

@@ -1,12 +1,13 @@
 //! A coordinator's process.
 //!
-//! Each half of the state machine has a task that drives it. Agreement, the mesh and each client or
-//! worker connection are further tasks, which decode their input and queue it as [`events`]. With one
+//! Each half of the state machine has a task that drives it. Agreement, the mesh and each worker
+//! connection and each shard of client connections are further tasks, which decode their input and queue it as [`events`]. With one
 //! thread, none of these hand-offs needs a system call. With several, each half and agreement have a
 //! thread to themselves, and the connections and the signature checks share the rest.
 //! An embedded worker has its own thread and runtime.
 
 mod agreement;
+mod client_shard;
 mod client_table;
 mod clients;
 mod events;
@@ -31,7 +32,7 @@ use selex_protocol::coordinator::{
     CoordinatorConfig, HistoryRetention, OrderingHalf, TrackingHalf,
 };
 use selex_service::ServiceFactory;
-use selex_transport::{Endpoint, Listener};
+use selex_transport::{Endpoint, Listener, ListenerCapacity};
 use selex_types::{Activity, ActivityRecorder};
 
 use crate::ReplicaArguments;
@@ -140,7 +141,14 @@ async fn start_drivers(
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(acceptor.clone().poll_configured_workers());
     tasks.spawn(peers::accept_connections(listeners.peer, peers.mesh.clone(), acceptor));
-    tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
+    let shards = clients::start_shards(
+        listeners.client,
+        &endpoint,
+        service,
+        &events,
+        thread_count,
+        &mut tasks,
+    )?;
     let (scrub_requests, requests) = crossbeam_channel::unbounded();
     let scrubber = StoreScrubber {
         checkpoint_store: checkpoint_store.clone(),
@@ -151,7 +159,7 @@ async fn start_drivers(
     };
     tasks.spawn_blocking(|| scrubber.serve_requests());
     let verifier = Verifier::new(cluster.id, thread_count)?;
-    let (slot, clients) = (agreement.slot.clone(), ClientTable::new(peers.clone()));
+    let (slot, clients) = (agreement.slot.clone(), ClientTable::new(shards.clone(), peers.clone()));
     let driver =
         OrderingDriver::new(ordering, ordering_inbox, verifier, agreement, clients, events.clone());
     let mut drivers = CriticalTasks::new();
@@ -166,7 +174,7 @@ async fn start_drivers(
         server.start(process.faults.clone(), move || events.clone().request_report());
     }
     let outputs = Outputs {
-        clients: ClientTable::new(peers.clone()),
+        clients: ClientTable::new(shards.clone(), peers.clone()),
         peers,
         agreement: slot,
         workers: Default::default(),
@@ -236,8 +244,18 @@ impl Listeners {
             &member.client_address,
         );
         Ok(Self {
-            peer: Listener::bind(endpoint, &peer.await).await?,
-            client: Listener::bind(endpoint, &client.await).await?,
+            peer: Listener::bind_with_capacity(
+                endpoint,
+                &peer.await,
+                ListenerCapacity::for_peers(),
+            )
+            .await?,
+            client: Listener::bind_with_capacity(
+                endpoint,
+                &client.await,
+                ListenerCapacity::for_clients(),
+            )
+            .await?,
             monitoring: MonitoringServer::bind(
                 &settings.metrics_listen_address,
                 &settings.metrics_address,

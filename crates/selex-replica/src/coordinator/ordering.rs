@@ -8,18 +8,14 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use futures::StreamExt;
-use selex_protocol::coordinator::{
-    OrderingAction, OrderingHalf, OrderingInput, Requester, TICK_INTERVAL,
-};
+use selex_protocol::coordinator::{OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL};
 use selex_types::Now;
 use tokio::time::Interval;
 
 use super::agreement::AgreementLink;
+use super::client_shard::ClientPermit;
 use super::client_table::ClientTable;
-use super::clients::ClientPermit;
-use super::events::{
-    AgreementEvent, ClientBatch, ClientEvent, EventSender, OrderingInbox, OrderingMessage,
-};
+use super::events::{AgreementEvent, ClientBatch, EventSender, OrderingInbox, OrderingMessage};
 use super::rounds::Driver;
 use super::verifier::{VerifiedBatch, Verifier};
 use crate::coalescing::count_request;
@@ -106,12 +102,13 @@ impl OrderingDriver {
                 OrderingAction::Agreement(command) => self.agreement.perform_command(command)?,
                 OrderingAction::SendToTracking(events) => {
                     let _permits = std::mem::take(&mut self.query_permits);
-                    self.events.send_to_tracking(OrderingMessage::Events { events, _permits });
+                    self.events.send_to_tracking(OrderingMessage { events, _permits });
                 }
                 OrderingAction::Halt(reason) => anyhow::bail!(reason),
             }
         }
         self.query_permits.clear();
+        self.clients.flush();
         self.agreement.acknowledge_blocks(self.half.get_tracked_height());
         Ok(())
     }
@@ -186,23 +183,10 @@ impl OrderingDriver {
         let mut message_count = 0;
         while message_count < MAX_CLIENT_MESSAGE_COUNT
             && !self.verifier.is_saturated()
-            && let Poll::Ready(Some(event)) = self.inbox.clients.poll_recv(context)
+            && let Poll::Ready(Some((batch, permit))) = self.inbox.clients.poll_recv(context)
         {
-            message_count += 1;
-            match event {
-                ClientEvent::Opened(client) => {
-                    self.events.send_to_tracking(OrderingMessage::Opened(client.clone()));
-                    self.clients.insert_connection(client);
-                }
-                ClientEvent::Closed(connection) => {
-                    self.events.send_to_tracking(OrderingMessage::Closed(connection));
-                    self.clients.remove_connection(connection);
-                }
-                ClientEvent::Messages { batch, permit } => {
-                    message_count += batch.count_messages();
-                    self.handle_client_batch(batch, Arc::new(permit));
-                }
-            }
+            message_count += batch.count_messages();
+            self.handle_client_batch(batch, Arc::new(permit));
         }
         if message_count > 0 && self.verifier.is_waiting_for_block() {
             self.agreement.notify_unverified_work();
@@ -211,30 +195,32 @@ impl OrderingDriver {
     }
 
     fn handle_client_batch(&mut self, batch: ClientBatch, permit: Arc<ClientPermit>) {
-        let (connection, key) = (permit.connection.id, permit.connection.key);
-        for request in self.half.filter_new_requests(self.now, connection, batch.requests) {
-            count_request();
-            self.verifier.add_request(request, permit.clone());
+        for turn in batch.requests.chunk_by(|first, second| first.0 == second.0) {
+            let connection = turn[0].0;
+            let requests = turn.iter().map(|(_, request)| request.clone()).collect();
+            for request in self.half.filter_new_requests(self.now, connection, requests) {
+                count_request();
+                self.verifier.add_request(request, (connection, permit.clone()));
+            }
         }
-        for invalid in batch.invalid_requests {
+        for (connection, invalid) in batch.invalid_requests {
             self.clients.send_message(connection, invalid.into_reply());
         }
-        for (id, request_digest, deadline) in batch.polls {
+        for (connection, id, request_digest, deadline) in batch.polls {
             self.handle_input(OrderingInput::Poll { connection, id, request_digest, deadline });
         }
-        if batch.is_time_requested {
+        for connection in batch.time_requests {
             self.handle_input(OrderingInput::GetTime(connection));
         }
         self.query_permits.extend((!batch.queries.is_empty()).then_some(permit));
-        for (query_id, query) in batch.queries {
-            self.handle_input(OrderingInput::Query(Requester { connection, query_id, key }, query));
+        for (requester, query) in batch.queries {
+            self.handle_input(OrderingInput::Query(requester, query));
         }
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
         let mut submissions = Vec::with_capacity(batch.len());
-        for (permit, result) in batch {
-            let connection = permit.connection.id;
+        for ((connection, _permit), result) in batch {
             match result {
                 Ok(request) => submissions.push((connection, request)),
                 Err(invalid) => self.clients.send_message(connection, invalid.into_reply()),

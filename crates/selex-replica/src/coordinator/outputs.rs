@@ -39,6 +39,7 @@ pub(super) struct Outputs {
 impl Outputs {
     pub fn perform_actions(&mut self, actions: Vec<Action>) -> anyhow::Result<()> {
         actions.into_iter().try_for_each(|action| self.perform_action(action))?;
+        self.clients.flush();
         self.workers.flush_commands();
         Ok(())
     }

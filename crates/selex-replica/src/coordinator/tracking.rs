@@ -17,15 +17,12 @@ use crate::worker_link::create_timer;
 
 const MAX_WORKER_EVENT_COUNT: usize = 256;
 const MAX_PEER_EVENT_COUNT: usize = 32;
-/// How often the unsent bytes of all client connections are summed.
-const CLIENT_SWEEP_TICK_COUNT: u64 = 20;
 
 pub(super) struct TrackingDriver {
     half: TrackingHalf,
     inbox: TrackingInbox,
     outputs: Outputs,
     timer: Interval,
-    tick_count: u64,
     /// When the current round began.
     now: Now,
 }
@@ -46,7 +43,7 @@ impl Driver for TrackingDriver {
             self.poll_peers(context, MAX_PEER_EVENT_COUNT) + self.poll_control(context)?;
         if self.timer.poll_tick(context).is_ready() {
             self.poll_peers(context, self.inbox.peers.len());
-            self.handle_tick();
+            self.handle_input(Input::Tick);
             event_count += 1;
         }
         if urgent_count + event_count == 0 {
@@ -68,7 +65,7 @@ impl TrackingDriver {
     pub fn new(half: TrackingHalf, inbox: TrackingInbox, outputs: Outputs) -> Self {
         request_exit_delay();
         let now = outputs.agreement.read_clocks();
-        Self { half, inbox, outputs, timer: create_timer(TICK_INTERVAL), tick_count: 0, now }
+        Self { half, inbox, outputs, timer: create_timer(TICK_INTERVAL), now }
     }
 
     /// Saves which requests are unanswered, and blocks this thread so that they stay so.
@@ -88,31 +85,15 @@ impl TrackingDriver {
         self.half.handle_input(self.now, input);
     }
 
-    fn handle_tick(&mut self) {
-        self.handle_input(Input::Tick);
-        self.tick_count += 1;
-        if self.tick_count.is_multiple_of(CLIENT_SWEEP_TICK_COUNT) {
-            self.outputs.clients.enforce_unsent_limit();
-        }
-    }
-
     fn poll_ordering(&mut self, context: &mut Context) -> anyhow::Result<usize> {
         let mut messages = Vec::new();
         let _ = self.inbox.ordering.poll_recv_many(context, &mut messages, usize::MAX);
         let message_count = messages.len();
-        for message in messages {
-            match message {
-                OrderingMessage::Opened(client) => self.outputs.clients.insert_connection(client),
-                OrderingMessage::Closed(connection) => {
-                    self.outputs.clients.remove_connection(connection)
-                }
-                OrderingMessage::Events { events, .. } => {
-                    self.perform_actions()?;
-                    // The answer to `Query::Clock` must not predate the query.
-                    self.now = self.outputs.agreement.read_clocks();
-                    self.handle_input(Input::Ordering(events));
-                }
-            }
+        for OrderingMessage { events, _permits } in messages {
+            self.perform_actions()?;
+            // The answer to `Query::Clock` must not predate the query.
+            self.now = self.outputs.agreement.read_clocks();
+            self.handle_input(Input::Ordering(events));
         }
         Ok(message_count)
     }

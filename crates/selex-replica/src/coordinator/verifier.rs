@@ -14,12 +14,13 @@ use futures::StreamExt;
 use futures::executor::ThreadPool;
 use futures::stream::FuturesOrdered;
 use selex_protocol::coordinator::{
-    InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed, verify_requests,
+    ConnectionId, InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed,
+    verify_requests,
 };
 use selex_types::{ClusterId, Request};
 use tokio::sync::oneshot;
 
-use super::clients::ClientPermit;
+use super::client_shard::ClientPermit;
 use crate::threads;
 
 /// A larger batch is hardly cheaper per signature.
@@ -40,7 +41,7 @@ pub(super) struct Verifier {
     waiting_tick_count: u32,
     requests: Vec<UnverifiedRequest>,
     /// One per request.
-    permits: Vec<Arc<ClientPermit>>,
+    permits: Vec<Origin>,
     /// The batches that the driver has not yet taken.
     pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
     /// One for each of the latest batches, newest first.
@@ -50,7 +51,10 @@ pub(super) struct Verifier {
 /// The correctly signed requests of a batch, once its check has finished.
 type SignedRequests = Arc<OnceLock<Vec<Request>>>;
 
-pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, InvalidRequest>)>;
+/// A request's connection, and the permit for its bytes.
+type Origin = (ConnectionId, Arc<ClientPermit>);
+
+pub(super) type VerifiedBatch = Vec<(Origin, Result<VerifiedRequest, InvalidRequest>)>;
 
 impl Verifier {
     pub fn new(cluster: ClusterId, protocol_thread_count: u16) -> anyhow::Result<Self> {
@@ -91,7 +95,7 @@ impl Verifier {
         self.pending.len() >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.thread_count
     }
 
-    pub fn add_request(&mut self, request: UnverifiedRequest, permit: Arc<ClientPermit>) {
+    pub fn add_request(&mut self, request: UnverifiedRequest, permit: Origin) {
         self.requests.push(request);
         self.permits.push(permit);
         if self.requests.len() >= BATCH_LENGTH {

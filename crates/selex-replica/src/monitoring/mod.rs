@@ -75,7 +75,7 @@ impl MonitoringServer {
         else {
             return Ok(None);
         };
-        let listener = TcpListener::bind(&address).await.with_context(|| {
+        let listener = selex_transport::bind_socket(&address).await.with_context(|| {
             format!("cannot listen on the metrics_address {address}; free it, or choose another")
         })?;
         Ok(Some(Self(listener)))

@@ -1,0 +1,208 @@
+//! One connection's socket, TLS state and buffers, for an owner that polls its readiness.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::ops::ControlFlow;
+
+use borsh::BorshSerialize;
+use mio::net::TcpStream;
+use selex_types::append_encoded;
+
+use crate::connection::{ACCEPTANCE, Stream, get_side};
+use crate::frame::{Decoder, HEADER_BYTES, SegmentKind, encode_header};
+use crate::liveness::Liveness;
+use crate::socket::send_slices;
+use crate::{Limits, Purpose, TransportError};
+
+/// Bounds a turn whose bytes complete no frame. rustls reads up to 4 KiB at a time.
+const MAX_TURN_READ_COUNT: usize = 8;
+const MAX_WRITE_BYTES: usize = 256 << 10;
+/// A larger output buffer is freed when it is empty.
+const MAX_RETAINED_BYTES: usize = 4 << 10;
+
+pub(crate) struct PolledConnection {
+    pub socket: TcpStream,
+    pub liveness: Liveness,
+    tls: rustls::Connection,
+    decoder: Decoder,
+    /// Segments, of which those before `output_offset` are encrypted.
+    output: Vec<u8>,
+    output_offset: usize,
+    /// The encrypted bytes that the socket has not taken.
+    encrypted_bytes: usize,
+    is_readable: bool,
+    is_read_closed: bool,
+}
+
+/// What remains after a turn of reading or writing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// Another turn needs a readiness event, or new output.
+    Finished,
+    Unfinished,
+}
+
+impl PolledConnection {
+    pub fn new(stream: Stream, purpose: Purpose, limits: Limits) -> io::Result<Self> {
+        let side = get_side(&stream);
+        let (socket, mut tls, output): (_, rustls::Connection, _) = match stream {
+            Stream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into(), Vec::new())
+            }
+            Stream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, tls.into(), ACCEPTANCE.to_vec())
+            }
+        };
+        tls.set_buffer_limit(None);
+        Ok(Self {
+            socket: TcpStream::from_std(socket.into_inner().0.into_std()?),
+            liveness: Liveness::new(purpose, side, limits.idle_timeout),
+            tls,
+            decoder: Decoder::default(),
+            output,
+            output_offset: 0,
+            encrypted_bytes: 0,
+            is_readable: false,
+            is_read_closed: false,
+        })
+    }
+
+    pub fn set_readable(&mut self, is_read_closed: bool) {
+        self.is_readable = true;
+        self.is_read_closed |= is_read_closed;
+    }
+
+    /// Passes frames to `handle_frame` until it breaks or the input ends. The rest stays buffered.
+    pub fn read_frames(
+        &mut self,
+        max_frame_bytes: usize,
+        mut handle_frame: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) -> Result<Progress, TransportError> {
+        let mut read_count = 0;
+        loop {
+            let mut reader = self.tls.reader();
+            match reader.fill_buf() {
+                Ok([]) => return Err(TransportError::Closed),
+                Ok(available) => {
+                    let (mut unread, mut flow) = (available, ControlFlow::Continue(()));
+                    while flow.is_continue() && !unread.is_empty() {
+                        let frame = self.decoder.decode_frame(&mut unread, max_frame_bytes)?;
+                        self.liveness
+                            .record_read(frame.is_some() || self.decoder.has_partial_frame());
+                        flow = frame.map_or(flow, |frame| handle_frame(&frame));
+                    }
+                    let consumed_bytes = available.len() - unread.len();
+                    reader.consume(consumed_bytes);
+                    if flow.is_break() {
+                        return Ok(Progress::Unfinished);
+                    }
+                }
+                Err(error) if error.kind() != ErrorKind::WouldBlock => {
+                    return Err(TransportError::Closed);
+                }
+                Err(_) if !self.is_readable => return Ok(Progress::Finished),
+                Err(_) if read_count == MAX_TURN_READ_COUNT => return Ok(Progress::Unfinished),
+                Err(_) => {
+                    read_count += 1;
+                    self.read_socket()?;
+                }
+            }
+        }
+    }
+
+    /// A short read has emptied the socket, which saves a second system call. The end of the stream
+    /// has no further event, and so is read.
+    fn read_socket(&mut self) -> io::Result<()> {
+        let mut socket = SocketAdapter { socket: &self.socket, was_read_short: false };
+        match self.tls.read_tls(&mut socket) {
+            Ok(_) => self.is_readable = !socket.was_read_short || self.is_read_closed,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+            Err(error) => return Err(error),
+        }
+        self.tls.process_new_packets().map(drop).map_err(io::Error::other)
+    }
+
+    /// Returns the size of the frame.
+    pub fn append_frame(&mut self, message: &impl BorshSerialize) -> usize {
+        let start = self.output.len();
+        self.output.extend_from_slice(&[0; HEADER_BYTES]);
+        append_encoded(&mut self.output, message);
+        let frame_bytes = self.output.len() - start - HEADER_BYTES;
+        self.output[start..][..HEADER_BYTES]
+            .copy_from_slice(&encode_header(SegmentKind::Whole, frame_bytes));
+        self.liveness.record_write(true);
+        frame_bytes
+    }
+
+    pub fn append_heartbeat(&mut self) {
+        self.output.extend_from_slice(&encode_header(SegmentKind::Heartbeat, 0));
+        self.liveness.record_write(false);
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.output.len() - self.output_offset + self.encrypted_bytes
+    }
+
+    /// Returns whether the last write filled the socket, whose next event resumes the output.
+    pub fn is_write_blocked(&self) -> bool {
+        self.encrypted_bytes > 0
+    }
+
+    /// Writes a bounded part of the output, and adds its size to `sent_bytes`.
+    pub fn write_output(&mut self, sent_bytes: &mut usize) -> io::Result<Progress> {
+        if !self.is_write_blocked() {
+            *sent_bytes += self.encrypt_output()?;
+        }
+        let mut socket = SocketAdapter { socket: &self.socket, was_read_short: false };
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return Ok(Progress::Finished);
+                }
+                result => result?,
+            };
+        }
+        self.encrypted_bytes = 0;
+        Ok(if self.output.is_empty() { Progress::Finished } else { Progress::Unfinished })
+    }
+
+    fn encrypt_output(&mut self) -> io::Result<usize> {
+        let unsent = &self.output[self.output_offset..];
+        self.encrypted_bytes = unsent.len().min(MAX_WRITE_BYTES);
+        self.tls.writer().write_all(&unsent[..self.encrypted_bytes])?;
+        self.output_offset += self.encrypted_bytes;
+        if self.output_offset >= self.output.len() / 2 {
+            self.output.drain(..std::mem::take(&mut self.output_offset));
+            self.output.shrink_to(MAX_RETAINED_BYTES.max(2 * self.output.len()));
+        }
+        Ok(self.encrypted_bytes)
+    }
+}
+
+struct SocketAdapter<'a> {
+    socket: &'a TcpStream,
+    was_read_short: bool,
+}
+
+impl Read for SocketAdapter<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.socket.read(buffer)?;
+        self.was_read_short = byte_count < buffer.len();
+        Ok(byte_count)
+    }
+}
+
+impl Write for SocketAdapter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        send_slices(self.socket, slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

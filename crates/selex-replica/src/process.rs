@@ -21,8 +21,8 @@ use crate::threads;
 use crate::worker::{WorkerDriver, WorkerOptions};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
-/// From this limit on, each port accepts its full number of connections.
-const RECOMMENDED_OPEN_FILE_COUNT: u64 = 32_768;
+/// From this limit on, a coordinator accepts over 10,000 clients.
+const RECOMMENDED_OPEN_FILE_COUNT: u64 = 20_000;
 
 /// The identity and surroundings of this process.
 #[derive(Clone)]

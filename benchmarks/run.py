@@ -16,10 +16,10 @@ from profiling import profile_threads, summarize_threads
 from rendezvous import Collector, Participant
 from summary import print_seconds, print_summary
 
-# A generator reads its keys and the replicas' clocks in this time.
-START_DELAY_S = 2
+# A generator connects its clients, and reads its keys and the replicas' clocks, in this time.
+START_DELAY_S = 10
 # It first waits for unhealthy replicas, and for its queries to them to time out.
-UNHEALTHY_START_DELAY_S = 20
+UNHEALTHY_START_DELAY_S = 30
 
 
 def format_toml(value):

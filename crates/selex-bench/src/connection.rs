@@ -23,16 +23,20 @@ pub struct Connection {
     pub runtime: Runtime,
 }
 
+/// Returns a runtime with one thread, which runs on `cores` unless that is empty.
+pub(crate) fn create_runtime(cores: &[usize]) -> std::io::Result<Runtime> {
+    let cores = cores.to_vec();
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("generator")
+        .on_thread_start(move || pin_thread(&cores))
+        .enable_all()
+        .build()
+}
+
 impl Connection {
     pub fn open(cluster: &Cluster) -> anyhow::Result<Self> {
-        let cores = cluster.cores.generator.clone();
-        // The client is one task, and requests are signed on another thread.
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("generator")
-            .on_thread_start(move || pin_thread(&cores))
-            .enable_all()
-            .build()?;
+        let runtime = create_runtime(&cluster.cores.generator)?;
         let administrator_key = Some(cluster.directory.load_client_key(ADMINISTRATOR_NAME)?.key);
         let options = ClientOptions { administrator_key, ..ClientOptions::default() };
         let client = runtime.block_on(async { Client::open(cluster.directory.path(), options) })?;

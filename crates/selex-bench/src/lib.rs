@@ -5,6 +5,7 @@
 //! checker has all cores.
 
 mod capacity;
+mod client_pool;
 mod clock;
 mod clock_sampling;
 mod cluster;

@@ -11,7 +11,7 @@ use selex_types::{Digest, Sequence, WallTime};
 use crate::recording::Recording;
 use crate::share::Share;
 
-const MAGIC: [u8; 16] = *b"selex samples 3\n";
+const MAGIC: [u8; 16] = *b"selex samples 4\n";
 
 /// What all generators of one run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -29,6 +29,8 @@ pub struct Recording {
     pub resources: Vec<ResourceSample>,
     /// The CPU time of the load generators.
     pub generator_cpu_us: u64,
+    /// The clients with their own connection to each replica. It is 1 if all share them.
+    pub connected_client_count: u64,
     /// Requests whose reply the client had to poll for.
     pub polled_count: u64,
     /// Replies that contradicted the accepted one.
@@ -51,6 +53,7 @@ impl Recording {
         self.failed_ids.extend(other.failed_ids);
         self.errors.extend(other.errors);
         self.generator_cpu_us += other.generator_cpu_us;
+        self.connected_client_count += other.connected_client_count;
         self.polled_count += other.polled_count;
         self.wrong_answer_count += other.wrong_answer_count;
         self.last_sequence = self.last_sequence.max(other.last_sequence);

@@ -8,16 +8,17 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::mpsc::unbounded;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
-use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection, Uncertainty};
+use selex_client::{CallError, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_service::{Service, plan_request};
 use selex_types::{Caller, ClientId, IdempotencyKey, RequestOptions, WallTime};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::ClientTemplate;
+use crate::client_pool::ClientPool;
 use crate::clock::RunClock;
 use crate::cluster::Cluster;
 use crate::recording::{RequestKind, RequestSample, RequestState};
@@ -47,9 +48,9 @@ pub struct Call {
     prepared: PreparedRequest,
 }
 
-/// Makes calls as any of the workload's clients, over one set of connections.
+/// Makes calls as any of the workload's clients.
 pub struct RequestSender {
-    client: Client,
+    pub pool: ClientPool,
     clock: RunClock,
     service: Arc<dyn Service>,
     identities: HashMap<ClientId, (Identity, Caller)>,
@@ -60,7 +61,7 @@ pub struct RequestSender {
 }
 
 impl RequestSender {
-    pub fn new(cluster: &Cluster, client: Client, clock: RunClock) -> anyhow::Result<Self> {
+    pub fn new(cluster: &Cluster, pool: ClientPool, clock: RunClock) -> anyhow::Result<Self> {
         let mut identities = HashMap::new();
         for ClientTemplate { id, name, roles, .. } in cluster.generator.list_clients() {
             let identity =
@@ -71,7 +72,7 @@ impl RequestSender {
         let service = service.map_err(anyhow::Error::msg)?;
         let (next_request_id, outstanding_count, abandonment) = Default::default();
         Ok(Self {
-            client,
+            pool,
             clock,
             service,
             identities,
@@ -118,7 +119,8 @@ impl RequestSender {
         let sent_at = self.clock.get_timestamp();
         let timeout = self.get_timeout(timeout_at);
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
-        let sending = self.client.send_request(&call.prepared, timeout);
+        let sending =
+            self.pool.get_client(call.caller.client).send_request(&call.prepared, timeout);
         let result = self.abandonment.run_until_cancelled(sending).await;
         let accepted_at = self.clock.get_timestamp();
         self.outstanding_count.fetch_sub(1, Ordering::Relaxed);
@@ -165,40 +167,56 @@ impl RequestSender {
         Completion { record, was_refused, quorum_wait, error }
     }
 
-    /// Blocks until each request's time and hands it to the runtime, until `stop` is cancelled.
+    /// Blocks until each request's time and hands it to its thread, until `stop` is cancelled.
     /// The runtime's own timers have a resolution of a millisecond, so this needs its own thread.
     pub fn send_on_schedule(
         self: &Arc<Self>,
         requests: impl Iterator<Item = ScheduledRequest>,
-        runtime: &Handle,
         stop: &CancellationToken,
         results: Sender<(RequestSample, Completion)>,
     ) {
-        let (batches, receiver) = unbounded::<Vec<(ScheduledRequest, Call)>>();
-        // One task starts a whole batch, so that the client writes it to each connection at once.
-        let sender = self.clone();
-        runtime.spawn(async move {
+        let threads = self.pool.list_threads().iter();
+        let queues =
+            Vec::from_iter(threads.map(|thread| self.spawn_caller(thread, results.clone())));
+        let mut batches = Vec::from_iter(queues.iter().map(|_| Vec::new()));
+        let mut requests = requests.peekable();
+        while let Some(first) = requests.peek() {
+            let end_us = (first.scheduled_us + BATCH_WINDOW_US).max(self.clock.get_time_us());
+            let due = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
+            let mut send_time_us = 0;
+            for request in due.take(MAX_BATCH_SIZE) {
+                let action = self.create_action(request.payload.clone(), request.idempotency_key);
+                let call = self.prepare_call(request.client, action);
+                let timeout = self.get_timeout(self.get_timeout_at(&request));
+                self.pool.get_client(request.client).sign_request(&call.prepared, timeout);
+                send_time_us = request.scheduled_us;
+                batches[self.pool.get_thread_index(request.client)].push((request, call));
+            }
+            if !self.sleep_until(send_time_us, stop) {
+                return;
+            }
+            for (queue, batch) in queues.iter().zip(&mut batches) {
+                if !batch.is_empty() && queue.unbounded_send(std::mem::take(batch)).is_err() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// One task starts a whole batch, so that a client writes it to each connection at once.
+    fn spawn_caller(
+        self: &Arc<Self>,
+        thread: &Handle,
+        results: Sender<(RequestSample, Completion)>,
+    ) -> UnboundedSender<Vec<(ScheduledRequest, Call)>> {
+        let (sender, (batches, receiver)) = (self.clone(), unbounded());
+        thread.spawn(async move {
             let calls = receiver.flat_map(stream::iter);
             let send = |(request, call)| sender.send_scheduled(request, call, &results);
             // Under Tokio's budget, each 128 completions would poll all other ready calls in vain.
             tokio::task::coop::unconstrained(calls.for_each_concurrent(None, send)).await;
         });
-        let mut requests = requests.peekable();
-        while let Some(first) = requests.peek() {
-            let end_us = (first.scheduled_us + BATCH_WINDOW_US).max(self.clock.get_time_us());
-            let batch = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
-            let batch = Vec::from_iter(batch.take(MAX_BATCH_SIZE).map(|request| {
-                let action = self.create_action(request.payload.clone(), request.idempotency_key);
-                let call = self.prepare_call(request.client, action);
-                self.client
-                    .sign_request(&call.prepared, self.get_timeout(self.get_timeout_at(&request)));
-                (request, call)
-            }));
-            let send_time_us = batch.last().map_or(0, |(request, _)| request.scheduled_us);
-            if !self.sleep_until(send_time_us, stop) || batches.unbounded_send(batch).is_err() {
-                return;
-            }
-        }
+        batches
     }
 
     /// Returns false as soon as `stop` is cancelled.

@@ -126,7 +126,7 @@ impl<'a> Measurement<'a> {
         schedule: &[ScheduledPhase],
         max_late_count: u64,
     ) -> anyhow::Result<Option<u64>> {
-        let MeasurementSetup { sender, connection, share, .. } = self.setup;
+        let MeasurementSetup { sender, share, .. } = self.setup;
         let generator = self.cluster.generator.clone();
         let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &*generator));
         let requests = requests.filter(|request| share.contains(request.client));
@@ -135,8 +135,7 @@ impl<'a> Measurement<'a> {
         let (results, receiver) = channel();
         let stop = sender.abandonment.child_token();
         std::thread::scope(|scope| {
-            let runtime = connection.runtime.handle();
-            scope.spawn(|| sender.send_on_schedule(requests, runtime, &stop, results));
+            scope.spawn(|| sender.send_on_schedule(requests, &stop, results));
             let _stop_on_error = stop.drop_guard_ref();
             self.collect_results(&receiver, last_interval, max_late_count, &stop)
         })
@@ -288,9 +287,12 @@ impl<'a> Measurement<'a> {
     /// Ends the remaining faults and waits for their replicas.
     pub fn finish(mut self) -> anyhow::Result<Recording> {
         self.recording.generator_cpu_us = get_own_cpu_us() - self.initial_cpu_us;
-        let statistics = self.setup.connection.client.get_statistics();
-        self.recording.polled_count = statistics.polled_count;
-        self.recording.wrong_answer_count = statistics.wrong_answer_count;
+        for client in self.setup.sender.pool.list_clients() {
+            let statistics = client.get_statistics();
+            self.recording.connected_client_count += 1;
+            self.recording.polled_count += statistics.polled_count;
+            self.recording.wrong_answer_count += statistics.wrong_answer_count;
+        }
         self.setup.injector.shorten_faults(convert_to_s(self.setup.clock.get_time_us()));
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {

@@ -66,6 +66,8 @@ pub struct Report {
     pub seed: u64,
     pub execution: ExecutionMode,
     pub pinned: bool,
+    /// The clients with their own connection to each replica. It is 1 if all share them.
+    pub connected_client_count: u64,
     /// Executions slept for their cost, so the figures leave out their CPU time.
     pub sleeping_executions: bool,
     pub roofline_per_s: f64,
@@ -133,6 +135,7 @@ impl Report {
                 seed: run.workload.seed,
                 execution: run.execution,
                 pinned: run.is_pinned,
+                connected_client_count: recording.connected_client_count,
                 sleeping_executions: counters.get_total("worker_sleeping_execution_count") > 0,
                 roofline_per_s: run.roofline_per_s,
                 measured_cost_ms: compute_ratio(

@@ -150,8 +150,9 @@ impl Report {
         let (cores, delay_ms) = (self.generator_cpu_s / duration_s, self.send_delay_p99_ms);
         writeln!(
             formatter,
-            "client     {cores:.2} cores, p99 send delay {delay_ms:.2} ms, {:.1}% polled, \
+            "client     {} connected, {cores:.2} cores, p99 send delay {delay_ms:.2} ms, {:.1}% polled, \
              {} wrong replies outvoted",
+            self.connected_client_count,
             self.polled_share * 100.0,
             self.wrong_answer_count
         )

@@ -1,17 +1,20 @@
 //! A run with several load generators: each sends a share, and a merge combines their histories.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::ensure;
 use selex_checker::HistoryWriter;
 use selex_types::{Digest, Sequence, WallTime};
 
 use super::{Bench, BenchOptions, Load, UncheckedReport, compute_report};
+use crate::client_pool::ClientPool;
 use crate::clock::RunClock;
 use crate::clock_sampling::record_clock_samples;
 use crate::cluster::Cluster;
 use crate::part::{Part, RunIdentity};
 use crate::report::{Report, get_sibling_path};
+use crate::sender::RequestSender;
 use crate::share::Share;
 
 const SAMPLES_EXTENSION: &str = "samples";
@@ -22,7 +25,8 @@ impl Bench<'_> {
     pub fn run_share(&mut self, share: Share, start_time: WallTime) -> anyhow::Result<Report> {
         let mut history = self.create_history()?;
         let clock = RunClock::new(start_time);
-        let sender = self.create_sender(clock)?;
+        let (pool, _runtimes) = self.connect_clients(share)?;
+        let sender = Arc::new(RequestSender::new(&self.cluster, pool, clock)?);
         self.record_clocks(clock, &mut history)?;
         let late_by = WallTime::now().duration_since(start_time);
         ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
@@ -56,7 +60,8 @@ impl Bench<'_> {
         (self.roofline_per_s, self.start_sequence) = (run.roofline_per_s, run.start_sequence);
         let (clock, mut history) = (RunClock::new(run.start_time), self.create_history()?);
         self.record_clocks(clock, &mut history)?;
-        let sender = self.create_sender(clock)?;
+        let pool = ClientPool::share_connection(&self.connection);
+        let sender = RequestSender::new(&self.cluster, pool, clock)?;
         self.complete_history(recording, &sender, history, histories.to_vec())
     }
 

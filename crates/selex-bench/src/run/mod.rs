@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use selex_checker::{CheckOptions, Header, HistoryWriter};
 use selex_types::{Digest, ExecutionMode, LogicVersion, Sequence, WallTime};
+use tokio::runtime::Runtime;
 
 pub use self::check::{UncheckedReport, check_histories};
 pub use self::distributed::merge_measurements;
+use crate::client_pool::ClientPool;
 use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterSource};
 use crate::connection::Connection;
@@ -41,6 +43,8 @@ pub struct BenchOptions {
     pub report_path: PathBuf,
     /// Whether to pin replicas and the load generator, if there are enough cores.
     pub pins_cores: bool,
+    /// Whether all clients send over one connection per replica, instead of their own.
+    pub shares_connections: bool,
     /// The requests are abandoned once none is accepted for this long while no fault is active.
     pub stall_timeout: Duration,
     /// No further request is sent once more than this many are waiting. Those are still checked.
@@ -152,8 +156,9 @@ impl<'a> Bench<'a> {
             let recording = record_initial_state(&self.cluster, self.start_sequence, &mut history);
             self.connection.block_on(recording)?;
         }
+        let (pool, _runtimes) = self.connect_clients(Share::WHOLE)?;
         let clock = RunClock::new(WallTime::now() + START_DELAY);
-        let sender = self.create_sender(clock)?;
+        let sender = Arc::new(RequestSender::new(&self.cluster, pool, clock)?);
         let recording = self.measure_load(load, Share::WHOLE, clock, &sender, &mut history)?;
         self.complete_history(recording, &sender, history, Vec::new())
     }
@@ -184,8 +189,12 @@ impl<'a> Bench<'a> {
         )?)
     }
 
-    fn create_sender(&self, clock: RunClock) -> anyhow::Result<Arc<RequestSender>> {
-        RequestSender::new(&self.cluster, self.connection.client.clone(), clock).map(Arc::new)
+    fn connect_clients(&self, share: Share) -> anyhow::Result<(ClientPool, Vec<Runtime>)> {
+        if self.options.shares_connections {
+            return Ok((ClientPool::share_connection(&self.connection), Vec::new()));
+        }
+        self.report_stage("connecting the clients");
+        ClientPool::connect_separately(&self.cluster, &self.connection, share)
     }
 
     fn estimate_saturated_rate(&self) -> f64 {

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Pin nothing, although there are enough cores
     #[arg(long)]
     no_pin: bool,
+    /// Send the requests of all clients over one connection per replica, with the administrator's key
+    #[arg(long)]
+    shared_connections: bool,
     /// Give up once no request is accepted for this long while no fault is active, or five times
     /// as long after the last phase
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
@@ -153,6 +156,7 @@ impl Arguments {
             cluster: self.select_cluster()?,
             report_path: self.report.clone(),
             pins_cores: !self.no_pin,
+            shares_connections: self.shared_connections,
             stall_timeout: Duration::from_secs(self.stall_timeout_s),
             max_waiting_count: self.max_waiting_count,
             earlier_histories: self.existing.earlier_history.clone(),

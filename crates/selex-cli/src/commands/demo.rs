@@ -73,6 +73,7 @@ fn create_options<A: Application>(report_directory: &Path) -> anyhow::Result<Ben
         report_path: report_directory.join("demo.json"),
         // The demo shares the machine with other programs, and adapts to their load.
         pins_cores: false,
+        shares_connections: true,
         stall_timeout: STALL_TIMEOUT,
         max_waiting_count: None,
         earlier_histories: Vec::new(),

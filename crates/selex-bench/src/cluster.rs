@@ -1,6 +1,7 @@
 //! The cluster of a run: a temporary or an existing one, with its processes if this program runs them.
 
 use std::net::{TcpStream, ToSocketAddrs};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct TemporaryCluster {
     pub replica_count: usize,
     /// Separate worker processes per replica. 0 embeds one worker.
     pub worker_count: usize,
+    /// The threads of each coordinator, instead of the default for its share of the cores.
+    pub coordinator_thread_count: Option<NonZeroU16>,
     pub execution: ExecutionMode,
     /// The object cache of one replica, which its workers share equally.
     pub cache_bytes: Option<u64>,
@@ -168,10 +171,10 @@ impl TemporaryCluster {
                 self.cache_bytes.unwrap_or(settings.cache_bytes) / worker_count as u64;
         }
         // The default follows the cores that a process may use, which it shares here.
-        if !cores.is_pinned() || self.worker_count > 0 {
-            for replica in &mut topology.replicas {
-                replica.settings.protocol_thread_count = Some(1);
-            }
+        let default_count = (!cores.is_pinned() || self.worker_count > 0).then_some(1);
+        for replica in &mut topology.replicas {
+            replica.settings.protocol_thread_count =
+                self.coordinator_thread_count.map(NonZeroU16::get).or(default_count);
         }
         Ok(topology)
     }

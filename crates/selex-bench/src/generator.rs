@@ -22,6 +22,11 @@ pub trait Generator: Model {
     /// Returns how many objects requests choose from. They are numbered from 0.
     fn get_object_count(&self) -> u64;
 
+    /// Returns how many clients own the objects. Object `i` belongs to owner `i % count`.
+    fn get_owner_count(&self) -> u64 {
+        1
+    }
+
     /// Lists the operations of a workload's `mix`, with how many objects each may name. A phase's
     /// `group_size_max` narrows a range of several values.
     fn list_operations(&self) -> Vec<(&'static str, RangeInclusive<usize>)>;
@@ -84,6 +89,7 @@ pub(crate) mod tests {
     /// Accepts the public workloads. A payload is the operation's name and its objects.
     #[derive(Deserialize)]
     struct TestGenerator {
+        firm_count: u64,
         portfolio_count: u64,
     }
 
@@ -112,7 +118,8 @@ pub(crate) mod tests {
 
     #[test]
     fn determinism_test_finds_state_outside_the_objects() {
-        let (workload, generator) = (build_workload(&[]), TestGenerator { portfolio_count: 10 });
+        let (workload, generator) =
+            (build_workload(&[]), TestGenerator { firm_count: 1, portfolio_count: 10 });
         let check =
             |version| crate::check_determinism(&workload, &generator, LogicVersion(version), 10);
         assert_eq!(check(1).unwrap(), check(1).unwrap());
@@ -140,6 +147,10 @@ pub(crate) mod tests {
 
         fn get_object_count(&self) -> u64 {
             self.portfolio_count
+        }
+
+        fn get_owner_count(&self) -> u64 {
+            self.firm_count
         }
 
         fn list_operations(&self) -> Vec<(&'static str, RangeInclusive<usize>)> {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_config::ProcessId;
 use selex_types::{ReplicaId, ReplicaStatus, RequestId, Sequence};
 
 use crate::capacity::Capacity;
@@ -27,8 +28,7 @@ pub struct Recording {
     /// In order of time. A replica that does not answer has no sample.
     pub statuses: Vec<StatusSample>,
     pub resources: Vec<ResourceSample>,
-    /// The CPU time of the load generators.
-    pub generator_cpu_us: u64,
+    pub generator_samples: Vec<GeneratorSample>,
     /// The clients with their own connection to each replica. It is 1 if all share them.
     pub connected_client_count: u64,
     /// Requests whose reply the client had to poll for.
@@ -52,7 +52,7 @@ impl Recording {
         self.requests.extend(other.requests);
         self.failed_ids.extend(other.failed_ids);
         self.errors.extend(other.errors);
-        self.generator_cpu_us += other.generator_cpu_us;
+        self.generator_samples.extend(other.generator_samples);
         self.connected_client_count += other.connected_client_count;
         self.polled_count += other.polled_count;
         self.wrong_answer_count += other.wrong_answer_count;
@@ -139,10 +139,35 @@ pub struct StatusSample {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ResourceSample {
     pub time_us: u64,
+    /// The time since the previous sample.
+    pub period_us: u64,
     pub replica: ReplicaId,
     pub rss_bytes: u64,
     pub disk_bytes: u64,
+    /// CPU time since the previous sample. That of an embedded worker is the coordinator's.
+    pub coordinator_cpu_us: u64,
+    pub worker_cpu_us: u64,
     /// CPU time since the previous sample, by thread name without its index. For a replica that
     /// something else runs, it is by the role of the process instead.
     pub cpu_us_by_thread: BTreeMap<String, u64>,
+}
+
+impl ResourceSample {
+    pub fn add_cpu_time(&mut self, process: ProcessId, thread_name: &str, cpu_us: u64) {
+        *self.cpu_us_by_thread.entry(thread_name.into()).or_default() += cpu_us;
+        match process.worker {
+            Some(_) => self.worker_cpu_us += cpu_us,
+            None => self.coordinator_cpu_us += cpu_us,
+        }
+    }
+}
+
+/// What the operating system reports about one load generator, for the `period_us` until `time_us`.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct GeneratorSample {
+    pub time_us: u64,
+    pub period_us: u64,
+    pub cpu_us: u64,
+    /// How long the hypervisor withheld the cores of the generator's machine, summed over all.
+    pub stolen_us: u64,
 }

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use selex_config::ClusterDirectory;
+use selex_config::{ClusterDirectory, ProcessId};
 use selex_replica::get_metrics;
 use selex_types::{ReplicaId, ReplicaSet};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -20,7 +20,7 @@ pub struct MetricsScraper {
 }
 
 struct Target {
-    role: &'static str,
+    process: ProcessId,
     address: String,
     previous_cpu_s: Option<f64>,
 }
@@ -45,9 +45,8 @@ impl MetricsScraper {
 fn list_targets(directory: &ClusterDirectory, replica: ReplicaId) -> Vec<Target> {
     let processes = directory.list_processes(replica).unwrap_or_default().into_iter();
     Vec::from_iter(processes.filter_map(|process| {
-        let role = if process.worker.is_some() { "workers" } else { "coordinator" };
         let address = directory.load_metrics_address(process).ok()??;
-        Some(Target { role, address, previous_cpu_s: None })
+        Some(Target { process, address, previous_cpu_s: None })
     }))
 }
 
@@ -59,9 +58,11 @@ fn scrape_replica(
     stop: &CancellationToken,
 ) {
     std::thread::sleep(clock.get_duration_until(0));
+    let mut previous_us = 0;
     while !stop.is_cancelled() {
-        let mut sample =
-            ResourceSample { time_us: clock.get_time_us(), replica, ..Default::default() };
+        let time_us = clock.get_time_us();
+        let period_us = time_us - std::mem::replace(&mut previous_us, time_us);
+        let mut sample = ResourceSample { time_us, period_us, replica, ..Default::default() };
         for target in &mut targets {
             let Ok(text) = get_metrics(&target.address) else { continue };
             sample.rss_bytes += find_metric(&text, "process_resident_memory_bytes") as u64;
@@ -69,8 +70,8 @@ fn scrape_replica(
             let previous_cpu_s = target.previous_cpu_s.replace(cpu_s).unwrap_or(cpu_s);
             // A lower value means that the process has restarted.
             let growth_s = if cpu_s < previous_cpu_s { cpu_s } else { cpu_s - previous_cpu_s };
-            *sample.cpu_us_by_thread.entry(target.role.into()).or_default() +=
-                convert_to_us(growth_s);
+            let role = if target.process.worker.is_some() { "workers" } else { "coordinator" };
+            sample.add_cpu_time(target.process, role, convert_to_us(growth_s));
         }
         samples.send(sample).ok();
         std::thread::sleep(SCRAPE_INTERVAL);

@@ -97,6 +97,10 @@ impl Generator for MarginModel {
         self.0.description().portfolio_count
     }
 
+    fn get_owner_count(&self) -> u64 {
+        self.0.description().firm_count.into()
+    }
+
     fn list_operations(&self) -> Vec<(&'static str, RangeInclusive<usize>)> {
         OPERATIONS.map(|(name, counts, _)| (name, counts)).into()
     }

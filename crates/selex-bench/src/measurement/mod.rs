@@ -23,7 +23,7 @@ use crate::recording::{
     convert_to_us,
 };
 use crate::report::Recovery;
-use crate::resources::{ResourceMonitor, get_own_cpu_us};
+use crate::resources::ResourceMonitor;
 use crate::scraper::MetricsScraper;
 use crate::sender::{Completion, RequestSender};
 use crate::share::Share;
@@ -68,7 +68,6 @@ pub struct Measurement<'a> {
     last_progress_at: Instant,
     /// The end of the scheduled phases, or the last time that a fault was active if that is later.
     drain_start_us: u64,
-    initial_cpu_us: u64,
 }
 
 impl<'a> Measurement<'a> {
@@ -87,7 +86,6 @@ impl<'a> Measurement<'a> {
             scheduled_phase_count: 0,
             last_progress_at: Instant::now(),
             drain_start_us: 0,
-            initial_cpu_us: get_own_cpu_us(),
         }
     }
 
@@ -279,14 +277,19 @@ impl<'a> Measurement<'a> {
 
     fn sample_resources(&mut self, time_us: u64) {
         self.recording.resources.extend(self.scraper.drain_samples());
+        let sample = self.resources.sample_generator(time_us);
+        self.recording.generator_samples.push(sample);
         if let Some(processes) = &self.cluster.processes {
-            self.recording.resources.extend(self.resources.sample_replicas(processes, time_us));
+            self.recording.resources.extend(self.resources.sample_replicas(
+                processes,
+                time_us,
+                sample.period_us,
+            ));
         }
     }
 
     /// Ends the remaining faults and waits for their replicas.
     pub fn finish(mut self) -> anyhow::Result<Recording> {
-        self.recording.generator_cpu_us = get_own_cpu_us() - self.initial_cpu_us;
         for client in self.setup.sender.pool.list_clients() {
             let statistics = client.get_statistics();
             self.recording.connected_client_count += 1;

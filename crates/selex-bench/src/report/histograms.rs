@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter};
+use std::sync::LazyLock;
 
-use selex_types::{DurationHistogram, ReplicaStatus};
+use selex_types::{Activity, DurationHistogram, ReplicaStatus};
 use serde::{Serialize, Serializer};
 
 use crate::recording::{Interval, StatusSample};
@@ -31,6 +32,33 @@ impl ActivityReport {
     }
 }
 
+static INITIAL_STATUS: LazyLock<ReplicaStatus> = LazyLock::new(ReplicaStatus::default);
+
+/// Iterates over the time of each sample but a replica's first, its status, and the status that its
+/// histograms have grown from.
+fn iter_with_previous(
+    samples: &[StatusSample],
+) -> impl Iterator<Item = (u64, &ReplicaStatus, &ReplicaStatus)> {
+    let mut previous_statuses = BTreeMap::new();
+    samples.iter().filter_map(move |StatusSample { time_us, status }| {
+        let previous = previous_statuses.insert(status.replica, status)?;
+        let has_restarted = previous.started_at != status.started_at;
+        Some((*time_us, status, if has_restarted { &*INITIAL_STATUS } else { previous }))
+    })
+}
+
+/// Iterates over each sample's time, and the longest sync of the agreement log that it newly shows.
+pub(super) fn iter_longest_syncs_ms(samples: &[StatusSample]) -> impl Iterator<Item = (u64, f64)> {
+    let get_syncs = |status: &ReplicaStatus| {
+        status.activities.to_vec().swap_remove(Activity::AgreementSync as usize).1
+    };
+    iter_with_previous(samples).map(move |(time_us, status, previous)| {
+        let mut syncs = DurationHistogram::default();
+        syncs.add_growth(&get_syncs(status), &get_syncs(previous));
+        (time_us, syncs.estimate_quantile(1.0).as_micros() as f64 / 1e3)
+    })
+}
+
 impl<const N: usize> QuantileReport<N> {
     /// Covers the growth that the samples within `interval` show over their predecessors.
     fn compute_quantiles(
@@ -39,14 +67,10 @@ impl<const N: usize> QuantileReport<N> {
         fractions: [f64; N],
         list_histograms: fn(&ReplicaStatus) -> Vec<(&'static str, DurationHistogram)>,
     ) -> Self {
-        let initial = ReplicaStatus::default();
-        let mut totals = list_histograms(&initial);
-        let mut previous_statuses = BTreeMap::new();
-        for StatusSample { time_us, status } in samples {
-            let previous = previous_statuses.insert(status.replica, status);
-            let Some(previous) = previous.filter(|_| interval.contains(*time_us)) else { continue };
-            let previous =
-                if previous.started_at == status.started_at { previous } else { &initial };
+        let mut totals = list_histograms(&INITIAL_STATUS);
+        for (_, status, previous) in
+            iter_with_previous(samples).filter(|(time_us, ..)| interval.contains(*time_us))
+        {
             let (later, earlier) = (list_histograms(status), list_histograms(previous));
             for (index, (_, total)) in totals.iter_mut().enumerate() {
                 total.add_growth(&later[index].1, &earlier[index].1);

@@ -4,6 +4,7 @@
 //! and shared updates, by their scheduled send time.
 
 mod counters;
+mod cpu;
 mod histograms;
 mod minutes;
 mod plots;
@@ -23,6 +24,7 @@ use crate::capacity::Capacity;
 use crate::recording::{Interval, Recording, RequestKind, RequestState, convert_to_s};
 use crate::workload::Workload;
 use counters::CounterTotals;
+pub use cpu::CpuReport;
 pub use histograms::{ActivityReport, QuantileReport, StageReport};
 pub use minutes::MinuteReport;
 pub(crate) use recovery::Recovery;
@@ -165,7 +167,9 @@ impl Report {
                 polled_share: compute_ratio(recording.polled_count, accepted_count),
                 wrong_answer_count: recording.wrong_answer_count,
                 send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
-                generator_cpu_s: convert_to_s(recording.generator_cpu_us),
+                generator_cpu_s: convert_to_s(
+                    recording.generator_samples.iter().map(|sample| sample.cpu_us).sum(),
+                ),
                 phases: Vec::from_iter(
                     recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
                 ),

@@ -90,6 +90,13 @@ impl Display for Report {
                 "capacity   {capacity_per_s:.0}/s, saturated {saturated_per_s:.0}/s"
             )?;
         }
+        if let Some(phase) = self.phases.last() {
+            writeln!(
+                formatter,
+                "cpu        us per request in the last phase: {}",
+                phase.cpu_us_per_request
+            )?;
+        }
         writeln!(formatter, "stages     p50/p99 ms: {}", self.stage_ms)?;
         writeln!(formatter, "activities p50/p99/max ms: {}", self.activity_ms)?;
         self.write_work(formatter)?;

@@ -1,7 +1,11 @@
-use selex_types::{FaultKind, ReplicaId, ReplicaStatus, Sequence, Timestamp};
+use std::time::Duration;
+
+use selex_types::{Activity, FaultKind, ReplicaId, ReplicaStatus, Sequence, Timestamp};
 
 use super::*;
-use crate::recording::{RequestSample, ResourceSample, StatusSample, convert_to_us};
+use crate::recording::{
+    GeneratorSample, RequestSample, ResourceSample, StatusSample, convert_to_us,
+};
 use crate::workload::tests::build_workload;
 use crate::workload::{Fault, InjectedFault};
 
@@ -221,4 +225,57 @@ fn each_whole_minute_has_its_own_waits_resources_and_state_growth() {
         (minute.traffic.p99_ms, minute.cpu_s, minute.rss_bytes_max, minute.state_growth_bytes)
     });
     assert_eq!(Vec::from_iter(figures), [(10.0, 1.0, 7, 1), (30.0, 0.5, 6, 2)]);
+}
+
+#[test]
+fn cpu_time_counts_with_the_share_of_its_period_in_the_phase() {
+    let create_resources = |(time_us, replica)| ResourceSample {
+        time_us,
+        period_us: 1000,
+        replica: ReplicaId(replica),
+        coordinator_cpu_us: 100 * u64::from(replica + 1),
+        worker_cpu_us: 20,
+        ..ResourceSample::default()
+    };
+    let recording = Recording {
+        resources: [1000, 2000, 3000]
+            .into_iter()
+            .flat_map(|us| [(us, 0), (us, 1)])
+            .map(create_resources)
+            .collect(),
+        generator_samples: vec![GeneratorSample {
+            time_us: 2000,
+            period_us: 1000,
+            cpu_us: 70,
+            stolen_us: 0,
+        }],
+        ..Recording::default()
+    };
+    let report = CpuReport::compute(&recording, Interval { start_us: 500, end_us: 2000 }, 2);
+    assert_eq!([report.coordinator, report.workers, report.generator], [112.5, 15.0, 35.0]);
+}
+
+#[test]
+fn each_second_has_its_longest_sync_and_its_stolen_time() {
+    let create_sample = |(time_s, syncs_ms): (f64, &[u64])| {
+        create_status(time_s, 0, |status| {
+            for &sync_ms in syncs_ms {
+                let duration = Duration::from_millis(sync_ms);
+                status.activities.record_duration(Activity::AgreementSync, duration);
+            }
+        })
+    };
+    let syncs: [(f64, &[u64]); 3] = [(0.5, &[]), (1.5, &[1, 120]), (2.5, &[1, 120, 2])];
+    let seconds = SecondReport::compute_all(&Recording {
+        phases: vec![Interval { start_us: 0, end_us: convert_to_us(3.0) }],
+        statuses: syncs.map(create_sample).into(),
+        generator_samples: vec![GeneratorSample {
+            time_us: 1_999_999,
+            stolen_us: 30_000,
+            ..Default::default()
+        }],
+        ..Recording::default()
+    });
+    let figures = seconds.iter().map(|second| (second.agreement_sync_ms_max, second.stolen_ms));
+    assert_eq!(Vec::from_iter(figures), [(0.0, 0), (128.0, 30), (2.0, 0)]);
 }

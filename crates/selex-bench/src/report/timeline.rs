@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::counters::CounterTotals;
-use super::{ActivityReport, Recovery, StageReport, WHOLE_RUN, Waits, compute_ratio};
+use super::histograms::iter_longest_syncs_ms;
+use super::{ActivityReport, CpuReport, Recovery, StageReport, WHOLE_RUN, Waits, compute_ratio};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, RequestState,
     convert_to_s, convert_to_us,
@@ -39,7 +40,10 @@ pub struct PhaseReport {
     /// The same until the last of its f + 1 matching replies.
     pub last_reply_ms: [f64; 2],
     pub executions_per_request: f64,
+    pub network_bytes_per_request: u64,
+    pub disk_bytes_per_request: u64,
     pub fetched_bytes_per_request: u64,
+    pub cpu_us_per_request: CpuReport,
     pub checkpoint_age_ms_max: u64,
     pub stage_ms: StageReport,
     pub activity_ms: ActivityReport,
@@ -80,6 +84,10 @@ pub struct SecondReport {
     pub demoted_count: usize,
     pub checkpoint_age_ms: u64,
     pub incomplete_bucket_count_max: u32,
+    /// The longest sync of any replica's agreement log, as the upper bound of its histogram bucket.
+    pub agreement_sync_ms_max: f64,
+    /// The time that the hypervisor withheld from all cores of the worst load generator's machine.
+    pub stolen_ms: u64,
 }
 
 fn iter_scheduled(
@@ -133,6 +141,8 @@ impl PhaseReport {
         let accepted_count = accepted.count() as u64;
         let counters = CounterTotals::compute(&recording.statuses, phase, None);
         let get_per_request = |name| compute_ratio(counters.get_total(name), accepted_count);
+        let get_bytes_per_request =
+            |name| compute_ratio(counters.get_combined_total(name), accepted_count) as u64;
         let compute_percentiles_ms = |get_duration_us: fn(&RequestSample) -> u32| {
             let samples = scheduled.clone().filter(is_in_mix).filter(|sample| sample.is_accepted());
             Waits::from_durations(samples.map(get_duration_us)).get_p50_and_p99_ms()
@@ -162,6 +172,9 @@ impl PhaseReport {
             first_reply_ms: compute_percentiles_ms(RequestSample::get_first_reply_us),
             last_reply_ms: compute_percentiles_ms(RequestSample::get_last_reply_us),
             executions_per_request: get_per_request("execution_count"),
+            network_bytes_per_request: get_bytes_per_request("network_sent_bytes"),
+            disk_bytes_per_request: get_bytes_per_request("disk_written_bytes"),
+            cpu_us_per_request: CpuReport::compute(recording, phase, accepted_count),
             fetched_bytes_per_request: get_per_request("worker_fetched_bytes") as u64,
             checkpoint_age_ms_max: checkpoint_ages_ms.max().unwrap_or(0),
         }
@@ -225,6 +238,14 @@ impl SecondReport {
         for (index, age_ms) in iter_checkpoint_ages_ms(recording, WHOLE_RUN) {
             let Some(second) = seconds.get_mut(index) else { continue };
             second.checkpoint_age_ms = age_ms;
+        }
+        for (time_us, sync_ms) in iter_longest_syncs_ms(&recording.statuses) {
+            let Some(second) = seconds.get_mut(get_second_index(time_us)) else { continue };
+            second.agreement_sync_ms_max = second.agreement_sync_ms_max.max(sync_ms);
+        }
+        for sample in &recording.generator_samples {
+            let Some(second) = seconds.get_mut(get_second_index(sample.time_us)) else { continue };
+            second.stolen_ms = second.stolen_ms.max(sample.stolen_us / 1000);
         }
         for sample in &recording.resources {
             let Some(second) = seconds.get_mut(get_second_index(sample.time_us)) else { continue };

@@ -76,7 +76,12 @@ impl<'a> Traffic<'a> {
             random,
             key_random,
             arrivals,
-            popularity: Popularity::new(phase, generator.get_object_count(), 0),
+            popularity: Popularity::new(
+                phase,
+                generator.get_object_count(),
+                generator.get_owner_count(),
+                0,
+            ),
             mix: WeightedIndex::new(weights).expect("the workload was validated"),
             operations,
             shared_update_count: 0,

@@ -1,4 +1,4 @@
-//! Which objects a request names: Zipf-distributed ranks, and an extra share of hot ones.
+//! Which objects a request names: Zipf-distributed ranks of objects or of their owners, and an extra share of hot ones.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,20 +16,21 @@ pub struct Popularity<'a> {
     period_index: u64,
     popular: Permutation,
     hot: Permutation,
+    owners: OwnerPopularity,
 }
 
 impl<'a> Popularity<'a> {
-    pub fn new(phase: &'a Phase, object_count: u64, period_index: u64) -> Self {
+    pub fn new(phase: &'a Phase, object_count: u64, owner_count: u64, period_index: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(phase.popularity_seed);
         random.set_stream(period_index);
         Self {
             phase,
             object_count,
-            zipf: Zipf::new(object_count as f64, phase.zipf_exponent)
-                .expect("the workload was validated"),
+            zipf: create_zipf(object_count, phase.zipf_exponent),
             period_index,
             popular: Permutation::draw_random(object_count, &mut random),
             hot: Permutation::draw_random(object_count, &mut random),
+            owners: OwnerPopularity::new(phase, object_count, owner_count, &mut random),
         }
     }
 
@@ -38,7 +39,12 @@ impl<'a> Popularity<'a> {
         if self.phase.popularity_period_s > 0.0 {
             let period_index = (run_time_s / self.phase.popularity_period_s) as u64;
             if period_index != self.period_index {
-                *self = Self::new(self.phase, self.object_count, period_index);
+                *self = Self::new(
+                    self.phase,
+                    self.object_count,
+                    self.owners.popular.modulus,
+                    period_index,
+                );
             }
         }
     }
@@ -53,7 +59,10 @@ impl<'a> Popularity<'a> {
         while objects.len() < count.min(self.object_count as usize) {
             let mut rank = 0;
             for _ in 0..MAX_REDRAW_COUNT {
-                rank = random.sample(self.zipf) as u64 - 1;
+                rank = match self.phase.firm_zipf_exponent > 0.0 {
+                    true => self.popular.get_rank(self.owners.draw_object(random)),
+                    false => random.sample(self.zipf) as u64 - 1,
+                };
                 if !objects.contains(&self.popular.get_object(rank)) {
                     break;
                 }
@@ -67,6 +76,41 @@ impl<'a> Popularity<'a> {
     /// Returns whether `object` is hot, whichever way it was drawn.
     pub fn is_hot(&self, object: u64) -> bool {
         self.hot.get_rank(object) < self.phase.hot_portfolio_count
+    }
+}
+
+fn create_zipf(count: u64, exponent: f64) -> Zipf<f64> {
+    Zipf::new(count as f64, exponent).expect("the workload was validated")
+}
+
+/// Draws an owner, and then one of its objects.
+struct OwnerPopularity {
+    object_count: u64,
+    owner_zipf: Zipf<f64>,
+    object_zipf: Zipf<f64>,
+    popular: Permutation,
+    /// Picks the most popular object of each owner.
+    offset: u64,
+}
+
+impl OwnerPopularity {
+    fn new(phase: &Phase, object_count: u64, owner_count: u64, random: &mut impl Rng) -> Self {
+        let owner_count = owner_count.clamp(1, object_count);
+        Self {
+            object_count,
+            owner_zipf: create_zipf(owner_count, phase.firm_zipf_exponent),
+            object_zipf: create_zipf(object_count.div_ceil(owner_count), phase.zipf_exponent),
+            popular: Permutation::draw_random(owner_count, random),
+            offset: random.random_range(0..object_count),
+        }
+    }
+
+    fn draw_object(&self, random: &mut impl Rng) -> u64 {
+        let owner_count = self.popular.modulus;
+        let owner = self.popular.get_object(random.sample(self.owner_zipf) as u64 - 1);
+        let owned_count = (self.object_count - owner).div_ceil(owner_count);
+        let index = (random.sample(self.object_zipf) as u64 + self.offset) % owned_count;
+        index * owner_count + owner
     }
 }
 

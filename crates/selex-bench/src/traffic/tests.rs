@@ -126,3 +126,22 @@ fn keyed_share_adds_distinct_keys_to_the_same_requests() {
     assert_eq!(BTreeSet::from_iter(&keys).len(), keys.len());
     assert_eq!(requests, generate_requests(&[]));
 }
+
+#[test]
+fn firms_and_their_portfolios_each_follow_a_zipf_distribution() {
+    let overrides = [
+        "state.firm_count=30",
+        "phase.firm_zipf_exponent=1",
+        "phase.zipf_exponent=0.5",
+        "phase.mix={get_margin=1}",
+    ];
+    let portfolios = rank_portfolios(&generate_requests(&overrides));
+    assert_eq!((portfolios.len(), portfolios.iter().map(|entry| entry.0).max()), (1000, Some(999)));
+    let (first_portfolio, first_share) = portfolios[0];
+    let owned = portfolios.iter().filter(|entry| entry.0 % 30 == first_portfolio % 30);
+    let get_first_share = |count: u32, exponent: f64| {
+        1.0 / (1..=count).map(|rank| f64::from(rank).powf(-exponent)).sum::<f64>()
+    };
+    assert_close(owned.map(|entry| entry.1).sum(), get_first_share(30, 1.0));
+    assert_close(first_share, get_first_share(30, 1.0) * get_first_share(34, 0.5));
+}

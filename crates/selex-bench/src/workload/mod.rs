@@ -69,6 +69,9 @@ pub struct Phase {
     /// The rate in requests per second.
     pub rate: Option<f64>,
     pub zipf_exponent: f64,
+    /// Above 0, an owner is drawn with this exponent, and then one of its objects with `zipf_exponent`.
+    #[serde(default)]
+    pub firm_zipf_exponent: f64,
     pub popularity_seed: u64,
     /// How often other popular and hot objects are picked. 0 means never.
     #[serde(default)]

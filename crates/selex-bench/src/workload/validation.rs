@@ -97,6 +97,7 @@ fn validate_requests(
     generator: &dyn Generator,
 ) -> Result<(), WorkloadError> {
     section.require_range("zipf_exponent", phase.zipf_exponent, 0.0..=10.0)?;
+    section.require_range("firm_zipf_exponent", phase.firm_zipf_exponent, 0.0..=10.0)?;
     let period_s = phase.popularity_period_s;
     section.require_range("popularity_period_s", period_s, 0.0..=MAX_DURATION_S)?;
     section.require_range("hot_share", phase.hot_share, 0.0..=1.0)?;

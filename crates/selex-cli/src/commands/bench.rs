@@ -1,5 +1,6 @@
 //! `selex bench`: runs a workload, checks its history and writes a report.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -68,6 +69,9 @@ struct TemporaryArguments {
     /// Separate worker processes per replica. With 0, each replica is one process
     #[arg(long, value_name = "N", default_value_t = 0)]
     workers: usize,
+    /// The threads of each coordinator [default: 1, or by its cores if it is pinned and embeds its worker]
+    #[arg(long, value_name = "N")]
+    coordinator_threads: Option<NonZeroU16>,
     /// The object cache of each replica
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -169,6 +173,7 @@ impl Arguments {
             return Ok(ClusterSource::Temporary(TemporaryCluster {
                 replica_count: self.temporary.replicas,
                 worker_count: self.temporary.workers,
+                coordinator_thread_count: self.temporary.coordinator_threads,
                 execution: self.execution.unwrap_or_default(),
                 cache_bytes: self.temporary.cache_mib.map(|mib| u64::from(mib) << 20),
                 work_directory: self.temporary.work_directory.clone(),

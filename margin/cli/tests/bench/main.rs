@@ -105,6 +105,20 @@ fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
 }
 
 #[test]
+fn each_firm_has_its_own_connections_unless_they_are_shared() {
+    let (workspace, _lock) = create_workspace("");
+    // A listener may allow fewer connections from one host.
+    let arguments = "--replicas 4 --workers 1 --set state.firm_count=1100";
+    let report = run_bench(&workspace, "separate", arguments);
+    assert!(report["connected_client_count"].as_u64().unwrap() > 1100);
+    for role in ["coordinator", "workers", "generator"] {
+        assert!(report["phases"][0]["cpu_us_per_request"][role].as_f64().unwrap() > 0.0, "{role}");
+    }
+    let report = run_bench(&workspace, "shared", "--replicas 4 --shared-connections");
+    assert_eq!(report["connected_client_count"], 1);
+}
+
+#[test]
 fn duplicates_of_keyed_writes_are_ordered_and_have_no_effect() {
     let (workspace, _lock) = create_workspace("");
     workspace.run_command("init --replicas 4 --workload workload.toml");

@@ -36,6 +36,14 @@ class DocumentedGateway:
         self.validate_body(body, self.call_route["responses"][str(status)])
         return status, body
 
+    def post_batch(self, calls: list[dict[str, object]]) -> Response:
+        route, batch = self.document["paths"]["/v1/batch"]["post"], {"calls": calls}
+        self.validate_body(batch, route["requestBody"])
+        headers = {"Content-Type": "application/json"}
+        status, body = send_request(self.port, "/v1/batch", json.dumps(batch), headers)
+        self.validate_body(body, route["responses"][str(status)])
+        return status, body
+
     def get_changes(self, query: str, **headers: str) -> Response:
         status, body = send_request(self.port, f"/v1/changes?{query}", None, headers)
         route = self.document["paths"]["/v1/changes"]["get"]
@@ -136,3 +144,12 @@ def test_errors_match(cluster: Cluster, gateway: DocumentedGateway, tmp_path: Pa
         revoked_gateway = DocumentedGateway(port)
         assert revoked_gateway.post_operation(READ)[0] == 403
         assert revoked_gateway.get_changes("from_sequence=1")[0] == 403
+
+
+def test_batch_with_a_reply_and_an_error_matches(gateway: DocumentedGateway) -> None:
+    calls: list[dict[str, object]] = [
+        {"request": {"operation": "get_margin", "portfolio": portfolio}, "idempotency_key": key}
+        for portfolio, key in [(0, "existing"), (10**9, "absent")]
+    ]
+    _, body = gateway.post_batch(calls)
+    assert [result["status"] for result in body["results"]] == [200, 422]

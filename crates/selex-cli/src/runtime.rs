@@ -7,6 +7,16 @@ pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Re
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
+/// Runs a command whose tasks use one thread per core, up to `max_thread_count`.
+pub(crate) fn block_on_threads(
+    max_thread_count: usize,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).enable_all().build()?.block_on(command)
+}
+
 /// Runs a command that may block the calling thread, with other threads for its tasks. On SIGINT or
 /// SIGTERM it drops the command, so that its temporary files are removed, and returns `None`.
 pub fn block_on_until_signal<T>(

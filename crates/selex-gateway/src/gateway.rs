@@ -10,9 +10,10 @@ use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 use selex_client::{CallContext, Client, Identity};
 use selex_types::{IdempotencyKey, RequestOptions};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::access::{Access, check_access};
+use crate::batch::call_batch;
 use crate::body::{KEY_HEADER, OperationBody};
 use crate::changes::{Changes, get_changes};
 use crate::documentation::create_documentation_routes;
@@ -37,6 +38,7 @@ pub struct Gateway {
     identity: Identity,
     timeout: Duration,
     call_permits: Semaphore,
+    pub(crate) monitoring: Arc<Monitoring>,
 }
 
 impl Gateway {
@@ -53,11 +55,13 @@ impl Gateway {
         let monitoring = Monitoring::new(client.clone(), identity.clone());
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
-        let gateway = Self { client, identity, timeout, call_permits };
+        let gateway =
+            Self { client, identity, timeout, call_permits, monitoring: monitoring.clone() };
         let gateway = Arc::new(gateway);
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
+            .route("/v1/batch", post(call_batch::<A>))
             .route("/v1/changes", get(get_changes).with_state(changes))
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -70,13 +74,30 @@ impl Gateway {
         Ok(server)
     }
 
-    async fn send_operation<A: Api>(
+    pub(crate) fn acquire_permit(&self, call_count: u32) -> Result<SemaphorePermit<'_>, ErrorBody> {
+        self.call_permits.try_acquire_many(call_count).map_err(|_| {
+            ErrorCode::Busy.with_message(format!(
+                "at most {MAX_CONCURRENT_CALL_COUNT} calls can be in progress"
+            ))
+        })
+    }
+
+    pub(crate) fn create_context(&self, caller: &Caller, timeout: Duration) -> CallContext {
+        let caller = caller.clone();
+        CallContext {
+            started_at: caller.received_at,
+            timeout: timeout.min(self.timeout),
+            is_cancelled: Some(Arc::new(move || caller.is_disconnected())),
+        }
+    }
+
+    pub(crate) async fn send_operation<A: Api>(
         &self,
         operation: A::Operation,
-        key: Option<&HeaderValue>,
+        key: Option<&[u8]>,
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
-        let idempotency_key = key.map(|key| parse_key(key.as_bytes())).transpose()?;
+        let idempotency_key = key.map(parse_key).transpose()?;
         let payload = A::encode_operation(&operation);
         let options = RequestOptions { idempotency_key, ..Default::default() };
         let request = match A::is_write(&operation) {
@@ -127,18 +148,11 @@ async fn call_operation<A: Api>(
     headers: HeaderMap,
     body: OperationBody<Box<serde_json::value::RawValue>>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let key = headers.get(KEY_HEADER);
+    let key = headers.get(KEY_HEADER).map(HeaderValue::as_bytes);
     let operation = body.parse_operation::<A>(key.is_some())?;
-    let _permit = gateway.call_permits.try_acquire().map_err(|_| {
-        ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
-    })?;
+    let _permit = gateway.acquire_permit(1)?;
     let timeout = parse_timeout(&headers).map_err(|error| error.widen_to_key(key.is_some()))?;
-    let observed_caller = caller.clone();
-    let context = CallContext {
-        started_at: caller.received_at,
-        timeout: timeout.min(gateway.timeout),
-        is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
-    };
+    let context = gateway.create_context(&caller, timeout);
     let call = gateway.send_operation::<A>(operation, key, context);
     caller.run_until_disconnected(call).await.ok_or_else(ErrorBody::for_disconnect)?
 }

@@ -82,6 +82,11 @@ impl Monitoring {
         router.route("/readyz", get(get_readiness)).with_state(self.clone())
     }
 
+    pub fn start_call(self: &Arc<Self>) -> ActiveCall {
+        self.active_calls.inc();
+        ActiveCall { monitoring: self.clone(), started_at: Instant::now(), status: None }
+    }
+
     async fn check_readiness(&self) -> Readiness {
         let mut latest = self.readiness.lock().await;
         if let Some((checked_at, readiness)) = *latest
@@ -115,10 +120,10 @@ pub(crate) async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Re
 }
 
 /// Records a call's end when it is dropped. One that a disconnect has ended has no status.
-struct ActiveCall {
+pub(crate) struct ActiveCall {
     monitoring: Arc<Monitoring>,
     started_at: Instant,
-    status: Option<StatusCode>,
+    pub status: Option<u16>,
 }
 
 impl Drop for ActiveCall {
@@ -128,7 +133,7 @@ impl Drop for ActiveCall {
             self.monitoring.abandoned_calls.inc();
             return;
         };
-        self.monitoring.responses.get_or_create(&[("status", status.as_u16())]).inc();
+        self.monitoring.responses.get_or_create(&[("status", status)]).inc();
         self.monitoring.durations.observe(self.started_at.elapsed().as_secs_f64());
     }
 }
@@ -139,11 +144,10 @@ pub(crate) async fn measure_call(
     request: Request,
     next: Next,
 ) -> Response {
-    monitoring.active_calls.inc();
-    let mut call = ActiveCall { monitoring, started_at: Instant::now(), status: None };
+    let mut call = monitoring.start_call();
     let response = next.run(request).await;
     let is_abandoned = response.status().is_server_error() && caller.is_disconnected();
-    call.status = (!is_abandoned).then(|| response.status());
+    call.status = (!is_abandoned).then(|| response.status().as_u16());
     drop(call);
     response
 }

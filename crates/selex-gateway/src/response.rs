@@ -126,7 +126,7 @@ pub(crate) struct JsonResponse {
 }
 
 impl JsonResponse {
-    fn new(status: StatusCode, body: &impl Serialize) -> Self {
+    pub fn new(status: StatusCode, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a response has only string keys");
         Self { status: status.as_u16(), body: body.into_boxed_slice().into() }
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use selex_client::{Client, ClientOptions, Identity};
 use selex_margin::Operation;
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -18,12 +19,15 @@ const LATENCY_DURATION: Duration = Duration::from_secs(15);
 const THROUGHPUT_DURATION: Duration = Duration::from_secs(3);
 const ROUTES: [Route; 3] = [Route::Direct, Route::Gateway, Route::GatewayWithKey];
 const CONCURRENT_CALL_COUNT: usize = 500;
+const BATCH_LENGTH: usize = 200;
+const CONCURRENT_BATCH_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Route {
     Direct,
     Gateway,
     GatewayWithKey,
+    GatewayBatch,
 }
 
 struct Target {
@@ -53,19 +57,14 @@ impl Target {
             if is_paced {
                 tokio::time::sleep(Duration::from_millis(rand::random_range(0..100))).await;
             }
-            let operation =
-                Operation::GetMargin { portfolio: rand::random_range(0..100u64).into() };
+            let operation = create_operation();
             let start = Instant::now();
             match route {
                 Route::Direct => drop(self.client.call(&self.identity, operation.encode()).await?),
+                Route::GatewayBatch => post_batch(&mut socket, &self.token).await?,
                 _ => {
-                    post_operation(
-                        &mut socket,
-                        &self.token,
-                        &operation,
-                        route == Route::GatewayWithKey,
-                    )
-                    .await?
+                    let (body, has_key) = (json!(operation), route == Route::GatewayWithKey);
+                    post_json(&mut socket, &self.token, "/v1/call", &body, has_key).await?;
                 }
             }
             latencies.push(start.elapsed());
@@ -74,27 +73,41 @@ impl Target {
     }
 }
 
-async fn post_operation(
+fn create_operation() -> Operation {
+    Operation::GetMargin { portfolio: rand::random_range(0..100u64).into() }
+}
+
+async fn post_batch(socket: &mut TcpStream, token: &str) -> anyhow::Result<()> {
+    let calls = Vec::from_iter((0..BATCH_LENGTH).map(|_| json!({"request": create_operation()})));
+    let response = post_json(socket, token, "/v1/batch", &json!({"calls": calls}), false).await?;
+    ensure!(response.matches(r#"{"status":200,"#).count() == BATCH_LENGTH, "{response}");
+    Ok(())
+}
+
+async fn post_json(
     socket: &mut TcpStream,
     token: &str,
-    operation: &Operation,
+    path: &str,
+    body: &Value,
     has_key: bool,
-) -> anyhow::Result<()> {
-    let body = serde_json::to_string(operation)?;
+) -> anyhow::Result<String> {
+    let body = body.to_string();
     let key_header = if has_key { "Idempotency-Key" } else { "Unused-Key" };
     let request = format!(
-        "POST /v1/call HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n\
+        "POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n\
          Authorization: Bearer {token}\r\n{key_header}: {}\r\nContent-Length: {}\r\n\r\n{body}",
         rand::random::<u128>(),
         body.len()
     );
     socket.write_all(request.as_bytes()).await?;
     let mut response = Vec::with_capacity(1024);
-    while !response.ends_with(b"}") {
+    let ending: &[u8] = if path == "/v1/batch" { b"}}]}" } else { b"}" };
+    while !response.ends_with(ending) {
         ensure!(socket.read_buf(&mut response).await? > 0, "the gateway closed the connection");
     }
-    ensure!(response.starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&response));
-    Ok(())
+    let response = String::from_utf8(response)?;
+    ensure!(response.starts_with("HTTP/1.1 200"), "{response}");
+    Ok(response)
 }
 
 fn get_median(mut latencies: Vec<Duration>) -> Duration {
@@ -114,9 +127,13 @@ async fn main() -> anyhow::Result<()> {
     for (route, latencies) in ROUTES.iter().zip(futures::future::try_join_all(runs).await?) {
         println!("{route:?}: {} calls, p50 {:.2?}", latencies.len(), get_median(latencies));
     }
-    for route in ROUTES {
+    for route in ROUTES.into_iter().chain([Route::GatewayBatch]) {
+        let (caller_count, length) = match route {
+            Route::GatewayBatch => (CONCURRENT_BATCH_COUNT, BATCH_LENGTH),
+            _ => (CONCURRENT_CALL_COUNT, 1),
+        };
         let start = Instant::now();
-        let call_count = target.run_callers(route, CONCURRENT_CALL_COUNT, false).await?.len();
+        let call_count = length * target.run_callers(route, caller_count, false).await?.len();
         println!("{route:?}: {:.0} requests/s", call_count as f64 / start.elapsed().as_secs_f64());
     }
     println!("{:?}", target.client.get_statistics());

@@ -12,7 +12,10 @@ use selex_gateway::{Gateway, GatewayOptions, Token};
 
 use crate::Application;
 use crate::connection::ClusterArgument;
-use crate::runtime::block_on;
+use crate::runtime::block_on_threads;
+
+/// With this many threads for signatures and JSON, the client's own task limits the rate.
+const MAX_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,7 +46,7 @@ fn get_default_token_path(key_path: &Path) -> PathBuf {
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
-    block_on(async {
+    block_on_threads(MAX_THREAD_COUNT, async {
         let directory = arguments.cluster.get_directory();
         let client = Client::open(directory.path(), ClientOptions::default())?;
         let identity = client.load_identity(&arguments.key_file)?;

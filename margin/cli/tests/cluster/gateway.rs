@@ -286,3 +286,61 @@ fn keyed_call_whose_body_is_not_json_has_an_unknown_outcome() {
         assert_eq!(gateway.post_operation(&body, &[]).0, 400, "{body}");
     }
 }
+
+fn create_batch_deposit(amount: i64, key: &str) -> Value {
+    let request = json!({"operation": "adjust_collateral", "portfolio": 0, "amount": amount});
+    json!({"request": request, "idempotency_key": key})
+}
+
+#[test]
+fn each_call_of_a_batch_has_its_own_key_and_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let collateral = get_collateral(&gateway);
+    let first_call = create_batch_deposit(1, "first");
+    let (_, first_reply) =
+        gateway.post_operation(&first_call["request"], &[("Idempotency-Key", "first")]);
+    let mut calls = vec![
+        first_call,
+        create_batch_deposit(2, "first"),
+        create_batch_deposit(4, ""),
+        json!({"request": {"operation": "unknown"}}),
+        json!({"request": {"operation": "get_margin", "portfolio": 1_000_000_000}}),
+    ];
+    // Each of these keys occurs twice.
+    calls.extend((0..200).map(|index| create_batch_deposit(10, &format!("key-{}", index % 100))));
+    let post_batch = || {
+        let (status, mut response) = gateway.post_json("/v1/batch", &json!({"calls": calls}), &[]);
+        assert_eq!(status, 200, "{response}");
+        serde_json::from_value::<Vec<Value>>(response["results"].take()).unwrap()
+    };
+    let results = post_batch();
+    let statuses = Vec::from_iter(results.iter().map(|result| result["status"].as_u64().unwrap()));
+    assert_eq!(statuses, [&[200, 409, 400, 400, 422][..], &[200; 200]].concat(), "{results:?}");
+    assert_eq!(results[0]["body"], first_reply);
+    assert_eq!(results[5..105], results[105..]);
+    assert_eq!(post_batch()[5..], results[5..]);
+    assert_eq!(get_collateral(&gateway), collateral + 1001);
+    assert!(gateway.get_page("/metrics").1.contains(r#"responses_total{status="409"} 2"#));
+}
+
+#[test]
+fn malformed_or_oversized_batch_sends_no_call() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let (collateral, call) = (get_collateral(&gateway), create_batch_deposit(1, "key"));
+    let misspelled_call = json!({"request": call["request"], "key": "other"});
+    for (calls, headers, expected_status, expected_text) in [
+        (json!([call, misspelled_call]), &[][..], 400, "unknown field `key`"),
+        (json!([call]), &[("Idempotency-Key", "key")], 400, "give each call"),
+        (json!([call]), &[("Request-Timeout", "-1")], 400, "Request-Timeout"),
+        (json!(vec![&call; 1001]), &[], 413, "the limit is 1000"),
+        (json!([]), &[], 200, r#"{"results":[]}"#),
+    ] {
+        let (status, body) = gateway.post_json("/v1/batch", &json!({"calls": calls}), headers);
+        assert!(status == expected_status && body.to_string().contains(expected_text), "{body}");
+    }
+    assert_eq!(get_collateral(&gateway), collateral);
+}

@@ -45,11 +45,20 @@ impl Gateway {
         operation: &impl ToString,
         headers: &[(&str, &str)],
     ) -> (u16, Value) {
-        let request = create_agent().post(format!("http://{}/v1/call", self.address));
+        self.post_json("/v1/call", operation, headers)
+    }
+
+    pub fn post_json(
+        &self,
+        path: &str,
+        body: &impl ToString,
+        headers: &[(&str, &str)],
+    ) -> (u16, Value) {
+        let request = create_agent().post(format!("http://{}{path}", self.address));
         let request = request.header("Authorization", &self.authorization);
         let request =
             headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let response = request.content_type("application/json").send(operation.to_string());
+        let response = request.content_type("application/json").send(body.to_string());
         let (status, body) = read_response(response.unwrap());
         (status, body.parse().unwrap())
     }

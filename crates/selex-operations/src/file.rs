@@ -43,6 +43,7 @@ impl ValueWriter {
 }
 
 pub(crate) struct ValueReader {
+    pub has_current_format: bool,
     path: PathBuf,
     file: BufReader<File>,
 }
@@ -60,7 +61,7 @@ impl ValueReader {
             let cause = format!("its format is {format:?}; this release reads {:?}", formats[0]);
             return Err(OperationError::invalid_file(path, cause));
         }
-        Ok(Self { path: path.into(), file })
+        Ok(Self { has_current_format: format == formats[0], path: path.into(), file })
     }
 
     pub fn read_value<T: BorshDeserialize>(&mut self) -> Result<T> {

@@ -65,7 +65,7 @@ impl RecoveredState {
         let executor = Executor::new(service, backup.index_objects()?, versions);
         let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
         options.archive.read_records(start.sequence, last, |position, record| {
-            if position.sequence == start.sequence && position != start {
+            if record.sequence == start.sequence.next() && position != start {
                 let cause = "the archive has another history before it";
                 return Err(OperationError::invalid_file(state.backup.path(), cause));
             }

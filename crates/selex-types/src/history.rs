@@ -11,7 +11,7 @@ use crate::limits::SYNC_CHUNK_BYTES;
 use crate::{
     Caller, Certificate, ClientId, DecodeError, Digest, HistoryRecord, HistoryRefusals, Manifest,
     Membership, Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
-    append_encoded, decode, encode, extend_history_digest, get_encoded_length,
+    append_encoded, decode, get_encoded_length,
 };
 
 /// A point in the history: the last request before it, and the running hash up to that request.
@@ -32,17 +32,6 @@ impl HistoryPosition {
     pub fn is_origin(self) -> bool {
         self.digest == Digest::ZERO
     }
-
-    /// Returns the position after `record`, or `None` if it is not the next one.
-    pub fn append_record(self, record: &HistoryRecord) -> Option<Self> {
-        self.append_encoded(&encode(record)).filter(|next| next.sequence == record.sequence)
-    }
-
-    /// Returns the position after one more encoded record, unless the sequence number overflows.
-    pub fn append_encoded(self, encoded_record: &[u8]) -> Option<Self> {
-        let sequence = Sequence(self.sequence.0.checked_add(1)?);
-        Some(Self { sequence, digest: extend_history_digest(self.digest, encoded_record) })
-    }
 }
 
 /// Where a chunk lies in the history.
@@ -56,7 +45,8 @@ pub struct ChunkRange {
     pub time: Timestamp,
 }
 
-/// Consecutive records of about [`SYNC_CHUNK_BYTES`] at most. A chunk never spans a checkpoint.
+/// Consecutive records of about [`SYNC_CHUNK_BYTES`] at most. A chunk never spans a checkpoint. The
+/// running hash covers where it ends, so that size is part of the protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryChunk {
     pub range: ChunkRange,
@@ -76,8 +66,8 @@ impl HistoryChunk {
     }
 
     /// Returns `None` if there is no record, or the last one is malformed.
-    fn from_records(base: HistoryPosition, records: Bytes) -> Option<Self> {
-        let end = split_records(&records).try_fold(base, HistoryPosition::append_encoded)?;
+    pub fn from_records(base: HistoryPosition, records: Bytes) -> Option<Self> {
+        let end = base.append_records(&records)?;
         let last: HistoryRecord = decode(split_records(&records).last()?).ok()?;
         Some(Self { range: ChunkRange { base, end, time: last.running_time }, records })
     }
@@ -103,10 +93,10 @@ impl HistoryChunk {
     }
 }
 
-const LENGTH_BYTES: usize = size_of::<u32>();
+pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 
-/// Stops at the first incomplete record.
-fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+/// Iterates over the records in the encoding of [`HistoryChunk::records`], up to an incomplete one.
+pub fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let (length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
         let record;

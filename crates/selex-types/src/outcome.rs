@@ -8,7 +8,6 @@ use bytes::Bytes;
 
 use crate::{
     Caller, Digest, ObjectId, Plan, Request, Revision, Sequence, SizeClass, SizeClasses, Timestamp,
-    encode,
 };
 
 /// Why an ordered request changed no object's bytes.
@@ -172,16 +171,4 @@ impl BorshDeserialize for HistoryRecord {
         let outcome = Outcome { result, write_digests, size_classes };
         Ok(Self { sequence, time, caller, request, outcome, running_time, full_node })
     }
-}
-
-impl HistoryRecord {
-    /// Extends the running hash that [`crate::Manifest::history_digest`] certifies.
-    pub fn extend_digest(&self, history_digest: Digest) -> Digest {
-        extend_history_digest(history_digest, &encode(self))
-    }
-}
-
-/// Does what [`HistoryRecord::extend_digest`] does, for a record that is already encoded.
-pub fn extend_history_digest(history_digest: Digest, encoded_record: &[u8]) -> Digest {
-    Digest::compute_sha256(&[b"selex history", &history_digest.0, encoded_record])
 }

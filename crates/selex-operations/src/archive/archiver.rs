@@ -30,8 +30,8 @@ struct PartialFile {
 }
 
 impl RecordSink for PartialFile {
-    fn add_record(&mut self, encoded_record: &[u8]) -> Result<()> {
-        self.writer.write_bytes(encoded_record)
+    fn add_link(&mut self, link: &[u8]) -> Result<()> {
+        self.writer.write_value(&link)
     }
 }
 
@@ -180,7 +180,7 @@ async fn start_archive(
 /// The last file was verified when it was written, so its membership is trusted.
 fn resume_archive(cluster: &RemoteCluster, last_path: &Path) -> Result<CheckpointHeader> {
     let mut reader = HistoryReader::open(last_path)?;
-    while reader.read_record()?.is_some() {}
+    while reader.read_link()?.is_some() {}
     let header = reader.header;
     let membership = header.checkpoint.membership();
     let result = verify_trust(&header.checkpoint, cluster.id(), membership);

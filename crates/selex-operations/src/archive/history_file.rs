@@ -1,4 +1,4 @@
-//! One file of an archive: a header, then the records from its base up to its checkpoint.
+//! One file of an archive: a header, then the links of the history from its base up to its checkpoint.
 //!
 //! The checkpoint certifies the running hash after the last record. Since the hash is a chain, that
 //! also authenticates every record and the base.
@@ -6,12 +6,16 @@
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{CheckpointHeader, HistoryPosition, HistoryRecord, Sequence};
+use selex_types::{
+    CheckpointHeader, HistoryChunk, HistoryPosition, HistoryRecord, Sequence, encode,
+};
 
 use crate::error::{OperationError, Result};
 use crate::file::{ValueReader, list_files};
 
-pub(super) const FORMAT: &str = "selex history 2";
+pub(super) const FORMAT: &str = "selex history 3";
+/// It has bare records, each of which is a link.
+const EARLIER_FORMAT: &str = "selex history 2";
 const EXTENSION: &str = "history";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -54,7 +58,7 @@ pub(super) struct HistoryReader {
 
 impl HistoryReader {
     pub fn open(path: &Path) -> Result<Self> {
-        let mut file = ValueReader::open(path, &[FORMAT])?;
+        let mut file = ValueReader::open(path, &[FORMAT, EARLIER_FORMAT])?;
         let header: HistoryHeader = file.read_value()?;
         let last = header.get_end().sequence;
         if get_last_sequence(path)? != last {
@@ -68,8 +72,8 @@ impl HistoryReader {
         self.position
     }
 
-    /// Returns the next record. The records are verified only once this has returned `None`.
-    pub fn read_record(&mut self) -> Result<Option<HistoryRecord>> {
+    /// Returns the records of the next link. They are verified only once this has returned `None`.
+    pub fn read_link(&mut self) -> Result<Option<Vec<HistoryRecord>>> {
         let end = self.header.get_end();
         if self.position == end {
             return self.file.check_end().map(|()| None);
@@ -79,11 +83,24 @@ impl HistoryReader {
                 .file
                 .reject_file("its records do not match the certified running hash"));
         }
-        let record: HistoryRecord = self.file.read_value()?;
-        self.position = self.position.append_record(&record).ok_or_else(|| {
-            let (actual, expected) = (record.sequence, self.position.sequence.next());
-            self.file.reject_file(format!("it has request {actual} where {expected} is expected"))
+        let encoded = match self.file.has_current_format {
+            true => self.file.read_value()?,
+            false => encode(&encode(&self.file.read_value::<HistoryRecord>()?)),
+        };
+        let link = HistoryChunk::from_records(self.position, encoded);
+        let link = link.ok_or_else(|| self.file.reject_file("it has a malformed record"))?;
+        let records: Vec<_> = (link.iter_records().collect::<Result<_, _>>()).map_err(|error| {
+            self.file.reject_file(format!("it has a malformed record ({error})"))
         })?;
-        Ok(Some(record))
+        for (&HistoryRecord { sequence, .. }, (expected, _)) in
+            records.iter().zip(link.iter_encoded())
+        {
+            if sequence != expected {
+                let cause = format!("it has request {sequence} where {expected} is expected");
+                return Err(self.file.reject_file(cause));
+            }
+        }
+        self.position = link.range.end;
+        Ok(Some(records))
     }
 }

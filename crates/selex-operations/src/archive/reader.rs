@@ -126,7 +126,7 @@ impl Archive {
     }
 
     /// Passes each record after `after` up to `through` to `handle_record`, once its file is
-    /// verified, with the position before the record. Files outside that range may be damaged.
+    /// verified, with the position before its link. Files outside that range may be damaged.
     pub fn read_records<E: From<OperationError>>(
         &self,
         after: Sequence,
@@ -149,10 +149,9 @@ impl Archive {
             // Reading twice keeps a file of any size out of memory. The hash covers this pass too.
             let mut reader = HistoryReader::open(path)?;
             let mut position = reader.position();
-            while let Some(record) = reader.read_record()? {
-                if position.sequence >= after && record.sequence <= through {
-                    handle_record(position, record)?;
-                }
+            while let Some(mut records) = reader.read_link()? {
+                records.retain(|record| record.sequence > after && record.sequence <= through);
+                records.into_iter().try_for_each(|record| handle_record(position, record))?;
                 position = reader.position();
             }
             if position != end {
@@ -267,8 +266,8 @@ impl Archive {
         let result =
             TrustAnchor::from_checkpoint(self.config.id, checkpoint).verify_checkpoint(checkpoint);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
-        while let Some(record) = reader.read_record()? {
-            inspect_record(record);
+        while let Some(records) = reader.read_link()? {
+            records.into_iter().for_each(&mut inspect_record);
         }
         let (base, end) = (reader.header.base, reader.position());
         match cursor.position.replace(end) {

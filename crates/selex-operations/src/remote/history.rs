@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES};
 use selex_types::{
-    CheckpointHeader, HistoryPosition, HistoryRecord, Query, QueryResponse, ReplicaId, Sequence,
-    decode,
+    CheckpointHeader, HistoryChunk, HistoryPosition, HistoryRecord, Query, QueryResponse,
+    ReplicaId, Sequence, decode, split_records,
 };
 use tokio::time::{Instant, sleep};
 
@@ -17,14 +17,14 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds what a faulty replica makes the reader store before the running hash exposes it.
 const MAX_RECORD_BYTES: usize = 2 * (MAX_PAYLOAD_BYTES + MAX_REPLY_BYTES);
 
-/// Takes the encoded records of one attempt, which are unverified until the attempt succeeds.
+/// Takes the links of one attempt, which are unverified until the attempt succeeds.
 pub(crate) trait RecordSink {
-    fn add_record(&mut self, encoded_record: &[u8]) -> Result<()>;
+    fn add_link(&mut self, link: &[u8]) -> Result<()>;
 }
 
-impl RecordSink for Vec<Vec<u8>> {
-    fn add_record(&mut self, encoded_record: &[u8]) -> Result<()> {
-        self.push(encoded_record.into());
+impl RecordSink for Vec<u8> {
+    fn add_link(&mut self, link: &[u8]) -> Result<()> {
+        self.extend_from_slice(link);
         Ok(())
     }
 }
@@ -76,11 +76,12 @@ impl RemoteCluster {
                 let checkpoint = checkpoint.filter(|header| header.sequence() > after);
                 let checkpoint = checkpoint.ok_or(OperationError::history_unavailable(after, 0))?;
                 let end = HistoryPosition::from_manifest(&checkpoint.manifest);
-                Ok((downloader.download_records(after, end, || Ok(Vec::new())).await?.1, end))
+                Ok((downloader.download_records(after, end, || Ok(Vec::new())).await?, end))
             };
             match download.await {
-                Ok((records, end)) => {
-                    for bytes in records.iter().take((through.0 - after.0) as usize) {
+                Ok(((base, links), end)) => {
+                    let records = split_records(&links).skip((after.0 - base.sequence.0) as usize);
+                    for bytes in records.take((through.0 - after.0) as usize) {
                         handle_record(decode(bytes).map_err(anyhow::Error::from)?);
                     }
                     (after, deadline) = (end.sequence, Instant::now() + self.timeout);
@@ -114,7 +115,7 @@ impl HistoryDownloader {
     }
 
     /// Downloads the records after `after` up to the trusted position `end` from any replica, into a
-    /// sink from `create_sink`. Returns the position at `after`, and the sink.
+    /// sink from `create_sink`. Returns the position before the first link, and the sink.
     pub async fn download_records<Sink: RecordSink>(
         &self,
         after: Sequence,
@@ -166,22 +167,27 @@ impl HistoryDownloader {
             // The first chunk may begin earlier. The chain authenticates its base as well.
             let start = last_position.or(chunks.first().map(|chunk| chunk.range.base));
             let mut position = start.ok_or(DownloadError::Unavailable)?;
-            for (_, record) in chunks.iter().flat_map(|chunk| chunk.iter_encoded()) {
-                if position.sequence >= end.sequence || record.len() > MAX_RECORD_BYTES {
+            let mut records = chunks.iter().flat_map(HistoryChunk::iter_encoded);
+            if records.any(|(_, record)| record.len() > MAX_RECORD_BYTES) {
+                return Err(DownloadError::Unavailable);
+            }
+            for link in chunks.iter().flat_map(HistoryChunk::iter_links) {
+                if position.sequence >= end.sequence {
                     break;
                 }
-                if position.sequence >= after {
+                let link_end = position.append_records(link).ok_or(DownloadError::Unavailable)?;
+                if link_end.sequence > after {
                     base.get_or_insert(position);
-                    sink.add_record(record).map_err(DownloadError::Local)?;
+                    sink.add_link(link).map_err(DownloadError::Local)?;
                 }
-                position = position.append_encoded(record).ok_or(DownloadError::Unavailable)?;
+                position = link_end;
             }
             if !(first..=end.sequence).contains(&position.sequence) {
                 return Err(DownloadError::Unavailable);
             }
             (first, last_position) = (position.sequence.next(), Some(position));
         }
-        let base = base.filter(|base| base.sequence == after && last_position == Some(end));
+        let base = base.filter(|base| base.sequence <= after && last_position == Some(end));
         base.ok_or(DownloadError::Unavailable)
     }
 }

@@ -37,6 +37,13 @@ impl Service for AppendService {
     }
 }
 
+/// Returns the running hash after `records`, each of which is a link.
+pub fn compute_history_digest(records: &[HistoryRecord]) -> Digest {
+    let origin = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
+    let mut links = records.iter().map(|record| encode(&encode(record)));
+    links.try_fold(origin, |end, link| end.append_records(&link)).unwrap().digest
+}
+
 pub struct Ledger {
     pub cluster: ClusterId,
     pub keys: Vec<SecretKey>,
@@ -131,8 +138,7 @@ impl Ledger {
         let tables = Snapshot::create_genesis(self.control.clone(), sequence, clients, entries);
         let position =
             Position { height: Height(self.checkpoints.len() as u64 + 1), ..tables.position() };
-        let digest =
-            self.history.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
+        let digest = compute_history_digest(&self.history);
         let snapshot =
             Arc::new(tables.create_successor(position, digest, self.control.clone(), [], []));
         let (height, root) = (position.height, snapshot.root());

@@ -290,32 +290,21 @@ impl MockState {
         let start =
             (first.0 as usize - 1) / HISTORY_CHUNK_RECORD_COUNT * HISTORY_CHUNK_RECORD_COUNT;
         let (earlier, later) = self.ledger.history.split_at(start);
-        let digest =
-            earlier.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
-        let mut builder = ChunkBuilder::default();
-        for &HistoryRecord {
-            sequence,
-            mut time,
-            caller,
-            ref request,
-            ref outcome,
-            running_time,
-            full_node,
-        } in later.iter().take(HISTORY_CHUNK_RECORD_COUNT)
-        {
-            time.0 += u64::from(behavior == Behavior::Corrupting);
-            builder.push_record(HistoryRecord {
-                full_node,
-                sequence,
-                time,
-                caller,
-                request,
-                outcome,
-                running_time,
-            });
+        let digest = crate::ledger::compute_history_digest(earlier);
+        let mut base = HistoryPosition { sequence: Sequence(start as u64), digest };
+        let is_chained = |record: &HistoryRecord| record.request.body.get_revision() < Revision::R4;
+        let records = &later[..later.len().min(HISTORY_CHUNK_RECORD_COUNT)];
+        let mut chunks = Vec::new();
+        for records in records.chunk_by(|left, right| is_chained(left) && is_chained(right)) {
+            let mut bytes = Vec::new();
+            for mut record in records.iter().cloned() {
+                record.time.0 += u64::from(behavior == Behavior::Corrupting);
+                append_encoded(&mut bytes, &encode(&record));
+            }
+            let chunk = HistoryChunk::from_records(base, bytes.into()).unwrap();
+            base = chunk.range.end;
+            chunks.extend((base.sequence >= first).then_some(chunk));
         }
-        let (mut chunks, _) =
-            builder.finish(HistoryPosition { sequence: Sequence(start as u64), digest });
         if self.count_checkpoints(behavior) < self.ledger.checkpoints.len() {
             chunks.clear();
         } else if behavior == Behavior::Slow {

@@ -2,7 +2,8 @@ use selex_faults::Faults;
 use selex_protocol::coordinator::HistoryRetention;
 use selex_sim::Operation;
 use selex_types::{
-    AdminCommand, ClientProfile, Digest, HistoryStatus, Refusal, Sequence, verify_trust,
+    AdminCommand, ClientProfile, Digest, HistoryPosition, HistoryStatus, Refusal, Sequence,
+    verify_trust,
 };
 
 use super::*;
@@ -17,20 +18,18 @@ fn get_history_status(cluster: &Cluster) -> HistoryStatus {
 /// Reads the history of `replica` from the first request on. Returns the record count and the
 /// running hash.
 fn read_history(cluster: &mut Cluster, replica: ReplicaId) -> (usize, Digest) {
-    let mut records = Vec::new();
+    let mut end = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
     loop {
-        let query = Query::History { first: Sequence(records.len() as u64 + 1) };
+        let query = Query::History { first: end.sequence.next() };
         match query_as_administrator(cluster, replica, query) {
             QueryResponse::History { chunks, .. } if !chunks.is_empty() => {
-                records.extend(chunks.iter().flat_map(|chunk| chunk.iter_records().flatten()));
+                end = chunks
+                    .iter()
+                    .fold(end, |end, chunk| end.append_records(&chunk.records).unwrap());
             }
-            _ => break,
+            _ => return (end.sequence.0 as usize, end.digest),
         }
     }
-    (
-        records.len(),
-        records.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest)),
-    )
 }
 
 fn assert_history_is_complete(cluster: &mut Cluster, replica: ReplicaId) {

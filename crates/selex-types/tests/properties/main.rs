@@ -2,6 +2,7 @@
 
 mod certificate;
 mod decoding;
+mod history;
 mod object;
 mod placement;
 mod snapshot;

@@ -1,0 +1,138 @@
+//! The running hash of the history, and proofs of single records (journal/history-tree.md).
+//!
+//! The hash is a chain of *links*. A chunk that ends with a record of [`Revision::R4`] or later is one
+//! link, with the root of a Merkle tree over its records. In any other chunk, each record is a link.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::history::{LENGTH_BYTES, split_records};
+use crate::{Digest, HistoryChunk, HistoryPosition, HistoryRecord, Revision, Sequence, decode};
+
+/// The Merkle tree over one chunk. It does not depend on earlier chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct TreeRoot {
+    /// It determines the tree's shape.
+    record_count: u32,
+    digest: Digest,
+}
+
+fn compute_leaf(encoded_record: &[u8]) -> Digest {
+    Digest::compute_sha256(&[&[0], encoded_record])
+}
+
+fn compute_parent(left: Digest, right: Digest) -> Digest {
+    Digest::compute_sha256(&[&[1], &left.0, &right.0])
+}
+
+/// Returns the tree over `records`, after it has passed each level below the root to `inspect_level`.
+/// A node without a sibling moves up unchanged.
+fn compute_tree(records: &[u8], mut inspect_level: impl FnMut(&[Digest])) -> Option<TreeRoot> {
+    let mut level = Vec::from_iter(split_records(records).map(compute_leaf));
+    let record_count = u32::try_from(level.len()).ok()?;
+    while level.len() > 1 {
+        inspect_level(&level);
+        let parents = level.chunks(2).flat_map(|pair| pair.iter().copied().reduce(compute_parent));
+        level = parents.collect();
+    }
+    Some(TreeRoot { record_count, digest: level.pop()? })
+}
+
+/// Returns whether `records` are one link with a tree.
+fn has_tree(records: &[u8]) -> bool {
+    let last = split_records(records).last().and_then(|last| decode::<HistoryRecord>(last).ok());
+    last.is_some_and(|last| last.request.body.get_revision() >= Revision::R4)
+}
+
+/// Extends the running hash by a record that is a link by itself.
+pub fn extend_history_digest(history_digest: Digest, encoded_record: &[u8]) -> Digest {
+    Digest::compute_sha256(&[b"selex history", &history_digest.0, encoded_record])
+}
+
+impl HistoryPosition {
+    /// Returns the position after `records`, which are a whole chunk or link in the encoding of
+    /// [`HistoryChunk::records`]. Returns `None` if they are empty or the last one is incomplete.
+    pub fn append_records(self, records: &[u8]) -> Option<Self> {
+        let lengths = split_records(records).map(|record| LENGTH_BYTES + record.len());
+        if records.is_empty() || lengths.sum::<usize>() != records.len() {
+            return None;
+        }
+        if has_tree(records) {
+            return self.append_tree(compute_tree(records, |_| {})?);
+        }
+        split_records(records).try_fold(self, |Self { sequence, digest }, record| {
+            let sequence = Sequence(sequence.0.checked_add(1)?);
+            Some(Self { sequence, digest: extend_history_digest(digest, record) })
+        })
+    }
+
+    fn append_tree(self, tree: TreeRoot) -> Option<Self> {
+        let sequence = Sequence(self.sequence.0.checked_add(tree.record_count.into())?);
+        Some(Self { sequence, digest: Digest::of_value("selex history tree", &(self, tree)) })
+    }
+}
+
+impl HistoryChunk {
+    /// Iterates over the chunk's links, each in the encoding of [`Self::records`].
+    pub fn iter_links(&self) -> impl Iterator<Item = &[u8]> {
+        let (has_tree, mut remaining) = (has_tree(&self.records), &self.records[..]);
+        std::iter::from_fn(move || {
+            let first_bytes = LENGTH_BYTES + split_records(remaining).next()?.len();
+            remaining.split_off(..if has_tree { remaining.len() } else { first_bytes })
+        })
+    }
+}
+
+/// Leads from one record to a later position of the history. It has only digests of other records,
+/// which nobody can guess, since each record has its client's signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordProof {
+    /// The position before the record's chunk.
+    base: HistoryPosition,
+    record_count: u32,
+    /// From the leaf up.
+    siblings: Vec<Digest>,
+    later_trees: Vec<TreeRoot>,
+}
+
+impl RecordProof {
+    /// Returns the proof from the record `sequence` in `chunk` to the end of `later_chunks`, which
+    /// follow it. Returns `None` if `chunk` lacks the record or has no tree.
+    pub fn create(
+        chunk: &HistoryChunk,
+        sequence: Sequence,
+        later_chunks: &[HistoryChunk],
+    ) -> Option<Self> {
+        let mut index = chunk.iter_encoded().position(|(other, _)| other == sequence)?;
+        let mut siblings = Vec::new();
+        let tree = compute_tree(&chunk.records, |level| {
+            siblings.extend(level.get(index ^ 1));
+            index /= 2;
+        })?;
+        let later_trees = later_chunks.iter().map(|later| compute_tree(&later.records, |_| {}));
+        has_tree(&chunk.records).then_some(Self {
+            base: chunk.range.base,
+            record_count: tree.record_count,
+            siblings,
+            later_trees: later_trees.collect::<Option<_>>()?,
+        })
+    }
+
+    /// Returns the position to which the proof leads from `record`. If that position is certified,
+    /// so is the record.
+    pub fn compute_end(&self, record: &HistoryRecord) -> Option<HistoryPosition> {
+        let mut index = record.sequence.0.checked_sub(self.base.sequence.0)?.checked_sub(1)?;
+        let (mut digest, mut siblings) =
+            (compute_leaf(&crate::encode(record)), self.siblings.iter());
+        let mut node_count = Some(u64::from(self.record_count)).filter(|&count| index < count)?;
+        while node_count > 1 {
+            if index % 2 == 1 {
+                digest = compute_parent(*siblings.next()?, digest);
+            } else if index + 1 < node_count {
+                digest = compute_parent(digest, *siblings.next()?);
+            }
+            (index, node_count) = (index / 2, node_count.div_ceil(2));
+        }
+        let end = self.base.append_tree(TreeRoot { record_count: self.record_count, digest })?;
+        self.later_trees.iter().copied().try_fold(end, HistoryPosition::append_tree)
+    }
+}

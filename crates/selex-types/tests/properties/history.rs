@@ -1,0 +1,70 @@
+use bytes::Bytes;
+use selex_types::*;
+
+const ORIGIN: HistoryPosition = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
+
+/// Returns the chunk after `base` with `old_count` records of revision 0, then `new_count` current ones.
+fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> HistoryChunk {
+    let (key, mut builder) = (SecretKey::from_seed([1; 32]), ChunkBuilder::default());
+    for index in 0..old_count + new_count {
+        let (client, time) = (ClientId(1), Timestamp(index));
+        let body = RequestBody {
+            id: RequestId { client, session: SessionId(1), number: RequestNumber(index) },
+            key: key.public_key(),
+            acknowledged: RequestNumber(0),
+            command: Command::Service(Bytes::new()),
+            terms: (index >= old_count).then(|| RequestTerms::new(time, RequestOptions::default())),
+        };
+        builder.push_record(HistoryRecord {
+            sequence: Sequence(base.sequence.0 + index + 1),
+            time,
+            caller: Caller { client, roles: 0 },
+            request: &key.sign(ClusterId([0; 16]), body),
+            outcome: &Outcome::from_result(Ok(Bytes::new())),
+            running_time: time,
+            full_node: None,
+        });
+    }
+    builder.finish(base).0.remove(0)
+}
+
+#[test]
+fn only_a_chunk_without_a_current_record_has_one_link_per_record() {
+    let old = create_chunk(ORIGIN, 3, 0);
+    let chain = old.iter_encoded().map(|pair| pair.1).fold(Digest::ZERO, extend_history_digest);
+    assert_eq!((old.range.end.digest, old.iter_links().count()), (chain, 3));
+    for chunk in [old, create_chunk(ORIGIN, 2, 1)] {
+        let end = chunk.iter_links().try_fold(ORIGIN, HistoryPosition::append_records);
+        assert_eq!(end, Some(chunk.range.end));
+    }
+    assert_eq!(create_chunk(ORIGIN, 2, 1).iter_links().count(), 1);
+}
+
+#[test]
+fn every_changed_missing_or_added_byte_of_a_chunk_changes_its_end() {
+    let HistoryChunk { range, records } = create_chunk(ORIGIN, 1, 4);
+    for offset in 0..records.len() {
+        let mut changed = records.to_vec();
+        changed[offset] ^= 1;
+        assert_ne!(ORIGIN.append_records(&changed), Some(range.end), "offset {offset}");
+        assert_ne!(ORIGIN.append_records(&records[..offset]), Some(range.end), "offset {offset}");
+    }
+    assert_eq!(ORIGIN.append_records(&[&records[..], &[0]].concat()), None);
+}
+
+#[test]
+fn proof_leads_to_the_certified_position_only_from_its_record() {
+    for record_count in 1..=17 {
+        let chunk = create_chunk(create_chunk(ORIGIN, 2, 0).range.end, 0, record_count);
+        let later = [create_chunk(chunk.range.end, 0, 3)];
+        let records = Vec::from_iter(chunk.iter_records().flatten());
+        for record in &records {
+            let proof = RecordProof::create(&chunk, record.sequence, &later).unwrap();
+            let is_proven =
+                |other: &HistoryRecord| proof.compute_end(other) == Some(later[0].range.end);
+            assert_eq!(Vec::from_iter(records.iter().filter(|it| is_proven(it))), [record]);
+            assert!(!is_proven(&HistoryRecord { time: Timestamp(99), ..record.clone() }));
+            assert!(encode(&proof).len() <= 88 + 5 * 32);
+        }
+    }
+}

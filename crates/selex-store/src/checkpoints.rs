@@ -1,7 +1,7 @@
 //! The latest stable checkpoint, as a journal with one frame per save.
 //!
 //! A frame has the certificate, the manifest without its partition digests, and the changes since
-//! the previous save: the changed rows of object tables, and changed client tables in full. A row
+//! the previous save: the changed rows of object tables, and the diffs of client tables. A row
 //! is not written again when it moves from a bucket's delta table to its base table.
 
 use std::path::Path;
@@ -15,11 +15,15 @@ use selex_types::{
     StableCheckpoint, create_object_table, decode, iter_object_table, merge_object_tables,
 };
 
+use crate::diff::{apply_diff, compute_diff};
 use crate::directory::{Directory, Format, LoadMarker};
 use crate::error::{FailStop, Result, StoreError};
 use crate::journal::Journal;
 
-const FORMAT: Format = Format { current: "selex checkpoints 3", earlier: "selex checkpoints 2" };
+const FORMAT: Format = Format {
+    current: "selex checkpoints 4",
+    earlier: &["selex checkpoints 2", "selex checkpoints 3"],
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Frame {
@@ -38,15 +42,18 @@ enum PartitionUpdate {
     /// For a base table: the rows of the bucket's delta table in the previous frame, then these.
     DeltaAndRows(Bytes),
     Whole(Bytes),
+    /// For a client table: its [`crate::diff`] from the previous frame.
+    Diff(Bytes),
 }
 
 impl PartitionUpdate {
     fn get_byte_count(&self) -> u64 {
         match self {
             Self::Unchanged => 0,
-            Self::Rows(bytes) | Self::DeltaAndRows(bytes) | Self::Whole(bytes) => {
-                bytes.len() as u64
-            }
+            Self::Rows(bytes)
+            | Self::DeltaAndRows(bytes)
+            | Self::Whole(bytes)
+            | Self::Diff(bytes) => bytes.len() as u64,
         }
     }
 }
@@ -208,9 +215,11 @@ fn compute_updates(saved: &Snapshot, snapshot: &Snapshot) -> Vec<PartitionUpdate
         if saved.manifest().partitions[index] == snapshot.manifest().partitions[index] {
             return PartitionUpdate::Unchanged;
         }
-        let is_object_table = index < snapshot.manifest().count_object_tables();
-        let rows = is_object_table.then(|| find_changed_rows(&saved.partitions()[index], bytes));
-        let Some(rows) = rows.flatten() else { return PartitionUpdate::Whole(bytes.clone()) };
+        if index >= snapshot.manifest().count_object_tables() {
+            return PartitionUpdate::Diff(compute_diff(&saved.partitions()[index], bytes).into());
+        }
+        let rows = find_changed_rows(&saved.partitions()[index], bytes);
+        let Some(rows) = rows else { return PartitionUpdate::Whole(bytes.clone()) };
         let is_base_table = is_delta_table(snapshot, index + 1);
         let new_rows =
             is_base_table.then(|| find_changed_rows(&saved.partitions()[index + 1], &rows));
@@ -263,6 +272,7 @@ impl Replay {
                     partition.1.extend(iter_object_table(&rows));
                 }
                 PartitionUpdate::Whole(bytes) => *partition = (bytes, Vec::new()),
+                PartitionUpdate::Diff(diff) => partition.0 = apply_diff(&partition.0, &diff).into(),
             }
         }
     }

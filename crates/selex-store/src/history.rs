@@ -22,7 +22,7 @@ use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
 
 const FORMAT: Format =
-    Format { current: "selex history store 2", earlier: "selex history store 1" };
+    Format { current: "selex history store 2", earlier: &["selex history store 1"] };
 const SEGMENT_EXTENSION: &str = "history";
 const INDEX_EXTENSION: &str = "index";
 /// Keeps every offset within 32 bits.

@@ -5,6 +5,7 @@
 //! everything that was synced.
 
 mod checkpoints;
+mod diff;
 mod directory;
 mod error;
 mod fingerprints;

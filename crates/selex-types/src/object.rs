@@ -45,7 +45,8 @@ fn decode_delta_pages(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Op
     (0..page_count).map(|_| Option::deserialize_reader(reader)).collect()
 }
 
-pub(crate) fn compute_object_digest(page_digests: &[Digest]) -> Digest {
+/// Returns the digest of an object whose pages have `page_digests`.
+pub fn compute_object_digest(page_digests: &[Digest]) -> Digest {
     Digest::of_value("selex object", &page_digests)
 }
 

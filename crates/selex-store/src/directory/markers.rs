@@ -19,15 +19,15 @@ const LOADING_FILE_NAME: &str = "LOADING";
 #[derive(Clone, Copy)]
 pub(crate) struct Format {
     pub current: &'static str,
-    /// The only text that releases up to 0.3 accept.
-    pub earlier: &'static str,
+    /// The texts of earlier releases, which refuse `current`.
+    pub earlier: &'static [&'static str],
 }
 
 impl Directory {
     pub(super) fn check_format(&self) -> Result<()> {
         let expected = self.format.current;
         match self.read_marker(FORMAT_FILE_NAME)? {
-            Some(actual) if actual == expected || actual == self.format.earlier => Ok(()),
+            Some(actual) if actual == expected || self.format.earlier.contains(&&*actual) => Ok(()),
             Some(actual) => {
                 Err(StoreError::UnsupportedFormat { path: self.path.clone(), expected, actual })
             }
@@ -39,7 +39,12 @@ impl Directory {
     /// It changes one byte in place, which is atomic and works on a full disk.
     pub fn upgrade_format(&self) -> Result<()> {
         let Format { current, earlier } = self.format;
-        if self.markers.lock().get(FORMAT_FILE_NAME).is_none_or(|actual| actual != earlier) {
+        if self
+            .markers
+            .lock()
+            .get(FORMAT_FILE_NAME)
+            .is_none_or(|actual| !earlier.contains(&&**actual))
+        {
             return Ok(());
         }
         let path = self.path.join(FORMAT_FILE_NAME);

@@ -8,6 +8,7 @@ use selex_types::{DiskSpace, ObjectId};
 
 use super::index::Index;
 use super::segments::{SEGMENT_BYTES, SegmentId};
+use super::version::StoredVersion;
 
 /// Bounds the burst after a large deletion. Less garbage than one step is tolerated, unless the disk is full.
 pub(super) const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
@@ -90,8 +91,8 @@ fn list_objects(index: &Index, segment: SegmentId) -> Vec<ObjectId> {
     let mut objects: Vec<(u32, ObjectId)> = index
         .iter_after(None)
         .filter_map(|(object, versions)| {
-            let mut pages = versions.iter().flat_map(|version| &version.pages);
-            Some((pages.find(|page| page.extent.segment == segment)?.extent.offset, object))
+            let mut extents = versions.iter().flat_map(StoredVersion::iter_extents);
+            Some((extents.find(|extent| extent.segment == segment)?.offset, object))
         })
         .collect();
     objects.sort_unstable();

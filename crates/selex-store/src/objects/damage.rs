@@ -38,7 +38,7 @@ impl UnreadablePages {
     }
 
     pub fn affects_version(&self, version: &StoredVersion) -> bool {
-        !self.pages.is_empty() && version.pages.iter().any(|page| self.contains(page.extent))
+        !self.pages.is_empty() && version.iter_extents().any(|extent| self.contains(extent))
     }
 
     pub fn affects_segment(&self, segment: SegmentId) -> bool {
@@ -117,10 +117,10 @@ impl ObjectStore {
                 true => self.shared.reader.read_device_pages(&extents)?,
                 false => self.shared.reader.read_pages(&extents)?,
             };
-            let is_readable = contents
-                .iter()
-                .zip(&extents)
-                .all(|(bytes, extent)| bytes.len() == usize::from(extent.length));
+            let is_incomplete =
+                |(extent, bytes): &(&Extent, &Vec<u8>)| bytes.len() != usize::from(extent.length);
+            let unreadable = extents.iter().zip(&contents).filter(is_incomplete);
+            let unreadable = Vec::from_iter(unreadable.map(|(&extent, _)| extent));
             match verify_contents(&stored, contents) {
                 Ok(loaded) => {
                     if was_unreadable && bypasses_cache {
@@ -131,7 +131,7 @@ impl ObjectStore {
                 }
                 Err(indexes) => {
                     if let Some(loaded) =
-                        self.handle_damage(at_most.object, &stored, &indexes, is_readable)?
+                        self.handle_damage(at_most.object, &stored, &indexes, &unreadable)?
                     {
                         return Ok(loaded);
                     }
@@ -140,8 +140,8 @@ impl ObjectStore {
         }
     }
 
-    /// If `is_readable`, removes `stored` and the versions that share one of its damaged pages. Otherwise
-    /// marks those pages as unreadable. A version that a further read returns intact, as from the page
+    /// Marks the `unreadable` extents. Without any, it removes `stored` and the versions that share an
+    /// extent of its damaged pages. A version that a further read returns intact, as from the page
     /// cache, is written again.
     ///
     /// Returns `None` if `stored` was moved or deleted during the read, which may have failed for that
@@ -151,7 +151,7 @@ impl ObjectStore {
         object: ObjectId,
         stored: &StoredVersion,
         damaged_indexes: &[usize],
-        is_readable: bool,
+        unreadable: &[Extent],
     ) -> Result<Option<Loaded>> {
         self.apply_change(|writer| {
             let mut versions = self.shared.index.read().get_versions(object).to_vec();
@@ -159,16 +159,21 @@ impl ObjectStore {
                 return Ok(None);
             }
             versions.retain(|other| {
-                let is_shared =
-                    |&index: &usize| other.has_extent(index, stored.pages[index].extent);
+                let is_shared = |&index: &usize| {
+                    stored.pages[index].iter_extents().any(|extent| other.has_extent(index, extent))
+                };
                 other == stored || damaged_indexes.iter().any(is_shared)
             });
-            if is_readable {
+            if unreadable.is_empty() {
                 writer.remove_versions(object, |other| versions.contains(other));
             } else {
                 let unreadable_pages = &mut self.shared.index.write().unreadable_pages;
-                let extents = damaged_indexes.iter().map(|&index| stored.pages[index].extent);
-                if extents.filter(|&extent| unreadable_pages.insert(object, extent)).count() == 0 {
+                if unreadable
+                    .iter()
+                    .filter(|&&extent| unreadable_pages.insert(object, extent))
+                    .count()
+                    == 0
+                {
                     return Ok(Some(Loaded::Absent));
                 }
             }

@@ -1,7 +1,8 @@
 //! Immutable object versions in a log-structured page store.
 //!
-//! Pages are appended to segments, and the versions of an object share their unchanged pages. An
-//! index in memory lists each version's pages, and a journal makes the index durable.
+//! Pages are appended to segments, and the versions of an object share their unchanged pages. A page
+//! with few changes is stored as a diff from a whole one (journal/page-diffs.md). An index in memory
+//! lists each version's pages, and a journal makes the index durable.
 
 mod bulk;
 mod compaction;
@@ -44,7 +45,8 @@ const RESERVE_DIVISOR: u64 = 16;
 const WORKING_SPACE_BYTES: u64 = 2 * MAX_STEP_BYTES;
 /// The free space for one object and the journal. A small store needs at most an eighth of its size.
 const MIN_WRITE_SPACE_BYTES: u64 = MAX_STEP_BYTES / 2;
-const FORMAT: Format = Format { current: "selex objects 2", earlier: "selex objects 1" };
+const FORMAT: Format =
+    Format { current: "selex objects 3", earlier: &["selex objects 1", "selex objects 2"] };
 /// The marker with the newest version that the store had before it was bound to a cluster.
 const ADOPTED_FILE_NAME: &str = "ADOPTED";
 
@@ -224,10 +226,7 @@ impl ObjectStore {
     /// Deletes every version that is older than its object's version in `keys`.
     pub fn prune_older_versions(&self, keys: &[ObjectVersion]) -> Result<()> {
         self.apply_change(|writer| {
-            let remove_older = |key: &ObjectVersion| {
-                writer.remove_versions(key.object, |stored| stored.sequence < key.version)
-            };
-            let freed_bytes = keys.iter().map(remove_older).sum();
+            let freed_bytes = keys.iter().map(|&key| writer.prune_versions(key)).sum();
             // Pruning is periodic, so it also frees the space that released buckets left.
             let is_critical = self.get_disk_space()? >= DiskSpace::Critical;
             self.compact_segments(writer, if is_critical { MAX_STEP_BYTES } else { freed_bytes })
@@ -295,12 +294,14 @@ impl ObjectStore {
     }
 }
 
-/// Returns `stored` if its pages have `contents`, and otherwise the indexes of those that differ.
+/// Returns `stored` if its extents have `contents`, and otherwise the indexes of the pages that differ.
 fn verify_contents(
     stored: &StoredVersion,
     contents: Vec<Vec<u8>>,
 ) -> std::result::Result<Loaded, Vec<usize>> {
-    let pages = Page::hash_all(contents.into_iter().map(Into::into).collect());
+    let contents = &mut contents.into_iter();
+    let pages = stored.pages.iter().map(|page| page.assemble_bytes(contents).into());
+    let pages = Page::hash_all(pages.collect());
     let is_damaged = |&index: &usize| pages[index].digest() != stored.pages[index].digest;
     let damaged_indexes = Vec::from_iter((0..pages.len()).filter(is_damaged));
     match Object::from_pages(pages) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::index::Index;
 use super::segments::{EXTENSION, SegmentId};
-use super::version::{StoredVersion, decode_record};
+use super::version::{Record, StoredVersion, decode_record};
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::journal::Journal;
@@ -18,16 +18,24 @@ pub(super) fn recover_index(
     journal: &mut Journal,
     bucket_count: u16,
 ) -> Result<(Index, SegmentId)> {
-    let mut objects = HashMap::new();
+    let mut objects = HashMap::<_, Vec<StoredVersion>>::new();
     let skipped_count = journal.replay_frames(|mut frame| {
-        while let Ok((object, versions)) = decode_record(&mut frame) {
-            objects.insert(object, versions);
+        while let Ok((object, record)) = decode_record(&mut frame) {
+            match record {
+                Record::Versions(versions) => drop(objects.insert(object, versions)),
+                Record::Pruning(oldest) => {
+                    // If the record with that version was lost, the older ones are still of use.
+                    let versions = objects.entry(object).or_default();
+                    let count = versions.iter().position(|stored| stored.sequence == oldest);
+                    versions.drain(..count.unwrap_or(0));
+                }
+            }
         }
     })?;
     let files: BTreeMap<SegmentId, u64> = directory.list_files(EXTENSION)?.into_iter().collect();
     let mut last_segment = files.keys().copied().max();
     let mut is_whole = |version: &StoredVersion| {
-        let extents = version.pages.iter().map(|page| page.extent);
+        let extents = version.iter_extents();
         last_segment = last_segment.max(extents.clone().map(|extent| extent.segment).max());
         { extents }.all(|extent| files.get(&extent.segment) >= Some(&extent.get_end()))
     };

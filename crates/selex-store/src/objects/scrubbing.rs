@@ -41,7 +41,7 @@ impl ObjectStore {
                 let key = ObjectVersion { object, version: stored.sequence };
                 let loaded = self.load_device_version(key)?;
                 damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
-                let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
+                let page_bytes = stored.iter_extents().map(|extent| u64::from(extent.length));
                 byte_budget =
                     byte_budget.saturating_sub(page_bytes.sum::<u64>().max(MIN_SCRUB_BYTES));
             }

@@ -188,6 +188,12 @@ impl SegmentReader {
         is_complete.then_some(pages)
     }
 
+    /// Returns the bytes at `extent`, if they are in the page cache.
+    pub fn read_cached_page(&self, extent: Extent) -> Option<Vec<u8>> {
+        let (file, mut pages) = (self.open_segment(extent.segment).ok()?, vec![Vec::new()]);
+        read_run(&file, &[(0, extent)], ReadWriteFlags::NOWAIT, &mut pages).then(|| pages.pop())?
+    }
+
     /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.
     pub fn read_page(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
         self.directory.read_with_retries(extent.segment, EXTENSION, |_| {

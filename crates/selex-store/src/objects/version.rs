@@ -1,22 +1,51 @@
 //! The description of a stored version, and its encoding in the index journal.
 //!
-//! A journal frame is a series of records. A record lists all stored versions of one object, and
-//! replaces the object's earlier records.
+//! A journal frame is a series of records. A record either lists all stored versions of one object and
+//! replaces the object's earlier records, or it removes the oldest of those versions.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{Digest, ObjectId, Sequence};
+use selex_types::{Digest, ObjectId, Sequence, compute_object_digest};
 
 use super::segments::Extent;
+use crate::diff::apply_diff;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// In place of a record's version count: the sequence number of the oldest remaining version follows.
+const PRUNING_MARKER: u32 = u32::MAX;
+/// Added to a record's version count. Without it, as up to release 0.4, each version has its digest.
+const NO_DIGESTS_FLAG: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct StoredPage {
     pub digest: Digest,
+    /// The page itself, or the base of `diff`.
     pub extent: Extent,
+    pub diff: Option<Extent>,
 }
 
-/// Versions of an object share a page only at the same index.
+impl StoredPage {
+    pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + Clone + use<> {
+        [self.extent].into_iter().chain(self.diff)
+    }
+
+    /// Returns the page's unverified bytes. It takes those of each of its extents from `contents`.
+    pub fn assemble_bytes(&self, contents: &mut impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
+        let mut take_bytes = || contents.next().expect("each extent has been read");
+        let bytes = take_bytes();
+        if self.diff.is_some() { apply_diff(&bytes, &take_bytes()) } else { bytes }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum EncodedPage {
+    /// The page of the record's preceding version.
+    Shared,
+    Whole(Digest, Extent),
+    Diff(Digest, Extent, Extent),
+}
+
+/// Versions of an object share an extent only at the same page index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct StoredVersion {
     pub sequence: Sequence,
@@ -25,42 +54,62 @@ pub(super) struct StoredVersion {
 }
 
 impl StoredVersion {
-    /// Iterates over the extents of the pages that none of `others` shares.
+    /// Iterates over the extents that none of `others` shares.
     pub fn iter_exclusive_extents<'a>(
         &'a self,
         others: &'a [Self],
     ) -> impl Iterator<Item = Extent> + 'a {
-        let extents = self.pages.iter().map(|page| page.extent).enumerate();
-        extents
-            .filter(|&(index, extent)| !others.iter().any(|other| other.has_extent(index, extent)))
-            .map(|(_, extent)| extent)
+        self.pages.iter().enumerate().flat_map(move |(index, page)| {
+            let is_shared = move |extent| others.iter().any(|it| it.has_extent(index, extent));
+            page.iter_extents().filter(move |&extent| !is_shared(extent))
+        })
+    }
+
+    pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + Clone {
+        self.pages.iter().flat_map(StoredPage::iter_extents)
     }
 
     pub fn list_extents(&self) -> Vec<Extent> {
-        self.pages.iter().map(|page| page.extent).collect()
+        self.iter_extents().collect()
     }
 
     pub fn has_extent(&self, index: usize, extent: Extent) -> bool {
-        self.pages.get(index).is_some_and(|page| page.extent == extent)
+        self.pages.get(index).is_some_and(|page| page.iter_extents().any(|own| own == extent))
     }
 
     /// Returns about how many bytes the version adds to a record.
     pub fn estimate_record_bytes(&self) -> u64 {
-        (56 + size_of_val(&*self.pages)) as u64
+        22 + 48 * self.pages.len() as u64
     }
 }
 
-/// Appends a record to `frame`. A page that the preceding version shares is encoded as `None`.
+pub(super) enum Record {
+    Versions(Vec<StoredVersion>),
+    /// The versions before this one are removed.
+    Pruning(Sequence),
+}
+
+/// Appends a [`Record::Versions`] to `frame`.
 pub(super) fn encode_record(frame: &mut Vec<u8>, object: ObjectId, versions: &[StoredVersion]) {
-    append_value(frame, (object, versions.len() as u32));
+    append_value(frame, (object, versions.len() as u32 | NO_DIGESTS_FLAG));
     let mut preceding: &[StoredPage] = &[];
     for version in versions {
-        append_value(frame, (version.sequence, version.digest, version.pages.len() as u16));
+        append_value(frame, (version.sequence, version.pages.len() as u16));
         for (index, page) in version.pages.iter().enumerate() {
-            append_value(frame, (preceding.get(index) != Some(page)).then_some(page));
+            let encoded = match page.diff {
+                _ if preceding.get(index) == Some(page) => EncodedPage::Shared,
+                None => EncodedPage::Whole(page.digest, page.extent),
+                Some(diff) => EncodedPage::Diff(page.digest, page.extent, diff),
+            };
+            append_value(frame, encoded);
         }
         preceding = &version.pages;
     }
+}
+
+/// Appends a [`Record::Pruning`] to `frame`.
+pub(super) fn encode_pruning(frame: &mut Vec<u8>, object: ObjectId, oldest: Sequence) {
+    append_value(frame, (object, PRUNING_MARKER, oldest));
 }
 
 fn append_value(frame: &mut Vec<u8>, value: impl BorshSerialize) {
@@ -68,18 +117,34 @@ fn append_value(frame: &mut Vec<u8>, value: impl BorshSerialize) {
 }
 
 /// Decodes the record at the start of `frame`, and advances `frame` past it.
-pub(super) fn decode_record(frame: &mut &[u8]) -> io::Result<(ObjectId, Vec<StoredVersion>)> {
-    let (object, version_count) = <(ObjectId, u32)>::deserialize(frame)?;
+pub(super) fn decode_record(frame: &mut &[u8]) -> io::Result<(ObjectId, Record)> {
+    let (object, count_field) = <(ObjectId, u32)>::deserialize(frame)?;
+    if count_field == PRUNING_MARKER {
+        return Ok((object, Record::Pruning(Sequence::deserialize(frame)?)));
+    }
+    let version_count = count_field & !NO_DIGESTS_FLAG;
     let mut versions: Vec<StoredVersion> = Vec::with_capacity(version_count.min(4) as usize);
     for _ in 0..version_count {
-        let (sequence, digest, page_count) = <(Sequence, Digest, u16)>::deserialize(frame)?;
-        let mut pages = Vec::with_capacity(page_count.into());
-        for index in 0..page_count.into() {
-            let page = Option::<StoredPage>::deserialize(frame)?
-                .or_else(|| versions.last()?.pages.get(index).copied());
+        let sequence = Sequence::deserialize(frame)?;
+        if count_field == version_count {
+            Digest::deserialize(frame)?;
+        }
+        let page_count = u16::deserialize(frame)?.into();
+        let mut pages = Vec::with_capacity(page_count);
+        for index in 0..page_count {
+            let page = match EncodedPage::deserialize(frame)? {
+                EncodedPage::Shared => versions.last().and_then(|it| it.pages.get(index)).copied(),
+                EncodedPage::Whole(digest, extent) => {
+                    Some(StoredPage { digest, extent, diff: None })
+                }
+                EncodedPage::Diff(digest, extent, diff) => {
+                    Some(StoredPage { digest, extent, diff: Some(diff) })
+                }
+            };
             pages.push(page.ok_or(io::ErrorKind::InvalidData)?);
         }
+        let digest = compute_object_digest(&Vec::from_iter(pages.iter().map(|page| page.digest)));
         versions.push(StoredVersion { sequence, digest, pages: pages.into() });
     }
-    Ok((object, versions))
+    Ok((object, Record::Versions(versions)))
 }

@@ -12,7 +12,8 @@ use selex_types::{BucketId, Digest, DiskSpace, Object, ObjectId, ObjectVersion, 
 use super::Shared;
 use super::compaction::{Compaction, is_seal_due};
 use super::segments::{Extent, SegmentId, SegmentWriter};
-use super::version::{StoredPage, StoredVersion, encode_record};
+use super::version::{StoredPage, StoredVersion, encode_pruning, encode_record};
+use crate::diff::compute_diff;
 use crate::directory::WriteMode;
 use crate::error::Result;
 use crate::frame::EncodedPayload;
@@ -20,6 +21,11 @@ use crate::journal::{FrameRange, Journal};
 
 /// Bounds the memory for one frame, and the records that one damaged frame loses.
 const MAX_FRAME_BYTES: usize = 8 << 20;
+/// A diff has all changes since its base. Beyond the page's size divided by this, a new base costs
+/// fewer bytes in the long run.
+const DIFF_SIZE_DIVISOR: usize = 4;
+/// A diff from a smaller base is not worth the base's read.
+const MIN_DIFF_BASE_BYTES: u16 = 256;
 
 /// A page's digest, and the page unless a stored version is expected to have it.
 pub(super) type NewPage<'a> = (Digest, Option<&'a Page>);
@@ -46,6 +52,8 @@ pub(super) struct Writer {
     journal: Journal,
     /// Objects whose versions differ from their last record. It may have duplicates.
     changed_objects: Vec<ObjectId>,
+    /// Objects whose oldest versions have been removed since their last record.
+    pruned_objects: Vec<ObjectId>,
     /// The last object that the journal's rewrite has covered.
     rewrite_cursor: Option<ObjectId>,
     compaction: Compaction,
@@ -56,12 +64,13 @@ pub(super) struct Writer {
 impl Writer {
     pub fn new(shared: Arc<Shared>, journal: Journal, next_segment: SegmentId) -> Self {
         let segments = SegmentWriter::new(shared.directory.clone(), next_segment);
-        let (changed_objects, rewrite_cursor, compaction) = Default::default();
+        let (changed_objects, pruned_objects, rewrite_cursor, compaction) = Default::default();
         Self {
             shared,
             segments,
             journal,
             changed_objects,
+            pruned_objects,
             rewrite_cursor,
             compaction,
             has_unrecorded_moves: false,
@@ -111,54 +120,81 @@ impl Writer {
     ) -> Result<Option<StoredVersion>> {
         let NewVersion { key, digest, pages, verifies_stored_pages } = new;
         let new_pages: Vec<NewPage> = pages.collect();
-        let mut extents = self.find_stored_pages(key, &new_pages);
+        let mut stored_pages = self.find_stored_pages(key, &new_pages);
         if verifies_stored_pages {
-            self.discard_damaged_extents(&new_pages, &mut extents)?;
+            self.discard_damaged_pages(&new_pages, &mut stored_pages)?;
         }
         let mut pages = Vec::with_capacity(new_pages.len());
-        for ((digest, page), extent) in new_pages.into_iter().zip(extents) {
-            let extent = match (extent, page) {
-                (Some(extent), _) => extent,
-                (None, Some(page)) => self.segments.append_page(page.bytes())?,
+        for (page_index, ((_, page), stored)) in new_pages.into_iter().zip(stored_pages).enumerate()
+        {
+            pages.push(match (stored, page) {
+                (Some(stored), _) => stored,
+                (None, Some(page)) if verifies_stored_pages => self.append_page(page, None)?,
+                (None, Some(page)) => {
+                    self.append_page(page, self.find_base(key.object, page_index))?
+                }
                 (None, None) => return Ok(None),
-            };
-            pages.push(StoredPage { digest, extent });
+            });
         }
         Ok(Some(StoredVersion { sequence: key.version, digest, pages: pages.into() }))
     }
 
+    /// Appends `page`, or its diff from `base` if that is small. It never waits for a read of `base`.
+    fn append_page(&mut self, page: &Page, base: Option<Extent>) -> Result<StoredPage> {
+        let (digest, bytes) = (page.digest(), page.bytes());
+        if let Some(extent) = base
+            && let Some(base_bytes) = self.shared.reader.read_cached_page(extent)
+            && let diff = compute_diff(&base_bytes, bytes)
+            && diff.len() <= bytes.len() / DIFF_SIZE_DIVISOR
+        {
+            return Ok(StoredPage {
+                digest,
+                extent,
+                diff: Some(self.segments.append_page(&diff)?),
+            });
+        }
+        Ok(StoredPage { digest, extent: self.segments.append_page(bytes)?, diff: None })
+    }
+
+    /// Returns the whole page on which that of the newest stored version rests.
+    fn find_base(&self, object: ObjectId, page_index: usize) -> Option<Extent> {
+        let index = self.shared.index.read();
+        let extent = index.get_versions(object).last()?.pages.get(page_index)?.extent;
+        (extent.length >= MIN_DIFF_BASE_BYTES && !index.unreadable_pages.contains(extent))
+            .then_some(extent)
+    }
+
     /// Returns where each of `pages` is stored: in the version `key`, or else in the newest that has it.
-    fn find_stored_pages(&self, key: ObjectVersion, pages: &[NewPage]) -> Vec<Option<Extent>> {
+    fn find_stored_pages(&self, key: ObjectVersion, pages: &[NewPage]) -> Vec<Option<StoredPage>> {
         let index = self.shared.index.read();
         let versions = index.get_versions(key.object);
         let same_version = versions.iter().find(|stored| stored.sequence == key.version);
-        let find_extent = |(page_index, &(digest, _)): (usize, &NewPage)| {
+        let find_page = |(page_index, &(digest, _)): (usize, &NewPage)| {
             let versions = same_version.into_iter().chain(versions.iter().rev());
-            let mut candidates = versions.filter_map(|stored| stored.pages.get(page_index));
-            Some(
-                candidates
-                    .find(|stored| {
-                        stored.digest == digest && !index.unreadable_pages.contains(stored.extent)
-                    })?
-                    .extent,
-            )
+            let mut candidates =
+                versions.filter_map(|stored| stored.pages.get(page_index).copied());
+            candidates.find(|stored| {
+                stored.digest == digest
+                    && !stored.iter_extents().any(|extent| index.unreadable_pages.contains(extent))
+            })
         };
-        pages.iter().enumerate().map(find_extent).collect()
+        pages.iter().enumerate().map(find_page).collect()
     }
 
-    /// Sets each of `extents` to `None` whose bytes differ from its page's. The versions that have such
-    /// an extent remain, so that a load or the scrubber reports them.
-    fn discard_damaged_extents(
+    /// Sets each of `stored_pages` to `None` whose bytes differ from its page's. The versions that have
+    /// such a page remain, so that a load or the scrubber reports them.
+    fn discard_damaged_pages(
         &self,
         pages: &[NewPage],
-        extents: &mut [Option<Extent>],
+        stored_pages: &mut [Option<StoredPage>],
     ) -> Result<()> {
-        let stored: Vec<Extent> = extents.iter().flatten().copied().collect();
-        let reused = extents.iter_mut().zip(pages).filter(|(extent, _)| extent.is_some());
-        for ((extent, (_, page)), bytes) in reused.zip(self.shared.reader.read_pages(&stored)?) {
-            if page.is_none_or(|page| page.bytes()[..] != bytes[..]) {
-                *extent = None;
-            }
+        let extents = stored_pages.iter().flatten().flat_map(StoredPage::iter_extents);
+        let contents = &mut self.shared.reader.read_pages(&Vec::from_iter(extents))?.into_iter();
+        for (stored, (_, page)) in stored_pages.iter_mut().zip(pages) {
+            stored.take_if(|stored| {
+                let bytes = stored.assemble_bytes(contents);
+                page.is_none_or(|page| page.bytes()[..] != bytes[..])
+            });
         }
         Ok(())
     }
@@ -176,6 +212,14 @@ impl Writer {
     ) -> u64 {
         let freed_bytes = self.shared.index.write().remove_versions(object, predicate);
         self.changed_objects.extend(freed_bytes.map(|_| object));
+        freed_bytes.unwrap_or(0)
+    }
+
+    /// Removes the versions of an object before `key`, and returns the page bytes that this frees.
+    pub fn prune_versions(&mut self, key: ObjectVersion) -> u64 {
+        let is_older = |stored: &StoredVersion| stored.sequence < key.version;
+        let freed_bytes = self.shared.index.write().remove_versions(key.object, is_older);
+        self.pruned_objects.extend(freed_bytes.map(|_| key.object));
         freed_bytes.unwrap_or(0)
     }
 
@@ -229,7 +273,8 @@ impl Writer {
         let mut copies = HashMap::new();
         let mut copied_bytes = 0;
         let pages = versions.iter_mut().flat_map(|version| &mut version.pages);
-        for StoredPage { extent, .. } in pages.filter(|page| page.extent.segment == segment) {
+        let extents = pages.flat_map(|page| [&mut page.extent].into_iter().chain(&mut page.diff));
+        for extent in extents.filter(|extent| extent.segment == segment) {
             if let Entry::Vacant(entry) = copies.entry(extent.offset) {
                 let Some(bytes) = self.shared.reader.read_page(*extent)? else {
                     self.shared.index.write().unreadable_pages.insert(object, *extent);
@@ -254,7 +299,7 @@ impl Writer {
 
     pub fn sync(&mut self) -> Result<()> {
         self.segments.sync()?;
-        if !self.changed_objects.is_empty() {
+        if !self.changed_objects.is_empty() || !self.pruned_objects.is_empty() {
             self.append_records(0)?;
         }
         self.has_unrecorded_moves = false;
@@ -297,16 +342,23 @@ impl Writer {
     /// `min_rewrite_bytes`.
     fn append_records(&mut self, min_rewrite_bytes: usize) -> Result<()> {
         let index = self.shared.index.read();
-        let mut objects = std::mem::take(&mut self.changed_objects);
+        let changed = self.changed_objects.drain(..).map(|object| (object, false));
+        let pruned = self.pruned_objects.drain(..).map(|object| (object, true));
+        let mut objects = Vec::from_iter(changed.chain(pruned));
         objects.sort_unstable();
-        objects.dedup();
+        objects.dedup_by_key(|&mut (object, _)| object);
         let mut frame = Vec::new();
-        for object in objects {
+        for (object, is_only_pruned) in objects {
             if frame.len() >= MAX_FRAME_BYTES {
                 self.journal.append_frame(&EncodedPayload(&frame))?;
                 frame.clear();
             }
-            encode_record(&mut frame, object, index.get_versions(object));
+            match index.get_versions(object) {
+                [oldest, ..] if is_only_pruned => {
+                    encode_pruning(&mut frame, object, oldest.sequence)
+                }
+                versions => encode_record(&mut frame, object, versions),
+            }
         }
         let Some(budget) = self.journal.plan_rewrite(index.record_bytes(), frame.len() as u64)
         else {

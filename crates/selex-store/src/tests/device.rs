@@ -141,7 +141,8 @@ fn durable_contents_of_a_file_are_those_on_the_device() {
     drop(create_objects(&file_system.get_store_path()));
     file_system.damage_file("pages");
     let path = &disk::list_files(&file_system.get_store_path(), "pages")[0];
-    assert_eq!(selex_filesystem::read_durable_file(path).unwrap()[63..65], [0, 77]);
+    let expected = [0, create_object(&[77]).to_vec()[64]];
+    assert_eq!(selex_filesystem::read_durable_file(path).unwrap()[63..65], expected);
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn bound_store_has_another_format_than_earlier_releases_even_on_a_full_disk() {
         let store = open_store(&directory);
         assert_eq!(fs::read_to_string(&path).unwrap(), "selex objects 1\n");
         store.bind_cluster(CLUSTERS[0]).unwrap();
-        assert_eq!(fs::read_to_string(&path).unwrap(), "selex objects 2\n");
+        assert_eq!(fs::read_to_string(&path).unwrap(), "selex objects 3\n");
         assert!(!store.scrub_journal(&mut Default::default(), u64::MAX).unwrap());
         disk::clear_limits();
     }

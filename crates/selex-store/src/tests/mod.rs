@@ -3,6 +3,7 @@
 mod checkpoints;
 mod decoding;
 mod device;
+mod diffs;
 pub(crate) mod disk;
 mod history;
 mod markers;

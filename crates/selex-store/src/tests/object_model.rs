@@ -68,6 +68,8 @@ fn apply_operation(
         Operation::Write { key, ref page_values, trimmed_bytes } => {
             let mut bytes = create_object(page_values).to_vec();
             bytes.truncate(bytes.len().saturating_sub(trimmed_bytes));
+            // Some versions then differ in few bytes of a page, and are stored as diffs.
+            bytes.iter_mut().step_by(3000).for_each(|byte| *byte = key.version.0 as u8 % 3);
             current.insert(key, Object::from_bytes(bytes.into()).unwrap());
             store.write_version(key, &current[&key])
         }

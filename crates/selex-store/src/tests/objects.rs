@@ -19,9 +19,14 @@ pub fn create_key(object: u64, version: u64) -> ObjectVersion {
     ObjectVersion { object: ObjectId(object), version: Sequence(version) }
 }
 
-/// Returns an object with one page per value, filled with that value.
+/// Returns an object with one page per value, whose random bytes that value determines.
 pub fn create_object(page_values: &[u8]) -> Object {
-    let pages: Vec<_> = page_values.iter().map(|&value| [value; PAGE_BYTES]).collect();
+    let create_page = |&value: &u8| {
+        let mut page = [0; PAGE_BYTES];
+        StdRng::seed_from_u64(value.into()).fill(&mut page);
+        page
+    };
+    let pages: Vec<_> = page_values.iter().map(create_page).collect();
     Object::from_bytes(pages.concat().into()).unwrap()
 }
 
@@ -293,8 +298,8 @@ fn locked_directory_and_unknown_format_are_refused() {
     fs::write(directory.path().join("FORMAT"), "selex checkpoints 1\n").unwrap();
     let result = CheckpointStore::open(directory.path());
     assert!(matches!(result, Err(StoreError::UnsupportedFormat { .. })));
-    fs::write(directory.path().join("FORMAT"), "selex objects 3\n").unwrap();
-    assert!(open().err().unwrap().to_string().contains("\"selex objects 3\""));
+    fs::write(directory.path().join("FORMAT"), "selex objects 4\n").unwrap();
+    assert!(open().err().unwrap().to_string().contains("\"selex objects 4\""));
 }
 
 #[test]
@@ -376,7 +381,8 @@ fn scrub_restores_a_removed_segment_that_is_open_and_fails_in_an_emptied_directo
 fn scrub_rewrites_a_journal_with_a_flipped_bit_but_not_one_with_a_torn_tail() {
     let scrub_journal =
         |store: &ObjectStore| store.scrub_journal(&mut JournalScrub::default(), u64::MAX).unwrap();
-    for offset in (0..400).step_by(13) {
+    // The offsets cover the two intact frames.
+    for offset in (0..305).step_by(13) {
         let (directory, store) = create_three_versions();
         drop(store);
         let path = &disk::list_files(directory.path(), "journal")[0];

@@ -3,6 +3,7 @@
 #![warn(missing_docs)]
 
 mod clients;
+mod early_execution;
 mod growing_table;
 mod idempotency;
 mod inputs;
@@ -16,6 +17,7 @@ mod view;
 use std::sync::Arc;
 
 pub use clients::{FindClient, resolve_clients};
+pub use early_execution::{EarlyExecution, predict_outputs};
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, add_unindexed_key_tables, restrict_to_key_tables};
@@ -58,6 +60,19 @@ pub trait Service: Send + Sync + 'static {
         payload: &[u8],
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String>;
+
+    /// Guesses what [`Self::execute`] will write, in a small part of its time, so that consecutive writes
+    /// to one object can be executed in parallel. Writes the guess to `objects`, in which tables are
+    /// empty, and returns whether it has one. A guess that is wrong in any byte costs time, and never
+    /// changes a result.
+    fn predict_writes(
+        &self,
+        _context: &Context,
+        _payload: &[u8],
+        _objects: &mut [ObjectView],
+    ) -> bool {
+        false
+    }
 
     /// Refuses a request that `caller` may not send whatever the state, before it costs an
     /// execution. This only saves work: a faulty leader can skip it, so `execute` must check too.

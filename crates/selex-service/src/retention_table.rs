@@ -11,12 +11,12 @@
 //! | 2 | the value's length, plus the entry's [`Namespace`] |
 //! | | the value |
 
-use std::iter::once;
 use std::time::Duration;
 
 use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_KEY_INDEX_CHILD_BYTES, PAGE_BYTES};
 
+use crate::early_execution::TableCall;
 use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Timestamp};
 
 const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
@@ -28,7 +28,7 @@ const MICROSECONDS_PER_MINUTE: u64 = 60_000_000;
 type Key = [u8; KEY_BYTES];
 
 /// Who has inserted an entry. Neither can find or replace the other's entries.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Namespace {
     /// The service, or the engine in a table that holds only idempotency keys.
     Default = 0,
@@ -51,8 +51,9 @@ impl Namespace {
         key: Digest,
         now: Timestamp,
     ) -> impl Iterator<Item = &[u8]> {
+        let is_known = !object.record_call(|| TableCall::Find { namespace: self, key, now });
         let key = truncate_key(key);
-        let nodes = once(object).chain(&object.ancestors);
+        let nodes = is_known.then_some(object).into_iter().chain(&object.ancestors);
         nodes
             .flat_map(move |node| {
                 let entries = iter_leaf(node, find_leaf(node, key).page_index, now);
@@ -76,7 +77,10 @@ impl Namespace {
             "a value has {} bytes",
             value.len()
         );
-        insert_entry(object, self.create_entry(key, value, now + retention), now)
+        let entry = self.create_entry(key, value, now + retention);
+        let create_call =
+            || TableCall::Insert { namespace: self, key, value: value.into(), now, retention };
+        if object.record_call(create_call) { Ok(()) } else { insert_entry(object, entry, now) }
     }
 
     /// Returns whether [`Self::insert_value`] succeeds for `key` with any value.

@@ -75,12 +75,26 @@ pub fn run_request(
     plan: &Plan,
     inputs: &[Object],
 ) -> (Outcome, Vec<Object>) {
+    run_request_with(service, context, payload, plan, inputs, |views| {
+        service.execute(context, payload, views)
+    })
+}
+
+/// Does what [`run_request`] does, with `call` in place of [`Service::execute`].
+pub(crate) fn run_request_with(
+    service: &dyn Service,
+    context: &Context,
+    payload: &[u8],
+    plan: &Plan,
+    inputs: &[Object],
+    call: impl FnOnce(&mut [ObjectView]) -> Result<Vec<u8>, String>,
+) -> (Outcome, Vec<Object>) {
     let inputs = Inputs { plan, objects: inputs };
     let service_plan = recover_service_plan(service, context, payload, plan);
     let execute = || {
         let accesses = &service_plan.accesses;
         let mut views: Vec<_> = accesses.iter().map(|&access| inputs.create_view(access)).collect();
-        let reply = call_service(|| service.execute(context, payload, &mut views))?;
+        let reply = call_service(|| call(&mut views))?;
         check_limit("reply size in bytes", reply.len(), plan.max_reply_bytes as usize)?;
         if views.iter().zip(accesses).any(|(view, access)| view.id() != access.object) {
             return Err("the service reordered or replaced its object views".into());
@@ -190,7 +204,7 @@ pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(C
 }
 
 /// Returns `plan` as it was before the engine added, replaced or removed accesses for its tables.
-fn recover_service_plan<'a>(
+pub(crate) fn recover_service_plan<'a>(
     service: &dyn Service,
     context: &Context,
     payload: &[u8],

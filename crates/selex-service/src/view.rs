@@ -1,9 +1,12 @@
 //! A service's copy-on-write view of one object.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{Access, Digest, Object, ObjectId, Page};
+
+use crate::early_execution::TableCall;
 
 /// One object during one execution.
 ///
@@ -20,6 +23,8 @@ pub struct ObjectView {
     pub(crate) ancestors: Vec<ObjectView>,
     /// The encoded entries that [`crate::RetentionTable`] has inserted into a planned table.
     pub(crate) insertions: Vec<Vec<u8>>,
+    /// For a table whose contents are not known yet, what the service has done with it.
+    pub(crate) table_calls: Option<Mutex<Vec<TableCall>>>,
 }
 
 impl ObjectView {
@@ -32,6 +37,7 @@ impl ObjectView {
             written_pages: BTreeMap::new(),
             ancestors: Vec::new(),
             insertions: Vec::new(),
+            table_calls: None,
         }
     }
 
@@ -42,22 +48,24 @@ impl ObjectView {
 
     /// Returns the digest of the object as it was before this execution.
     pub fn input_digest(&self) -> Digest {
+        self.record_call(|| TableCall::ReadBytes);
         self.input.digest()
     }
 
     /// Returns the current size in bytes.
     pub fn len(&self) -> usize {
+        self.record_call(|| TableCall::ReadBytes);
         self.byte_count
     }
 
     /// Returns whether the object has no bytes, as a newly created one has.
     pub fn is_empty(&self) -> bool {
-        self.byte_count == 0
+        self.len() == 0
     }
 
     /// Iterates over the contents without copying. All pages but the last have `PAGE_BYTES` bytes.
     pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| self.get_page(index))
+        (0..self.len().div_ceil(PAGE_BYTES)).map(|index| self.get_page(index))
     }
 
     /// Fills `buffer` with the bytes at `offset`.
@@ -123,6 +131,23 @@ impl ObjectView {
         Object::from_pages(pages.collect()).expect("resize keeps page lengths and the size valid")
     }
 
+    /// Returns whether the contents are not known yet, in which case it records the call.
+    pub(crate) fn record_call(&self, create_call: impl FnOnce() -> TableCall) -> bool {
+        let Some(calls) = &self.table_calls else { return false };
+        let call = create_call();
+        calls.lock().expect("a push does not panic").push(call);
+        true
+    }
+
+    /// Makes `object` the result of [`Self::into_object`].
+    pub(crate) fn replace_contents(&mut self, object: Object) {
+        *self = Self::new(self.access, object);
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.access.is_write()
+    }
+
     pub(crate) fn is_resized(&self) -> bool {
         self.byte_count != self.input.len()
     }
@@ -148,7 +173,7 @@ impl ObjectView {
     }
 
     fn assert_writable(&self) {
-        assert!(self.access.is_write(), "the plan declares object {} as read-only", self.id());
+        assert!(self.is_writable(), "the plan declares object {} as read-only", self.id());
     }
 
     /// Splits a byte range into its page indexes, ranges within those pages, and ranges within it.
@@ -159,7 +184,7 @@ impl ObjectView {
     ) -> impl Iterator<Item = (usize, std::ops::Range<usize>, std::ops::Range<usize>)> + use<> {
         let end = offset.saturating_add(length);
         assert!(
-            end <= self.byte_count,
+            end <= self.len(),
             "range {offset}..{end} is past the {} bytes of object {}",
             self.byte_count,
             self.id()

@@ -16,6 +16,7 @@ use selex_types::{
 };
 
 use crate::Hardware;
+use crate::Predictor;
 
 /// The last page of an object of realistic size. Writes change only that page.
 pub(crate) const TAIL_BYTES: usize = 40;
@@ -60,6 +61,7 @@ pub struct Options {
     pub client_weights: Vec<u16>,
     /// The share of the random workload that has an idempotency key.
     pub keyed_share: f64,
+    pub predictor: Predictor,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
     /// The longest way of an event between a coordinator's two halves.
@@ -90,6 +92,7 @@ impl Options {
             queue_length: 2000,
             client_weights: vec![1; 4],
             keyed_share: 0.0,
+            predictor: Predictor::Absent,
             max_clock_skew_ms: 0,
             max_exchange_delay: Duration::from_micros(200),
             agreement: AgreementKind::Model,

@@ -9,17 +9,30 @@ use selex_protocol::Tuning;
 use selex_types::{Digest, ExecutionMode};
 
 use crate::random_faults::FaultClass;
-use crate::{AgreementKind, Cluster, Conditions, DiskSpeed, Hardware, Load, Options};
+use crate::{
+    ADMINISTRATOR, AgreementKind, Cluster, Conditions, DiskSpeed, Hardware, Load, Options,
+    Predictor,
+};
 
 const FAULT_STEP_COUNT: usize = 16;
 /// More requests per second than most simulated clusters can execute.
 const BURST_RATE: u32 = 4000;
 const BURST_DURATION: Duration = Duration::from_millis(100);
+/// A chain of writes at this rate is spread over the replicas if they have several threads.
+const CHAIN_RATE: u32 = 800;
+const CHAIN_DURATION: Duration = Duration::from_millis(500);
 /// Callers give up during this overload.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(600);
 /// Long enough for peers to prune the blocks that an absent replica lacks.
 const LONG_STEP_DURATION: Duration = Duration::from_secs(10);
 const MAX_STEP_DURATION: Duration = Duration::from_millis(1000);
+const PREDICTORS: [Predictor; 5] = [
+    Predictor::Absent,
+    Predictor::AssumingSuccess,
+    Predictor::AssumingSuccess,
+    Predictor::Faulty { percent: 3 },
+    Predictor::Faulty { percent: 40 },
+];
 
 /// What a run did. Equal seeds give equal summaries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +70,10 @@ pub fn run_seed_with_agreement(seed: u64, agreement: AgreementKind) -> RunSummar
         match random.random_range(0..100) {
             0 => cluster.run_workload(BURST_DURATION, BURST_RATE),
             2 => drop(cluster.run_load(&overload, OVERLOAD_DURATION)),
+            3..6 if cluster.options.predictor != Predictor::Absent => {
+                let (object, client) = (cluster.draw_object(), ADMINISTRATOR);
+                cluster.run_chain(client, object, CHAIN_RATE, CHAIN_DURATION, 1);
+            }
             1 => cluster.run_workload(LONG_STEP_DURATION, 3),
             _ => {}
         }
@@ -108,6 +125,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         thread_count: random.random_range(1..=3),
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
         keyed_share: 0.2,
+        predictor: PREDICTORS[(seed / 3) as usize % PREDICTORS.len()],
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
         max_exchange_delay: Duration::from_micros(if random.random() { 200 } else { 30_000 }),
         // These states are so small that substitutes would otherwise never wait.

@@ -10,6 +10,7 @@ use selex_types::{
 };
 
 use crate::genesis::TAIL_BYTES;
+use crate::node::NodeId;
 
 /// The payload of a request, apart from a number that makes it unique.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -116,34 +117,100 @@ impl Service for DigestService {
     ) -> Result<Vec<u8>, String> {
         self.authorize(context.caller, payload)?;
         let operation = decode_operation(payload)?;
-        let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
-        let visible = (context.sequence, context.time, context.caller, payload, inputs);
-        let digest = Digest::of_value("selex simulation", &visible).0;
-        for (object, access) in objects.iter_mut().zip(&operation.accesses) {
-            if access.is_write() && access.object.is_table_node() {
-                insert_entry(context, object, Digest(digest))?;
-            } else if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
-                let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
-                object.resize(byte_count.max(digest.len()));
-                let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
-                let last_offset = object.len() - digest.len();
-                let has_tail = object.len() % PAGE_BYTES == TAIL_BYTES;
-                object.write_at(
-                    if has_tail { last_offset } else { offset % (last_offset + 1) },
-                    &digest,
-                );
-                if let Ending::ReplyAfterReset = operation.ending {
-                    object.write_at(0, &vec![0; object.len()]);
+        execute_operation(context, payload, &operation, objects)
+    }
+}
+
+fn execute_operation(
+    context: &Context,
+    payload: &[u8],
+    operation: &Operation,
+    objects: &mut [ObjectView],
+) -> Result<Vec<u8>, String> {
+    let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
+    let visible = (context.sequence, context.time, context.caller, payload, inputs);
+    let digest = Digest::of_value("selex simulation", &visible).0;
+    for (object, access) in objects.iter_mut().zip(&operation.accesses) {
+        if access.is_write() && access.object.is_table_node() {
+            insert_entry(context, object, Digest(digest))?;
+        } else if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
+            let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
+            object.resize(byte_count.max(digest.len()));
+            let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
+            let last_offset = object.len() - digest.len();
+            let has_tail = object.len() % PAGE_BYTES == TAIL_BYTES;
+            object
+                .write_at(if has_tail { last_offset } else { offset % (last_offset + 1) }, &digest);
+            if let Ending::ReplyAfterReset = operation.ending {
+                object.write_at(0, &vec![0; object.len()]);
+            }
+        }
+    }
+    match operation.ending {
+        Ending::Reply | Ending::ReplyAfterReset | Ending::ReplyWithoutWrites => {
+            Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len()))
+        }
+        Ending::Error => Err(format!("error {}", digest[0])),
+        // Unlike `panic!`, this prints nothing.
+        Ending::Panic => std::panic::resume_unwind(Box::new(())),
+    }
+}
+
+/// How the workers' service predicts its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Predictor {
+    Absent,
+    /// It expects [`Ending::Reply`] of every operation.
+    AssumingSuccess,
+    /// It does that too, but panics or writes garbage for this share of each node's requests.
+    Faulty {
+        percent: u8,
+    },
+    Hanging,
+}
+
+/// [`DigestService`] with a predictor.
+pub(crate) struct PredictingService {
+    pub predictor: Predictor,
+    pub node: NodeId,
+}
+
+impl Service for PredictingService {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        DigestService.plan(payload)
+    }
+
+    fn execute(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        DigestService.execute(context, payload, objects)
+    }
+
+    fn predict_writes(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> bool {
+        let mut context = *context;
+        let random = Digest::of_value("selex simulation fault", &(context.sequence, self.node)).0;
+        match self.predictor {
+            Predictor::Absent | Predictor::Hanging => return false,
+            Predictor::Faulty { percent }
+                if u32::from(random[0]) * 100 < u32::from(percent) << 8 =>
+            {
+                if random[1] < 64 {
+                    std::panic::resume_unwind(Box::new(()));
                 }
+                context.time.0 += 1;
             }
+            _ => {}
         }
-        match operation.ending {
-            Ending::Reply | Ending::ReplyAfterReset | Ending::ReplyWithoutWrites => {
-                Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len()))
-            }
-            Ending::Error => Err(format!("error {}", digest[0])),
-            // Unlike `panic!`, this prints nothing.
-            Ending::Panic => std::panic::resume_unwind(Box::new(())),
-        }
+        let operation = decode_operation(payload).expect("a task's payload has a plan");
+        let operation = Operation { ending: Ending::Reply, ..operation };
+        execute_operation(&context, payload, &operation, objects).is_ok()
     }
 }

@@ -29,6 +29,34 @@ impl Cluster {
         }
     }
 
+    /// Sends keyed writes of 2 to 6 ms to `object` at a mean rate for `duration`. One in ten also writes
+    /// another object, and `failing_percent` of them end with an error.
+    pub fn run_chain(
+        &mut self,
+        client: ClientId,
+        object: ObjectId,
+        requests_per_second: u32,
+        duration: Duration,
+        failing_percent: u32,
+    ) {
+        let end = self.now() + duration;
+        while self.now() < end {
+            let mut objects = vec![object];
+            let other = ObjectId(self.random.random_range(0..self.options.object_count));
+            objects.extend((other != object && self.random.random_ratio(1, 10)).then_some(other));
+            let mut operation = Operation::new(AccessMode::Write, objects);
+            operation.accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
+            operation.cost_us = self.random.random_range(2000..=6000);
+            if self.random.random_ratio(failing_percent, 100) {
+                operation.ending = Ending::Error;
+            }
+            let key = format!("chain {}", self.get_submissions().len());
+            self.submit_with_key(client, operation, &key);
+            let gap = self.draw_delay(Duration::from_secs(2) / requests_per_second);
+            self.run_for(gap.min(end.duration_since(self.now())));
+        }
+    }
+
     /// Sends `operation` with a new key, and repeats a key, whose first call may still be pending.
     fn send_keyed_requests(&mut self, client: ClientId, operation: Operation) {
         let new_index = self.clients.keyed_calls.len();

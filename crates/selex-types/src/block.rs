@@ -46,6 +46,9 @@ pub struct SelectionHints {
     pub size_classes: Bytes,
     /// The table nodes that get a child if a request of the block would write them, in ascending order.
     pub full_nodes: Vec<ObjectId>,
+    /// For each request, the number of its segment in a chain of writes that is spread over the
+    /// replicas, or 0. Trailing zeros are left out.
+    pub chain_segments: Bytes,
 }
 
 impl<R> BlockPayload<R> {
@@ -57,21 +60,30 @@ impl<R> BlockPayload<R> {
             || !self.hints.full_nodes.is_empty()
             || !self.start_nonces.is_empty()
             || !self.abort_votes.is_empty()
+            || !self.hints.chain_segments.is_empty()
     }
 }
 
 impl<R: BorshSerialize> BorshSerialize for BlockPayload<R> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let SelectionHints { load_corrections_us, thread_count, size_classes, full_nodes } =
-            &self.hints;
+        let SelectionHints {
+            load_corrections_us,
+            thread_count,
+            size_classes,
+            full_nodes,
+            chain_segments,
+        } = &self.hints;
         BorshSerialize::serialize(&(&self.reports, &self.requests, load_corrections_us), writer)?;
         if self.has_extension() {
             let extension = (thread_count, size_classes, full_nodes, &self.start_nonces);
             BorshSerialize::serialize(&extension, writer)?;
         }
-        // Without votes the encoding ends here, as in release 0.3.
-        if !self.abort_votes.is_empty() {
+        // Without further fields the encoding ends here, as in release 0.3.
+        if !self.abort_votes.is_empty() || !chain_segments.is_empty() {
             BorshSerialize::serialize(&self.abort_votes, writer)?;
+        }
+        if !chain_segments.is_empty() {
+            BorshSerialize::serialize(chain_segments, writer)?;
         }
         Ok(())
     }
@@ -89,9 +101,14 @@ impl BorshDeserialize for BlockPayload {
             (hints.thread_count, hints.size_classes, hints.full_nodes, payload.start_nonces) =
                 BorshDeserialize::deserialize(&mut remaining)?;
             if !remaining.is_empty() {
-                payload.abort_votes = borsh::from_slice(remaining)?;
-                if payload.abort_votes.is_empty() {
-                    return Err(io::Error::other("abort_votes is encoded but empty"));
+                payload.abort_votes = BorshDeserialize::deserialize(&mut remaining)?;
+                let mut is_last_field_empty = payload.abort_votes.is_empty();
+                if !remaining.is_empty() {
+                    hints.chain_segments = borsh::from_slice(remaining)?;
+                    is_last_field_empty = hints.chain_segments.is_empty();
+                }
+                if is_last_field_empty {
+                    return Err(io::Error::other("the last optional field is encoded but empty"));
                 }
             }
             if !payload.has_extension() {

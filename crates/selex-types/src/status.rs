@@ -221,6 +221,10 @@ define_counters! {
         damaged_file_count,
         /// Messages from other workers that were malformed or unsolicited.
         rejected_fetch_message_count,
+        /// Executions started on predicted inputs.
+        early_execution_count,
+        /// Those of them whose result was not used.
+        discarded_early_execution_count,
         /// Executions that slept for their declared cost, under `--sleeping-executions`.
         sleeping_execution_count,
         /// Bytes sent to other workers.

@@ -101,6 +101,9 @@ pub enum WorkerCommand {
     /// The speculations at these sequences equal the final tasks, so their outputs become versions.
     /// Each outcome is reported only once. A sequence without a speculation is ignored.
     Confirm(Vec<Sequence>),
+    /// A task needs an output of this request, which is executed elsewhere. Predict it, until a
+    /// [`Self::Resolve`] for that output. The request's tables are given as absent.
+    Predict(Task),
     /// The digest of a version that a task was given without a location is now trusted.
     Resolve {
         key: ObjectVersion,

@@ -1,8 +1,8 @@
 //! What a driver gives the worker, and what it does for it.
 
 use selex_service::{
-    Context, Service, abort_request, find_loss_failure, insert_unresolved_key, rebuild_key_index,
-    run_request,
+    Context, EarlyExecution, Service, abort_request, find_loss_failure, insert_unresolved_key,
+    rebuild_key_index, run_request,
 };
 use selex_types::{
     BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, IndexChange, Object,
@@ -10,6 +10,7 @@ use selex_types::{
     SizeClass, SizeClasses, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
+use super::{TentativeJob, TentativeOutput};
 use crate::outcome_checksum::compute_checksum;
 
 #[derive(Clone, Debug)]
@@ -49,6 +50,10 @@ pub enum Input {
         output: ExecutionOutput,
         cpu_us: u32,
     },
+    TentativeFinished {
+        output: TentativeOutput,
+        cpu_us: u32,
+    },
     Loaded {
         id: LoadId,
         result: LoadResult,
@@ -70,6 +75,8 @@ pub enum Action {
     /// Queue the execution, then give [`Input::Executed`]. A free thread takes the one with the lowest
     /// [`Rank`](super::Rank). No two unanswered executions have the same rank.
     Execute(Execution),
+    /// Queue the job among the executions, then give [`Input::TentativeFinished`].
+    RunTentative(TentativeJob),
     /// Read the newest stored version of `key.object` that is at most `key.version`, then give
     /// [`Input::Loaded`]. Loads may run in any order, also relative to [`Action::Store`].
     Load {
@@ -188,7 +195,7 @@ impl Execution {
     }
 
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
-        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let Task { ref payload, ref plan, .. } = self.task;
         let context = Context::from_task(&self.task);
         let failure = match &self.task.mode {
             TaskMode::Fail(failure) => match **failure {
@@ -223,6 +230,23 @@ impl Execution {
             let is_imposed = !matches!(self.task.mode, TaskMode::FailWithout(_));
             return ExecutionOutput { is_imposed, ..self.omit_lost_outputs(outcome, outputs) };
         }
+        self.create_output(outcome, outputs)
+    }
+
+    /// Returns what [`Self::run`] would, if `early` is an execution of this task that has seen nothing
+    /// but what the inputs have.
+    pub(super) fn validate_early_execution(
+        &self,
+        service: &dyn Service,
+        early: &EarlyExecution,
+    ) -> Option<ExecutionOutput> {
+        let (Task { payload, plan, .. }, context) = (&self.task, Context::from_task(&self.task));
+        let (outcome, outputs) = early.validate(service, &context, payload, plan, &self.inputs)?;
+        Some(self.create_output(outcome, outputs))
+    }
+
+    fn create_output(&self, outcome: Outcome, outputs: Vec<Object>) -> ExecutionOutput {
+        let Task { sequence, ref plan, .. } = self.task;
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput {
             sequence,

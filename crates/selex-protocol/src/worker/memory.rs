@@ -33,7 +33,7 @@ impl Weighter<ObjectId, (Sequence, Object)> for MemoryWeighter {
 }
 
 /// Returns the memory that `object` takes besides an `older` version, whose pages it shares.
-fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
+pub fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
     let older_pages = older.map_or(&[][..], Object::pages);
     let pages = object.pages().iter().enumerate();
     let added = pages.filter(|(index, page)| {

@@ -4,6 +4,9 @@
 //! |---|---|
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
 //! | `speculation` | keeps the outputs of tasks whose block is not final |
+//! | `prediction` | executes chained tasks early, on predicted inputs |
+//! | `prediction_depth` | bounds the executions that wrong predictions waste |
+//! | `tentative` | the jobs of `prediction` for the execution threads |
 //! | `result_batch` | reports the results of such tasks together |
 //! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
 //! | `patching` | fetches and verifies changed pages for `persistence`, without loading their base |
@@ -25,6 +28,8 @@ mod memory;
 mod outbox;
 mod patching;
 mod persistence;
+mod prediction;
+mod prediction_depth;
 mod result_batch;
 mod scheduler;
 mod sent_requests;
@@ -33,11 +38,14 @@ mod sources;
 mod speculation;
 mod store_queue;
 mod superseded;
+mod tentative;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use selex_service::Service;
 use selex_types::{
     FetchMessage, LocalTime, Object, ObjectVersion, Sequence, SpeculationId, Task, WorkerCommand,
     WorkerCounters, WorkerEvent,
@@ -49,16 +57,23 @@ use memory::Memory;
 use outbox::Outbox;
 use patching::PatchFetcher;
 use persistence::Persister;
+use prediction::Predictor;
 use result_batch::{ResultBatch, SpeculativeResult};
 pub use scheduler::Rank;
 use scheduler::Scheduler;
 use serving::Server;
 use speculation::{Outputs, Speculations};
+use tentative::TentativeResult;
+pub use tentative::{TentativeJob, TentativeOutput};
 
 /// Give it any number of inputs with [`Worker::handle`], then call [`Worker::poll_actions`]. Also
 /// call that at [`Worker::get_deadline`]. The time must not decrease.
 pub struct Worker {
+    /// Only for the calls that must not crash or hang, such as a plan.
+    service: Arc<dyn Service>,
     scheduler: Scheduler,
+    predictor: Predictor,
+    allows_prediction: bool,
     speculations: Speculations,
     result_batch: ResultBatch,
     persister: Persister,
@@ -79,10 +94,14 @@ struct Context {
 }
 
 impl Worker {
-    pub fn new(config: WorkerConfig) -> Self {
+    /// Unless `allows_prediction`, no [`Action::RunTentative`] occurs.
+    pub fn new(config: WorkerConfig, service: Arc<dyn Service>, allows_prediction: bool) -> Self {
         let memory = Memory::new(config.cache_bytes);
         Self {
+            service,
             scheduler: Scheduler::new(config.thread_count),
+            predictor: Predictor::default(),
+            allows_prediction,
             speculations: Speculations::default(),
             result_batch: ResultBatch::default(),
             persister: Persister::new(config.repair_bytes_per_second),
@@ -106,6 +125,11 @@ impl Worker {
             Input::Message { sender, message } => self.handle_message(sender, message),
             Input::Unreachable(source) => self.fetcher.handle_unreachable(context, source),
             Input::Executed { output, cpu_us } => self.handle_execution(output, cpu_us),
+            Input::TentativeFinished { output, cpu_us } => {
+                let is_execution = matches!(output.result, TentativeResult::Execution(..));
+                self.scheduler.early_count -= usize::from(is_execution);
+                self.predictor.handle_output(context, output, cpu_us);
+            }
             Input::Loaded { id, result } => self.handle_load(id, result),
             Input::Stored(result) => self.persister.handle_store_result(context, result),
             Input::Damaged(object) => context.outbox.report_damage(object),
@@ -119,7 +143,7 @@ impl Worker {
         self.fetcher.handle_timeouts(&mut self.context);
         loop {
             self.handle_progress();
-            self.scheduler.start_work(&mut self.context, &mut self.fetcher);
+            self.start_tasks();
             self.persister.start_work(&mut self.context, &mut self.fetcher);
             if !self.fetcher.has_progress() {
                 break;
@@ -157,7 +181,10 @@ impl Worker {
             WorkerCommand::Execute(task) => self.handle_final_task(task),
             WorkerCommand::Speculate { id, task } => {
                 self.speculations.insert(id, task.sequence);
-                self.scheduler.add_task(context.now, task);
+                self.add_task(task);
+            }
+            WorkerCommand::Predict(task) if self.allows_prediction => {
+                self.predictor.add_foreign_request(context, task);
             }
             WorkerCommand::Confirm(sequences) => {
                 for sequence in sequences {
@@ -166,12 +193,19 @@ impl Worker {
                 }
             }
             WorkerCommand::Resolve { key, location } => {
-                self.scheduler.resolve_input(key, &location)
+                self.scheduler.resolve_input(key, &location);
+                if let Some(object) = self.predictor.resolve_version(context, key, &location) {
+                    self.scheduler.supply_version(context.now, key, &object, 0);
+                    context.memory.insert_cached(key, object);
+                }
             }
-            WorkerCommand::Cancel(sequence) if self.speculations.remove(sequence).is_some() => {
-                self.scheduler.abandon_task(sequence);
+            WorkerCommand::Cancel(sequence) => {
+                self.predictor.remove_request(context, sequence);
+                match self.speculations.remove(sequence) {
+                    Some(_) => self.scheduler.abandon_task(sequence),
+                    None => self.scheduler.cancel_task(sequence),
+                }
             }
-            WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
             WorkerCommand::Ping => context.outbox.report_event(WorkerEvent::Pong),
             WorkerCommand::Probe { source, entry } => {
                 while self.probes.pop_expired(context.now, &mut self.fetcher).is_some() {}
@@ -180,6 +214,7 @@ impl Worker {
             WorkerCommand::Persist(job) => self.persister.add_job(context.now, job),
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
+                self.predictor.remove_requests_through(context, sequence);
                 self.persister.supersede_versions(context, &changes);
                 for &key in &changes {
                     let superseded = ObjectVersion { version: Sequence(0), ..key }..key;
@@ -202,7 +237,8 @@ impl Worker {
                 context.lost.extract_if(first..=last, |_| true).for_each(drop);
                 self.scheduler.request_inputs_again(object);
             }
-            WorkerCommand::Scrub { .. }
+            WorkerCommand::Predict(_)
+            | WorkerCommand::Scrub { .. }
             | WorkerCommand::Interrupt(_)
             | WorkerCommand::QueryAttempts(_) => {}
             WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),
@@ -244,7 +280,37 @@ impl Worker {
         if self.speculations.remove(task.sequence).is_some() {
             self.scheduler.abandon_task(task.sequence);
         }
-        self.scheduler.add_task(self.context.now, task);
+        self.add_task(task);
+    }
+
+    fn add_task(&mut self, task: Task) {
+        if !self.scheduler.is_pending(task.sequence) {
+            let is_chained =
+                self.allows_prediction && self.predictor.add_task(&mut self.context, &task);
+            self.scheduler.add_task(self.context.now, task, is_chained);
+        }
+    }
+
+    /// Finishing or starting a task frees bytes, which may admit more tasks.
+    fn start_tasks(&mut self) {
+        loop {
+            self.scheduler.collect_inputs(&mut self.context, &mut self.fetcher);
+            let (context, predictor) = (&mut self.context, &mut self.predictor);
+            // Validation is the serial part of a chain, so it does not wait for an execution thread.
+            if let Some((execution, early, cpu_us)) =
+                self.scheduler.pop_early_execution(context, predictor)
+            {
+                match execution.validate_early_execution(&*self.service, &early) {
+                    Some(output) => self.handle_execution(output, cpu_us),
+                    None => {
+                        context.outbox.counters.discarded_early_execution_count += 1;
+                        context.outbox.push(Action::Execute(execution));
+                    }
+                }
+            } else if !self.scheduler.start_next(context, predictor) {
+                return predictor.start_predictions(context, &mut self.fetcher);
+            }
+        }
     }
 
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
@@ -252,6 +318,9 @@ impl Worker {
         let is_abandoned = self.scheduler.is_abandoned(sequence);
         let received_at = self.scheduler.get_received_at(sequence);
         let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
+        if !is_abandoned {
+            self.predictor.remove_request(&mut self.context, sequence);
+        }
         // Tasks that waited for these outputs must get them from elsewhere.
         omitted_objects.into_iter().for_each(|object| self.scheduler.request_inputs_again(object));
         let kept = if is_abandoned {
@@ -344,6 +413,7 @@ impl Worker {
 
     fn supply_version(&mut self, key: ObjectVersion, object: &Object, acquired_bytes: usize) {
         self.scheduler.supply_version(self.context.now, key, object, acquired_bytes);
+        self.predictor.supply_version(&mut self.context, key, object);
         self.persister.supply_version(&mut self.context, key, object);
     }
 

@@ -7,12 +7,15 @@
 //! waits for none of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use selex_service::EarlyExecution;
 use selex_types::{
     ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput,
 };
 
 use super::acquisition::ObjectFetcher;
+use super::prediction::{EarlyState, Predictor};
 use super::{Action, Context, Execution};
 use crate::HashMap;
 
@@ -33,6 +36,8 @@ pub struct Rank {
     /// The last request whose task goes before this one.
     yields_through: Sequence,
     sequence: Sequence,
+    /// That of a tentative job, or else 0.
+    job_number: u64,
 }
 
 impl Rank {
@@ -40,7 +45,14 @@ impl Rank {
     pub fn of_task(task: &Task) -> Self {
         let is_ordinary = !task.plan.iter_writes().any(|object| object.is_shared());
         let yields_through = Sequence(task.sequence.0 + u64::from(task.yield_count));
-        Self { is_ordinary, yields_through, sequence: task.sequence }
+        Self { is_ordinary, yields_through, sequence: task.sequence, job_number: 0 }
+    }
+
+    /// Returns the rank of a job that executes `task`. One that only predicts goes before all tasks.
+    pub(super) fn of_tentative_job(task: Option<&Task>, job_number: u64) -> Self {
+        let (yields_through, sequence) = (Sequence(0), Sequence(0));
+        let first = Self { is_ordinary: false, yields_through, sequence, job_number };
+        Self { job_number, ..task.map_or(first, Self::of_task) }
     }
 }
 
@@ -48,6 +60,8 @@ struct PendingTask {
     task: Task,
     /// The rank for admission.
     rank: Rank,
+    /// It may have an early execution.
+    is_chained: bool,
     /// One per access. Empty until the task is admitted.
     inputs: Vec<Option<Object>>,
     /// The lost objects for which `inputs` has an empty one. Their loss may have been cleared since.
@@ -118,6 +132,8 @@ pub struct Scheduler {
     /// Includes the ready tasks.
     admitted: BTreeSet<Rank>,
     ready: BTreeSet<Rank>,
+    /// The chained tasks that have all inputs. They need a thread only without a valid early execution.
+    ready_chained: BTreeSet<Sequence>,
     prefetch_bytes: usize,
     /// Each missing input, with the task that needs it.
     missing_inputs: BTreeSet<(ObjectVersion, Sequence)>,
@@ -126,6 +142,8 @@ pub struct Scheduler {
     /// The executions that the driver has.
     running: HashMap<Sequence, RunningTask>,
     running_cost_us: u64,
+    /// The early executions that the driver has.
+    pub early_count: usize,
 }
 
 impl Scheduler {
@@ -133,12 +151,10 @@ impl Scheduler {
         Self { thread_count: thread_count.max(1), ..Self::default() }
     }
 
-    pub fn add_task(&mut self, now: LocalTime, task: Task) {
+    /// Adds a task that is not pending.
+    pub fn add_task(&mut self, now: LocalTime, task: Task, is_chained: bool) {
         let sequence = task.sequence;
         assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
-        if self.is_pending(sequence) {
-            return;
-        }
         let rank = Rank { yields_through: sequence, ..Rank::of_task(&task) };
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);
@@ -146,6 +162,7 @@ impl Scheduler {
         let pending = PendingTask {
             task,
             rank,
+            is_chained,
             inputs: Vec::new(),
             omitted_objects: Vec::new(),
             reserved_bytes_per_input: 0,
@@ -253,27 +270,64 @@ impl Scheduler {
         self.iter_waiting_tasks(key).next().is_some()
     }
 
-    pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
+    /// Admits tasks, and requests their inputs.
+    pub fn collect_inputs(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
             if self.missing_inputs.contains(&(key, sequence)) && self.tasks[&sequence].is_admitted()
             {
                 self.request_input(context, fetcher, sequence, key);
             }
         }
-        // Starting an execution frees bytes, which may admit more tasks.
-        loop {
-            while let Some(rank) = self.pop_admissible_task() {
-                self.admit_task(context, fetcher, rank);
-            }
-            let mut ready = self.ready.iter();
-            let Some(&rank) = ready.find(|rank| !self.running.contains_key(&rank.sequence)) else {
-                return;
-            };
-            if !self.can_start_execution(rank) {
-                return;
-            }
-            self.start_execution(context, rank.sequence);
+        while let Some(rank) = self.pop_admissible_task() {
+            self.admit_task(context, fetcher, rank);
         }
+    }
+
+    /// Gives the driver the oldest ready task or early execution, and returns whether it has.
+    pub fn start_next(&mut self, context: &mut Context, predictor: &mut Predictor) -> bool {
+        let mut ready = self.ready.iter().copied();
+        let next = ready.find(|rank| !self.running.contains_key(&rank.sequence));
+        let end = next.map_or(Sequence(u64::MAX), |rank| match rank.is_ordinary {
+            true => rank.yields_through,
+            false => Sequence(0),
+        });
+        let busy_count = self.running.len() + self.early_count;
+        if busy_count < 2 * self.thread_count
+            && predictor.start_execution(context, end, busy_count < self.thread_count)
+        {
+            self.early_count += 1;
+            return true;
+        }
+        let Some(rank) = next.filter(|&rank| self.can_start_execution(rank)) else { return false };
+        let execution = self.begin_execution(context, rank.sequence);
+        context.outbox.push(Action::Execute(execution));
+        true
+    }
+
+    /// Returns a ready task with its finished early execution and the CPU time of that. The task then
+    /// counts as running.
+    pub fn pop_early_execution(
+        &mut self,
+        context: &mut Context,
+        predictor: &mut Predictor,
+    ) -> Option<(Execution, EarlyExecution, u32)> {
+        for sequence in Vec::from_iter(self.ready_chained.iter().copied()) {
+            let pending = self.tasks.get_mut(&sequence).expect("a ready task is pending");
+            match predictor.take_early_state(sequence) {
+                EarlyState::Running(_) => {}
+                EarlyState::Finished(early, cpu_us) if !self.running.contains_key(&sequence) => {
+                    let started_at = context.now - Duration::from_micros(cpu_us.into());
+                    pending.progress.ready_at = started_at.max(pending.progress.received_at);
+                    return Some((self.begin_execution(context, sequence), early, cpu_us));
+                }
+                _ => {
+                    pending.is_chained = false;
+                    self.ready_chained.remove(&sequence);
+                    self.ready.insert(Rank::of_task(&pending.task));
+                }
+            }
+        }
+        None
     }
 
     fn pop_admissible_task(&mut self) -> Option<Rank> {
@@ -298,6 +352,7 @@ impl Scheduler {
         self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, rank.sequence)));
         self.admitted.remove(&rank);
         self.ready.remove(&Rank::of_task(&pending.task));
+        self.ready_chained.remove(&rank.sequence);
         self.backlog.insert(rank);
     }
 
@@ -362,7 +417,10 @@ impl Scheduler {
         pending.progress.ready_at = now;
         self.prefetch_bytes += pending.count_prefetch_bytes();
         if pending.inputs.iter().all(Option::is_some) {
-            self.ready.insert(Rank::of_task(&pending.task));
+            match pending.is_chained {
+                true => self.ready_chained.insert(sequence),
+                false => self.ready.insert(Rank::of_task(&pending.task)),
+            };
         }
     }
 
@@ -370,11 +428,11 @@ impl Scheduler {
     /// A task that yields is not, since a thread could take it before a later task is queued.
     fn can_start_execution(&self, rank: Rank) -> bool {
         let count_per_thread = if rank.yields_through > rank.sequence { 1 } else { 2 };
-        self.running.len() < count_per_thread * self.thread_count
+        self.running.len() + self.early_count < count_per_thread * self.thread_count
             || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
     }
 
-    fn start_execution(&mut self, context: &mut Context, sequence: Sequence) {
+    fn begin_execution(&mut self, context: &Context, sequence: Sequence) -> Execution {
         let PendingTask { task, inputs, omitted_objects, progress, .. } =
             self.remove_task(sequence).expect("a ready task is pending");
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
@@ -398,7 +456,7 @@ impl Scheduler {
                 lost_inputs.extend(digest.map(|digest| (key.object, digest)));
             }
         }
-        context.outbox.push(Action::Execute(Execution { task, inputs, lost_inputs }));
+        Execution { task, inputs, lost_inputs }
     }
 
     fn remove_task(&mut self, sequence: Sequence) -> Option<PendingTask> {
@@ -407,10 +465,11 @@ impl Scheduler {
         self.backlog.remove(&pending.rank);
         self.admitted.remove(&pending.rank);
         self.ready.remove(&Rank::of_task(&pending.task));
+        self.ready_chained.remove(&sequence);
         Some(pending)
     }
 
-    fn is_pending(&self, sequence: Sequence) -> bool {
+    pub fn is_pending(&self, sequence: Sequence) -> bool {
         self.tasks.contains_key(&sequence)
             || self.running.get(&sequence).is_some_and(|running| !running.is_abandoned)
     }

@@ -17,6 +17,8 @@ use super::running_tasks::RunningTasks;
 use crate::layout::RUNNING_TASKS_FILE;
 
 const RECORD_MASK: u64 = 7;
+/// The upper half of the fingerprint of every tentative job.
+const TENTATIVE_PREFIX: u64 = u32::from_be_bytes(*b"tent") as u64;
 
 pub struct CrashLog {
     files: Arc<CrashFiles>,
@@ -76,6 +78,11 @@ impl CrashLog {
         self.histories.is_empty()
     }
 
+    /// Returns whether a tentative job has ended an earlier process.
+    pub fn has_tentative_job(&self) -> bool {
+        self.histories.keys().any(|fingerprint| fingerprint >> 32 == TENTATIVE_PREFIX)
+    }
+
     /// Returns the limits for an execution of `task` that is queued now. This process counts a retry
     /// at once, but the execution thread appends its entry, because the process may end before it starts.
     pub fn begin_attempt(&mut self, task: &Task) -> Attempt {
@@ -116,6 +123,11 @@ pub fn split_entry(entry: u64) -> (u64, AttemptRecord) {
 /// Returns the entry with `record` for the task of `fingerprint`, which may be another entry.
 pub fn create_entry(fingerprint: u64, record: AttemptRecord) -> u64 {
     fingerprint & !RECORD_MASK | record as u64
+}
+
+/// Returns the fingerprint of the tentative job of `number`, which blames no task.
+pub fn compute_tentative_fingerprint(number: u64) -> u64 {
+    TENTATIVE_PREFIX << 32 | u64::from((number as u32).wrapping_mul(RECORD_MASK as u32 + 1))
 }
 
 /// It covers all that the service sees, because a speculative task can differ from the final one in

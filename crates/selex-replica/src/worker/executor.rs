@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::time::{ClockId, clock_gettime};
 use selex_faults::{FaultSwitch, SLOW_EXECUTION_FACTOR};
-use selex_protocol::worker::{Execution, ExecutionOutput, Input, Rank};
+use selex_protocol::worker::{Execution, Input, Rank, TentativeJob};
 use selex_service::Service;
 use selex_types::Attempt;
 use tokio::io::Interest;
@@ -33,9 +33,23 @@ use crate::threads::pin_thread_to_core;
 const MAX_DEFERRED_COST_US: u32 = 500;
 const RING_CAPACITY: usize = 256;
 
+pub enum Work {
+    Task(Box<Execution>, Attempt),
+    Tentative(TentativeJob),
+}
+
+impl Work {
+    /// Returns the declared cost, which predictions do not have.
+    fn get_cost_us(&self) -> u32 {
+        match self {
+            Self::Task(execution, _) => execution.task().plan.cost_us,
+            Self::Tentative(job) => job.find_executed_task().map_or(0, |task| task.plan.cost_us),
+        }
+    }
+}
+
 struct Job {
-    execution: Execution,
-    attempt: Attempt,
+    work: Work,
     is_slow: bool,
     sleeps: bool,
 }
@@ -61,7 +75,7 @@ impl Shared {
 
 pub struct Executor {
     shared: Arc<Shared>,
-    threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
+    threads: Vec<(Thread, rtrb::Consumer<Input>)>,
     /// The core of each thread. Empty if they are not pinned.
     cores: Vec<usize>,
     event: AsyncFd<Arc<OwnedFd>>,
@@ -111,11 +125,14 @@ impl Executor {
         Ok(executor)
     }
 
-    pub fn submit(&mut self, execution: Execution, attempt: Attempt, faults: &FaultSwitch) {
+    pub fn submit(&mut self, work: Work, faults: &FaultSwitch) {
         let (is_slow, sleeps) = (faults.get_faults().slow, faults.has_sleeping_executions());
         self.sleeping_execution_count += u64::from(sleeps);
-        let rank = Rank::of_task(execution.task());
-        let job = Box::new(Job { execution, attempt, is_slow, sleeps });
+        let rank = match &work {
+            Work::Task(execution, _) => Rank::of_task(execution.task()),
+            Work::Tentative(job) => job.get_rank(),
+        };
+        let job = Box::new(Job { work, is_slow, sleeps });
         let replaced = self.shared.lock_jobs().insert(rank, job);
         assert!(replaced.is_none(), "two executions have {rank:?}");
         self.unpark_thread();
@@ -142,9 +159,7 @@ impl Executor {
         }
         self.shared.is_announced.swap(false, SeqCst);
         for (_, outputs) in &mut self.threads {
-            while let Ok((output, cpu_us)) = outputs.pop() {
-                inputs.push(Input::Executed { output, cpu_us });
-            }
+            inputs.extend(std::iter::from_fn(|| outputs.pop().ok()));
         }
         Ok(())
     }
@@ -162,7 +177,7 @@ struct ExecutionThread {
     shared: Arc<Shared>,
     service: Arc<dyn Service>,
     guard: Arc<ExecutionGuard>,
-    outputs: rtrb::Producer<(ExecutionOutput, u32)>,
+    outputs: rtrb::Producer<Input>,
 }
 
 impl ExecutionThread {
@@ -176,7 +191,7 @@ impl ExecutionThread {
                 continue;
             }
             let job = self.shared.lock_jobs().pop_first().map(|(_, job)| *job);
-            let cost_us = job.as_ref().map_or(u32::MAX, |job| job.execution.task().plan.cost_us);
+            let cost_us = job.as_ref().map_or(u32::MAX, |job| job.work.get_cost_us());
             deferred_cost_us = deferred_cost_us.map(|deferred| deferred.saturating_add(cost_us));
             if deferred_cost_us.take_if(|deferred| *deferred > MAX_DEFERRED_COST_US).is_some() {
                 self.announce_outputs();
@@ -191,15 +206,24 @@ impl ExecutionThread {
         }
     }
 
-    fn run_job(&mut self, Job { execution, attempt, is_slow, sleeps }: Job) {
-        let declared_cost = Duration::from_micros(execution.task().plan.cost_us.into());
+    fn run_job(&mut self, Job { work, is_slow, sleeps }: Job) {
+        let declared_cost = Duration::from_micros(work.get_cost_us().into());
         let started_at = sleeps.then(Instant::now);
         let start = get_thread_cpu_time();
-        let output = {
-            let lock = &self.shared.execution_lock;
-            let _writer = attempt.is_exclusive.then(|| lock.write());
-            let _reader = (!attempt.is_exclusive).then(|| lock.read());
-            self.guard.run_task(execution.task(), attempt, || execution.run(&*self.service))
+        let (lock, service) = (&self.shared.execution_lock, &*self.service);
+        let mut input = match work {
+            Work::Task(execution, attempt) => {
+                let _writer = attempt.is_exclusive.then(|| lock.write());
+                let _reader = (!attempt.is_exclusive).then(|| lock.read());
+                let output =
+                    self.guard.run_task(execution.task(), attempt, || execution.run(service));
+                Input::Executed { output, cpu_us: 0 }
+            }
+            Work::Tentative(job) => {
+                let _reader = lock.read();
+                let output = self.guard.run_tentative_job(job.get_number(), || job.run(service));
+                Input::TentativeFinished { output, cpu_us: 0 }
+            }
         };
         let mut cpu_time = get_thread_cpu_time() - start;
         if let Some(started_at) = started_at {
@@ -210,8 +234,11 @@ impl ExecutionThread {
             cpu_time *= SLOW_EXECUTION_FACTOR;
             while get_thread_cpu_time() - start < cpu_time {}
         }
-        let cpu_us = cpu_time.as_micros().try_into().unwrap_or(u32::MAX);
-        self.outputs.push((output, cpu_us)).expect("the ring had room before the job started");
+        if let Input::Executed { cpu_us, .. } | Input::TentativeFinished { cpu_us, .. } = &mut input
+        {
+            *cpu_us = cpu_time.as_micros().try_into().unwrap_or(u32::MAX);
+        }
+        self.outputs.push(input).expect("the ring had room before the job started");
     }
 
     fn announce_outputs(&self) {

@@ -11,7 +11,7 @@ use selex_types::{DurationHistogram, LocalTime, WorkerCommand, WorkerEvent};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
 use super::disk::DiskClient;
-use super::executor::Executor;
+use super::executor::{Executor, Work};
 use super::faults::FaultInjector;
 use super::inbound::InboundConnections;
 use super::outbound::OutboundLinks;
@@ -56,8 +56,15 @@ impl<'a> Session<'a> {
         );
         let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let allows_prediction = !driver.crash_log.has_tentative_job();
+        if !allows_prediction {
+            tracing::warn!(
+                "a prediction or an execution on predicted inputs has ended an earlier process; this \
+                 worker executes each chain of writes serially until its crash log is deleted"
+            );
+        }
         Ok(Self {
-            worker: Worker::new(driver.config.clone()),
+            worker: Worker::new(driver.config.clone(), driver.service.clone(), allows_prediction),
             coordinator,
             executor: executor.context("cannot start the execution threads")?,
             disk: driver.disk.create_client(driver.faults.clone()),
@@ -133,6 +140,11 @@ impl<'a> Session<'a> {
                             continue;
                         }
                     }
+                    WorkerCommand::Predict(task)
+                        if task.logic_version > self.driver.service.get_max_logic_version() =>
+                    {
+                        continue;
+                    }
                     WorkerCommand::Interrupt(sequence) => interrupt_task(*sequence),
                     WorkerCommand::QueryAttempts(task) => {
                         let history = self.driver.crash_log.get_history(task);
@@ -186,7 +198,11 @@ impl<'a> Session<'a> {
                 Action::Execute(execution) => {
                     count_request();
                     let attempt = self.driver.crash_log.begin_attempt(execution.task());
-                    self.executor.submit(execution, attempt, &self.driver.faults);
+                    self.executor
+                        .submit(Work::Task(execution.into(), attempt), &self.driver.faults);
+                }
+                Action::RunTentative(job) => {
+                    self.executor.submit(Work::Tentative(job), &self.driver.faults);
                 }
                 Action::Load { id, key, purpose } => {
                     self.disk.start_load(context, id, key, purpose)

@@ -14,7 +14,9 @@ use std::time::Duration;
 use selex_types::{Attempt, AttemptRecord, Sequence, Task, TaskMode};
 
 use super::crash_handlers::{self, run_with_crash_record};
-use super::crash_log::{CrashFiles, compute_fingerprint, create_entry};
+use super::crash_log::{
+    CrashFiles, compute_fingerprint, compute_tentative_fingerprint, create_entry,
+};
 use super::running_tasks::RunningTask;
 
 /// Elapsed time is the sum of these intervals, so a pause of the whole process counts as one.
@@ -67,16 +69,34 @@ impl ExecutionGuard {
             }
         };
         set_running_task(Some(RunningTask { fingerprint, is_exclusive: attempt.is_exclusive }));
-        self.sequence.store(task.sequence.0, Relaxed);
-        self.retry_count.store(attempt.retry_count, Relaxed);
-        self.fingerprint.store(fingerprint, Release);
         let record = match is_first && self.is_embedded {
             true => AttemptRecord::CrashedFirst,
             false => AttemptRecord::Crashed,
         };
-        let output = run_with_crash_record(self, record, run);
-        self.fingerprint.store(IDLE, Release);
+        let output = self.run_watched(fingerprint, task.sequence, attempt, record, run);
         set_running_task(None);
+        output
+    }
+
+    /// Calls `run`, and records the tentative job of `number` if the service ends the process.
+    pub fn run_tentative_job<T>(&self, number: u64, run: impl FnOnce() -> T) -> T {
+        let fingerprint = compute_tentative_fingerprint(number);
+        self.run_watched(fingerprint, Sequence(0), Attempt::default(), AttemptRecord::Ended, run)
+    }
+
+    fn run_watched<T>(
+        &self,
+        fingerprint: u64,
+        sequence: Sequence,
+        attempt: Attempt,
+        crash_record: AttemptRecord,
+        run: impl FnOnce() -> T,
+    ) -> T {
+        self.sequence.store(sequence.0, Relaxed);
+        self.retry_count.store(attempt.retry_count, Relaxed);
+        self.fingerprint.store(fingerprint, Release);
+        let output = run_with_crash_record(self, crash_record, run);
+        self.fingerprint.store(IDLE, Release);
         output
     }
 

@@ -78,6 +78,7 @@ impl Behavior for HostileProposer {
                     thread_count: if random.random() { 0 } else { u16::MAX },
                     size_classes: payload.requests.iter().map(|_| random.random::<u8>()).collect(),
                     full_nodes: draw_table_nodes(random),
+                    chain_segments: payload.requests.iter().map(|it| it.signature.0[0]).collect(),
                 }
             }
             _ => {

@@ -3,21 +3,39 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use selex_protocol::worker::{Execution, LoadId, Rank, StoreOperation};
+use selex_protocol::worker::{Execution, LoadId, Rank, StoreOperation, TentativeJob};
 use selex_types::{ObjectVersion, ReplicaId, Timestamp, WorkerAddress, WorkerId};
 
 use super::{NodeId, WorkerStep};
 use crate::resources::{WorkQueue, compute_transfer_time};
+use crate::service::get_cpu_us;
 use crate::{Cluster, DiskSpeed};
 
 /// A write reaches the device in pieces of this size, between which reads get their turn.
 const WRITE_CHUNK_BYTES: u64 = 256 << 10;
+const PREDICTION_CPU_US: u32 = 50;
+
+/// Work for an execution thread.
+#[derive(Debug)]
+pub(crate) enum Job {
+    Task(Box<Execution>),
+    Tentative(TentativeJob),
+}
+
+impl Job {
+    pub fn get_cpu_us(&self) -> u32 {
+        match self {
+            Self::Task(execution) => get_cpu_us(execution.task()),
+            Self::Tentative(job) => job.find_executed_task().map_or(PREDICTION_CPU_US, get_cpu_us),
+        }
+    }
+}
 
 /// The queues of one worker's machine. They are empty when its process starts.
 #[derive(Default)]
 pub(crate) struct Machine {
     threads: Vec<WorkQueue>,
-    pub queued_executions: BTreeMap<Rank, Execution>,
+    pub queued_executions: BTreeMap<Rank, Job>,
     pub running_count: usize,
     disk: WorkQueue,
     outbound: WorkQueue,
@@ -34,7 +52,7 @@ impl Machine {
     }
 
     /// Returns the execution that a free thread starts.
-    pub fn start_execution(&mut self) -> Option<Execution> {
+    pub fn start_execution(&mut self) -> Option<Job> {
         let has_free_thread = self.running_count < self.threads.len();
         let next = self.queued_executions.first_entry().filter(|_| has_free_thread)?;
         self.running_count += 1;

@@ -1,21 +1,22 @@
 //! Drives a worker: its link to the coordinator, its execution threads and its disk.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use selex_protocol::coordinator;
-use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Rank, Worker, WorkerConfig};
+use selex_protocol::worker::{Action, Input, LoadId, Peer, Rank, Worker, WorkerConfig};
 use selex_types::{
     Failure, FetchMessage, LocalTime, ObjectVersion, WorkerAddress, WorkerCommand, WorkerCounters,
     WorkerEvent, WorkerId,
 };
 
-use super::machine::Machine;
+use super::machine::{Job, Machine};
 use super::{NodeEvent, NodeId, ProcessId};
-use crate::Cluster;
 use crate::resources::get_message_bytes;
-use crate::service::{DigestService, get_cpu_us};
+use crate::service::{DigestService, PredictingService};
+use crate::{Cluster, Predictor};
 
 const MAX_LINK_DELAY: Duration = Duration::from_micros(300);
 /// The chance per coordinator tick that the scrubber reads a worker's whole disk.
@@ -28,7 +29,7 @@ pub(crate) enum WorkerStep {
     /// A message has reached the worker's network interface.
     Arrival(Peer, FetchMessage),
     Timeout,
-    FinishExecution(Execution),
+    FinishExecution(Job),
     FinishLoad(LoadId, ObjectVersion),
     ContinueStoreOperation,
 }
@@ -62,7 +63,7 @@ impl Cluster {
         };
         let process = WorkerProcess {
             id: self.create_process_id(),
-            worker: Worker::new(config),
+            worker: Worker::new(config, Arc::new(DigestService), true),
             has_joined: false,
             machine: Machine::new(thread_count),
             timeout: None,
@@ -178,7 +179,7 @@ impl Cluster {
             let contention = self.execution_slowdowns.get(&self.nodes[node].replica).copied();
             let factor: u32 =
                 behaviors.map(|behavior| behavior.get_slowdown()).chain(contention).product();
-            let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());
+            let duration = factor * Duration::from_micros(execution.get_cpu_us().into());
             let end = self.get_machine(node, worker).enqueue_execution(now, duration);
             let step = WorkerStep::FinishExecution(execution);
             self.schedule_on_worker(node, worker, end.duration_since(now), step);
@@ -209,11 +210,20 @@ impl Cluster {
             }
             WorkerStep::FinishExecution(execution) => {
                 self.get_machine(node, worker).running_count -= 1;
-                let is_shared =
-                    execution.task().plan.iter_writes().any(|object| object.is_shared());
-                self.usage.execution_count += u64::from(!is_shared);
-                let cpu_us = get_cpu_us(execution.task());
-                Input::Executed { output: execution.run(&DigestService), cpu_us }
+                let cpu_us = execution.get_cpu_us();
+                match execution {
+                    Job::Task(execution) => {
+                        let is_shared =
+                            execution.task().plan.iter_writes().any(|object| object.is_shared());
+                        self.usage.execution_count += u64::from(!is_shared);
+                        Input::Executed { output: execution.run(&DigestService), cpu_us }
+                    }
+                    Job::Tentative(job) => {
+                        self.usage.execution_count += u64::from(job.find_executed_task().is_some());
+                        let service = PredictingService { predictor: self.options.predictor, node };
+                        Input::TentativeFinished { output: job.run(&service), cpu_us }
+                    }
+                }
             }
             WorkerStep::FinishLoad(id, key) => {
                 Input::Loaded { id, result: store.load_version(key) }
@@ -280,7 +290,17 @@ impl Cluster {
                     return;
                 }
                 let rank = Rank::of_task(execution.task());
-                self.get_machine(node, worker).queued_executions.insert(rank, execution);
+                self.get_machine(node, worker)
+                    .queued_executions
+                    .insert(rank, Job::Task(execution.into()));
+            }
+            // It keeps its thread, as a predictor that hangs does.
+            Action::RunTentative(_) if self.options.predictor == Predictor::Hanging => {
+                self.get_machine(node, worker).running_count += 1;
+            }
+            Action::RunTentative(job) => {
+                let queue = &mut self.get_machine(node, worker).queued_executions;
+                queue.insert(job.get_rank(), Job::Tentative(job));
             }
             Action::Load { id, key, .. } => self.start_load(node, worker, id, key),
             Action::Store(operation) => self.queue_store_operation(node, worker, operation),

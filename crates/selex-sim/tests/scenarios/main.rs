@@ -14,6 +14,7 @@ mod escalation;
 mod execution;
 mod health;
 mod history;
+mod hot_object;
 mod idempotency;
 mod known_issues;
 mod late_certificates;

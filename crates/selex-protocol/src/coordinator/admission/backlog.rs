@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use selex_types::{ClientId, Digest, ObjectId, Plan, Sequence, prefetch};
+use selex_types::{ClientId, Digest, LocalTime, ObjectId, Plan, Sequence, prefetch};
 
 use super::PlannedRequest;
 use super::chains::{Chains, Link, get_chain_object};
@@ -79,6 +79,10 @@ impl Backlog {
         &self.chains
     }
 
+    pub fn update_chain_speeds(&mut self, now: LocalTime) {
+        self.chains.update_speeds(now);
+    }
+
     /// Returns whether a request with a low priority writes an object of `plan`.
     pub fn has_low_priority_write(&self, plan: &Plan) -> bool {
         let mut objects = plan.accesses.iter().map(|access| get_chain_object(access.object));
@@ -132,12 +136,13 @@ impl Backlog {
             self.subtract_item(item);
         }
         // Those requests have displaced the earlier writes of their objects.
-        self.chains = Chains::default();
+        let previous_chains = std::mem::take(&mut self.chains);
         let mut ordered: Vec<_> = self.ordered.iter_mut().collect();
         ordered.sort_unstable_by_key(|(sequence, _)| **sequence);
         for item in ordered.into_iter().map(|(_, item)| item).chain(&mut self.proposed) {
             (_, item.link) = self.chains.add_request(&item.request.plan, item.cost_us);
         }
+        self.chains.copy_speeds(&previous_chains);
     }
 
     /// Takes the oldest proposed request, whose block is being applied. With a `sequence` it stays
@@ -182,7 +187,7 @@ impl Backlog {
         self.cost_us -= cost_us;
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);
         if let Some(link) = link {
-            self.chains.finish_write(&request.plan, link);
+            self.chains.finish_write(&request.plan, cost_us, link);
             self.tables.remove_writes(&request.plan);
             for object in request.plan.iter_writes().filter(|_| !is_normal) {
                 subtract_from_entry(&mut self.low_write_counts, get_chain_object(object), 1);

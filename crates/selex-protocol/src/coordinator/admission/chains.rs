@@ -1,19 +1,43 @@
-//! Chains of dependent requests, which no number of executors can speed up.
+//! Chains of dependent requests.
 //!
 //! A write continues the chain of the input for which it waits longest, unless another write has. It
 //! then starts a chain, whose wait for that input counts in full until the write has finished. So
 //! adding or removing a request takes constant time, however many are unfinished.
+//!
+//! A chain runs in parallel as far as the service predicts its writes. So its *speed* is measured: the
+//! declared cost that it has recently finished per unit of time.
 
-use selex_types::{ObjectId, Plan};
+use std::time::Duration;
+
+use selex_types::{LocalTime, ObjectId, Plan};
 use slab::Slab;
 
 use crate::RandomHashMap;
 
+/// The time constant of a chain's speed.
+const SPEED_AVERAGING_TIME: Duration = Duration::from_millis(100);
+/// A slower chain stays on its object's maintainers. It could not use more threads, and each move
+/// costs a round of receipts and fetches.
+const MIN_SPREAD_SPEED: f64 = 1.7;
+/// A segment has this much cost per thread of a replica. It is the time that a move may take.
+const SEGMENT_US_PER_THREAD: u64 = 10_000;
+/// One worker executes a segment, so the threads of its siblings do not count.
+const MAX_SEGMENT_THREAD_COUNT: u64 = 12;
+/// Segments' numbers repeat from 1 after this one.
+const LAST_SEGMENT: u64 = 250;
+
 #[derive(Default)]
 pub(super) struct Chains {
     /// The latest unfinished write of each object.
-    writes: RandomHashMap<ObjectId, Link>,
+    writes: RandomHashMap<ObjectId, LatestWrite>,
     chains: Slab<Chain>,
+    updated_at: LocalTime,
+}
+
+struct LatestWrite {
+    link: Link,
+    /// The cost of the object's earlier writes, since it last had no unfinished one.
+    earlier_cost_us: u64,
 }
 
 /// A write's position in its chain.
@@ -29,6 +53,7 @@ struct Chain {
     finished_us: u64,
     end_us: u64,
     unfinished_count: usize,
+    speed: f64,
 }
 
 impl Chains {
@@ -37,58 +62,108 @@ impl Chains {
         self.find_slowest_input(plan).map_or(0, |(wait_us, _)| wait_us)
     }
 
-    /// Appends a request. Returns how long it takes to finish, and its link if it is a write.
+    /// Appends a request. Returns how long it is expected to take until it finishes, and its link if it is a write.
     pub fn add_request(&mut self, plan: &Plan, cost_us: u64) -> (u64, Option<Link>) {
-        let input = self.find_slowest_input(plan);
-        let wait_us = input.map_or(0, |(wait_us, _)| wait_us);
+        let input = self.find_longest_input(plan);
+        let wait_us = input.map_or(0, |(wait_us, ..)| wait_us);
+        let speed = input.map_or(0.0, |(.., link)| self.chains[link.chain_index].speed);
         let link = plan.iter_writes().next().map(|_| {
-            let chain_index = match input.map(|(_, object)| self.writes[&get_chain_object(object)])
-            {
+            let chain_index = match input.map(|(.., link)| link) {
                 Some(link) if self.chains[link.chain_index].end_us == link.finish_us => {
                     link.chain_index
                 }
-                _ => self.chains.insert(Chain { end_us: wait_us, ..Chain::default() }),
+                _ => self.chains.insert(Chain { end_us: wait_us, speed, ..Chain::default() }),
             };
             let chain = &mut self.chains[chain_index];
             chain.end_us += cost_us;
             chain.unfinished_count += 1;
             let link = Link { chain_index, finish_us: chain.end_us };
-            self.writes.extend(plan.iter_writes().map(|object| (get_chain_object(object), link)));
+            for object in plan.iter_writes().map(get_chain_object) {
+                let extend_run = |write: &mut LatestWrite| {
+                    *write = LatestWrite { link, earlier_cost_us: write.earlier_cost_us + cost_us };
+                };
+                let first = LatestWrite { link, earlier_cost_us: 0 };
+                self.writes.entry(object).and_modify(extend_run).or_insert(first);
+            }
             link
         });
-        (wait_us + cost_us, link)
+        (compute_duration_us(wait_us, speed) + cost_us, link)
     }
 
-    /// Removes the finished write that has `plan` and `link`.
-    pub fn finish_write(&mut self, plan: &Plan, link: Link) {
+    /// Removes the finished write that has `plan`, `cost_us` and `link`.
+    pub fn finish_write(&mut self, plan: &Plan, cost_us: u64, link: Link) {
         for object in plan.iter_writes().map(get_chain_object) {
-            if self.writes.get(&object) == Some(&link) {
+            if self.writes.get(&object).is_some_and(|write| write.link == link) {
                 self.writes.remove(&object);
             }
         }
         let chain = &mut self.chains[link.chain_index];
         chain.finished_us = chain.finished_us.max(link.finish_us);
+        chain.speed += cost_us as f64 / SPEED_AVERAGING_TIME.as_micros() as f64;
         chain.unfinished_count -= 1;
         if chain.unfinished_count == 0 {
             self.chains.remove(link.chain_index);
         }
     }
 
-    /// Returns the object of `plan` whose unfinished writes take longest, after their time.
-    pub fn find_slowest_input(&self, plan: &Plan) -> Option<(u64, ObjectId)> {
-        let waits = plan.accesses.iter().filter_map(|access| {
-            let link = self.writes.get(&get_chain_object(access.object))?;
-            Some((
-                link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us),
-                access.object,
-            ))
+    pub fn update_speeds(&mut self, now: LocalTime) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        let factor = (-elapsed.div_duration_f64(SPEED_AVERAGING_TIME)).exp();
+        self.chains.iter_mut().for_each(|(_, chain)| chain.speed *= factor);
+    }
+
+    /// Takes over the speeds that `previous` has measured for the same objects.
+    pub fn copy_speeds(&mut self, previous: &Self) {
+        self.updated_at = previous.updated_at;
+        for (&object, write) in &self.writes {
+            let speed = &mut self.chains[write.link.chain_index].speed;
+            *speed = speed.max(previous.get_speed(object));
+        }
+    }
+
+    /// Returns how many of the writes of `object` have recently run at once.
+    pub fn get_speed(&self, object: ObjectId) -> f64 {
+        let write = self.writes.get(&get_chain_object(object));
+        write.map_or(0.0, |write| self.chains[write.link.chain_index].speed)
+    }
+
+    /// Returns the [`selex_types::SelectionHints::chain_segments`] of the request that was added last,
+    /// which has `plan`. `thread_count` is that of a replica.
+    pub fn compute_segment(&self, plan: &Plan, thread_count: u64) -> u8 {
+        let segment_us = SEGMENT_US_PER_THREAD * thread_count.clamp(1, MAX_SEGMENT_THREAD_COUNT);
+        let costs_us = plan.iter_writes().filter(|object| object.is_ordinary()).map(|object| {
+            let write = &self.writes[&object];
+            let is_fast = self.chains[write.link.chain_index].speed >= MIN_SPREAD_SPEED;
+            u64::from(is_fast) * write.earlier_cost_us
         });
-        waits.max()
+        let index = (costs_us.max().unwrap_or(0) / segment_us).checked_sub(1);
+        index.map_or(0, |index| 1 + index % LAST_SEGMENT) as u8
+    }
+
+    /// Returns the object of `plan` whose unfinished writes cost most, after their expected time.
+    pub fn find_slowest_input(&self, plan: &Plan) -> Option<(u64, ObjectId)> {
+        let (wait_us, object, link) = self.find_longest_input(plan)?;
+        Some((compute_duration_us(wait_us, self.chains[link.chain_index].speed), object))
+    }
+
+    /// Returns the cost of those writes, that object, and the link of its latest write.
+    fn find_longest_input(&self, plan: &Plan) -> Option<(u64, ObjectId, Link)> {
+        let waits = plan.accesses.iter().filter_map(|access| {
+            let link = self.writes.get(&get_chain_object(access.object))?.link;
+            let wait_us = link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us);
+            Some((wait_us, access.object, link))
+        });
+        waits.max_by_key(|&(wait_us, object, _)| (wait_us, object))
     }
 
     pub fn has_unfinished_write(&self, object: ObjectId) -> bool {
         self.writes.contains_key(&get_chain_object(object))
     }
+}
+
+/// A chain is never expected to be slower than its costs, since it may just have started.
+fn compute_duration_us(cost_us: u64, speed: f64) -> u64 {
+    (cost_us as f64 / speed.max(1.0)) as u64
 }
 
 /// A plan names the deepest node of a key index. Until the order has resolved that, any two keys of
@@ -119,7 +194,7 @@ mod tests {
         let links: Vec<_> = plans.iter().flat_map(|plan| chains.add_request(plan, 10).1).collect();
         for ((plan, link), expected_us) in plans.iter().zip(links).zip([50, 40, 30, 20, 10]) {
             assert_eq!(chains.get_wait_us(&create_write(&[5])), expected_us);
-            chains.finish_write(plan, link);
+            chains.finish_write(plan, 10, link);
         }
         assert!(chains.writes.is_empty() && chains.chains.is_empty());
     }
@@ -131,7 +206,7 @@ mod tests {
         let links =
             [&root, &fast, &fast, &slow].map(|plan| chains.add_request(plan, 10).1.unwrap());
         for (plan, link) in [&root, &fast, &fast].into_iter().zip(links) {
-            chains.finish_write(plan, link);
+            chains.finish_write(plan, 10, link);
         }
         assert_eq!([&fast, &slow].map(|plan| chains.get_wait_us(plan)), [0, 20]);
     }

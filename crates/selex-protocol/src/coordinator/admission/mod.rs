@@ -105,6 +105,7 @@ impl Admission {
 
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
         self.costs.handle_tick(context, outbox);
+        self.backlog.update_chain_speeds(context.now);
         self.update_pacing(context, outbox);
         self.drop_expired_requests(context, outbox);
         self.drop_requests_without_history_space(context, outbox);

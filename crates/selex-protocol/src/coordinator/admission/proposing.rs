@@ -16,11 +16,12 @@ use selex_types::{
     StartNonce, Timestamp,
 };
 
-use super::chains::get_chain_object;
+use super::chains::{Chains, get_chain_object};
 use super::fairness::Class;
 use super::planning::PlannedBlock;
 use super::pool::Visit;
 use super::requests::find_new_request_client;
+use super::voting::MAX_BLOCK_CHAIN_US;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::state::demotion::is_report_effective;
@@ -83,7 +84,9 @@ impl Admission {
             return None;
         }
         self.follow_ancestors(context, ancestors);
-        let requests = self.select_requests(context, time);
+        let mut chain_segments = Vec::new();
+        let requests = self.select_requests(context, time, &mut chain_segments);
+        while chain_segments.pop_if(|segment| *segment == 0).is_some() {}
         let entries = BlockPayload {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
             requests: requests.iter().map(|planned| &planned.request).collect(),
@@ -101,6 +104,7 @@ impl Admission {
                         &requests,
                         context.conditions.common_checkpoint.as_deref(),
                     ),
+                    chain_segments: chain_segments.into(),
                 },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),
@@ -123,11 +127,12 @@ impl Admission {
         self.unapplied_blocks.back().cloned()
     }
 
-    /// Adds the requests that it returns to the backlog.
+    /// Adds the requests that it returns to the backlog, and their segments to `chain_segments`.
     fn select_requests(
         &mut self,
         context: &Context,
         block_time: Timestamp,
+        chain_segments: &mut Vec<u8>,
     ) -> Vec<Arc<PlannedRequest>> {
         let mut requests = Vec::new();
         if self.pool.len() == 0 || context.conditions.is_starting {
@@ -154,6 +159,8 @@ impl Admission {
             self.byte_window.get_open_bytes(unapplied_bytes, unacknowledged_bytes, context.now);
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
+        let (mut block_chains, thread_count) =
+            (Chains::default(), context.conditions.median_thread_count);
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
             // A wait for a checkpoint would block the request's lane. Its next attempt restores it.
@@ -242,7 +249,13 @@ impl Admission {
                 }
                 ineffective_bytes += request.byte_count;
             }
+            // This limit does not follow a chain's speed, since all voters must agree on it.
+            let cost_us = request.get_charged_cost_us();
+            if block_chains.add_request(&request.plan, cost_us).0 > MAX_BLOCK_CHAIN_US {
+                return Visit::Stop;
+            }
             backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request));
+            chain_segments.push(backlog.get_chains().compute_segment(&request.plan, thread_count));
             byte_count += block_bytes;
             requests.push(request.clone());
             Visit::Withdraw

@@ -18,7 +18,7 @@ use crate::coordinator::ordering::Context;
 
 const WINDOW_TOLERANCE: u32 = 8;
 /// The longest chain of dependent requests in a valid block.
-const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
+pub(super) const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 /// A block may have this many bytes of requests that would get no sequence number, which no other
 /// limit counts. A correct proposer includes some after a revocation.
 const MAX_INEFFECTIVE_BYTES: usize = 96 << 10;

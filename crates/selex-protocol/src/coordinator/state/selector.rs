@@ -4,11 +4,14 @@
 //! each named object that they would have to fetch. So a request usually runs where its largest
 //! object is stored, and moves when those replicas are busy. Proposers correct the assigned work by
 //! the replicas' queues, so slower replicas get less (journal/placement-rules.md).
+//!
+//! A chain of writes that runs in parallel may need more threads than f + 1 replicas have. Its proposer
+//! divides it into segments, which the replicas execute in turn (journal/value-speculation.md).
 
 use std::cmp::Reverse;
 use std::hint::select_unpredictable;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{
     BucketId, ControlState, ExecutionMode, ObjectId, Placement, Plan, ReplicaId, ReplicaSet,
@@ -40,6 +43,8 @@ pub(crate) struct Assignment {
     pub is_shared_write: bool,
     /// The named objects do not all have the same maintainers.
     pub is_cross_object: bool,
+    /// It belongs to a segment of a chain, so other executors may compute its inputs.
+    pub is_spread: bool,
 }
 
 /// Where one input of a request is stored, and what executing elsewhere costs.
@@ -72,6 +77,10 @@ pub(super) struct Selector {
     pub full_nodes: Vec<ObjectId>,
     /// The indexes in `size_classes` of the present request's objects.
     request_indexes: std::ops::Range<usize>,
+    /// [`SelectionHints::chain_segments`] of the requests after the present one.
+    later_segments: Bytes,
+    /// That of the present request.
+    segment: u8,
 }
 
 impl Selector {
@@ -95,6 +104,8 @@ impl Selector {
             size_classes: hints.size_classes.clone(),
             full_nodes: hints.full_nodes.clone(),
             request_indexes: 0..0,
+            later_segments: hints.chain_segments.clone(),
+            segment: 0,
         };
         if block_cost_us > 0 {
             let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
@@ -113,6 +124,7 @@ impl Selector {
     pub fn begin_request(&mut self, plan: &Plan) {
         let start = self.request_indexes.end;
         self.request_indexes = start..start + plan.iter_ordinary_objects().count();
+        self.segment = self.later_segments.try_get_u8().unwrap_or(0);
     }
 
     /// Assigns the present request, which has `sequence` and reads the versions `inputs`.
@@ -136,6 +148,10 @@ impl Selector {
             .fold(maintainers, ReplicaSet::union);
 
         let is_shared_write = plan.iter_writes().any(|object| object.is_shared());
+        // A faulty proposer can thus move only an object that was just written.
+        let is_spread = self.segment > 0
+            && control.parameters.execution == ExecutionMode::Selective
+            && anchors.first().is_some_and(|anchor| anchor.penalty_us == PINNED_PENALTY_US);
         let executors = match control.parameters.execution {
             _ if is_shared_write => all,
             ExecutionMode::Full => {
@@ -144,7 +160,10 @@ impl Selector {
             }
             ExecutionMode::Replay => all_maintainers,
             ExecutionMode::Selective => {
-                let executors = self.choose_cheapest_replicas(control, placement, &anchors);
+                let executors = match is_spread {
+                    true => self.place_segment(placement, &mut anchors[0]),
+                    false => self.choose_cheapest_replicas(control, placement, &anchors),
+                };
                 let cost_us = compute_cost_us(request.get_charged_cost_us(), input_bytes);
                 self.add_loads(control, |replica| u64::from(executors.contains(replica)) * cost_us);
                 executors
@@ -158,7 +177,22 @@ impl Selector {
             executors,
             is_shared_write,
             is_cross_object: all_maintainers != maintainers,
+            is_spread,
         }
+    }
+
+    /// Returns the executors of the present segment, which follow those of the previous one in the
+    /// ranking of `anchor`. It also moves `anchor` to another bucket, whose owners run the segment.
+    fn place_segment(&self, placement: &Placement, anchor: &mut Anchor) -> ReplicaSet {
+        let quorums = placement.quorums();
+        let active_count = quorums.replica_count - self.excluded.len();
+        let ranking = placement.rank_replicas(anchor.bucket, self.excluded).take(active_count);
+        let offset = usize::from(self.segment) * quorums.weak() % active_count;
+        let executors = ranking.cycle().skip(offset).take(quorums.weak()).collect();
+        let index = anchor.bucket.index() - 1 + usize::from(self.segment);
+        anchor.bucket = BucketId(1 + (index % usize::from(placement.bucket_count() - 1)) as u16);
+        anchor.holders = quorums.all();
+        executors
     }
 
     /// Iterates over the sizes that the proposer has stated for the present request's objects.

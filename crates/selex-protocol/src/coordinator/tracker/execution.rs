@@ -223,6 +223,7 @@ impl RequestTracker {
         for recipient in self.list_task_recipients(context, sequence, worker) {
             self.send_task(context, outbox, sequence, mode.clone(), recipient);
         }
+        self.send_predecessors(context, outbox, sequence, worker);
     }
 
     pub(super) fn record_dispatch(
@@ -364,6 +365,7 @@ impl RequestTracker {
         outbox: &mut Outbox,
         last: Sequence,
     ) {
+        self.predicted_requests.retain(|&(sequence, _)| sequence > last);
         let mut running = self.list_backups(last);
         running.extend(self.running.range(..=last));
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));

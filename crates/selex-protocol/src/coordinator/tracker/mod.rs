@@ -16,6 +16,7 @@ mod log;
 mod loss_votes;
 mod lost_inputs;
 mod object_votes;
+mod prediction;
 mod prefetching;
 mod receipt_queries;
 mod sequence_set;
@@ -32,7 +33,7 @@ mod vote_state;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use selex_types::{
-    Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage,
+    Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage, WorkerId,
 };
 
 use super::exchange::Subscription;
@@ -62,6 +63,8 @@ pub(super) struct RequestTracker {
     running: BTreeSet<Sequence>,
     silent_workers: silent_workers::SilentWorkers,
     speculations: speculation::Speculations,
+    /// The requests that a worker has been told to predict.
+    predicted_requests: BTreeSet<(Sequence, WorkerId)>,
     statements: statements::Statements,
     interruptions: BTreeMap<Sequence, interruptions::Interruption>,
     next_interruption_check_at: LocalTime,
@@ -92,6 +95,7 @@ impl RequestTracker {
             running: BTreeSet::new(),
             silent_workers: silent_workers::SilentWorkers::default(),
             speculations: speculation::Speculations::default(),
+            predicted_requests: BTreeSet::new(),
             statements: statements::Statements::default(),
             interruptions: BTreeMap::new(),
             next_interruption_check_at: LocalTime::default(),

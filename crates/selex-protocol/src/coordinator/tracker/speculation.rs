@@ -206,6 +206,7 @@ impl RequestTracker {
         self.loads.remove_load(worker, cost_us);
         self.record_dispatch(sequence, Purpose::Assigned, worker, started_at);
         unlocated.into_iter().for_each(|key| self.resolve_input(context, outbox, key, worker));
+        self.send_predecessors(context, outbox, sequence, worker);
         true
     }
 

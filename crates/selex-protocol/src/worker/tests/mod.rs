@@ -17,6 +17,7 @@ use selex_types::*;
 
 use super::*;
 
+const SERVICE: IncrementService = IncrementService { object_bytes: 3 * PAGE_BYTES };
 const CACHE_BYTES: u64 = 1 << 20;
 const REPAIR_BYTES_PER_SECOND: u64 = 10 << 20;
 
@@ -92,19 +93,25 @@ struct Harness {
     load_count: usize,
     events: Vec<WorkerEvent>,
     executions: VecDeque<Execution>,
+    tentative_jobs: VecDeque<TentativeJob>,
     requests: VecDeque<SentRequest>,
     responses: Vec<Option<ObjectDelta>>,
 }
 
 impl Harness {
     fn new() -> Self {
+        Self::with_prediction(1, false)
+    }
+
+    fn with_prediction(thread_count: usize, allows_prediction: bool) -> Self {
+        let config = WorkerConfig {
+            address: create_address(0),
+            thread_count,
+            cache_bytes: CACHE_BYTES,
+            repair_bytes_per_second: REPAIR_BYTES_PER_SECOND,
+        };
         let mut harness = Self {
-            worker: Worker::new(WorkerConfig {
-                address: create_address(0),
-                thread_count: 1,
-                cache_bytes: CACHE_BYTES,
-                repair_bytes_per_second: REPAIR_BYTES_PER_SECOND,
-            }),
+            worker: Worker::new(config, Arc::new(SERVICE), allows_prediction),
             now: LocalTime(1 << 50),
             disk: BTreeMap::new(),
             durable_disk: BTreeMap::new(),
@@ -113,6 +120,7 @@ impl Harness {
             load_count: 0,
             events: Vec::new(),
             executions: VecDeque::new(),
+            tentative_jobs: VecDeque::new(),
             requests: VecDeque::new(),
             responses: Vec::new(),
         };
@@ -161,6 +169,7 @@ impl Harness {
                 self.requests.push_back(SentRequest { source, fetch_id, key, base });
             }
             Action::Execute(execution) => self.executions.push_back(execution),
+            Action::RunTentative(job) => self.tentative_jobs.push_back(job),
             Action::Load { id, key, .. } => {
                 self.load_count += 1;
                 let newest = self.disk.range(create_key(key.object.0, 0)..=key).next_back();
@@ -236,7 +245,7 @@ impl Harness {
     fn run_executions(&mut self) -> Vec<(u64, Digest)> {
         let mut results = Vec::new();
         while let Some(execution) = self.executions.pop_front() {
-            let output = execution.run(&IncrementService { object_bytes: 3 * PAGE_BYTES });
+            let output = execution.run(&SERVICE);
             results.push((output.sequence.0, output.outcome.write_digests[0]));
             self.handle_inputs(vec![Input::Executed { output, cpu_us: 0 }]);
         }

@@ -1,0 +1,148 @@
+//! A chain of keyed writes to one object, on ten replicas with three threads each. Executed serially,
+//! it would reach 250 requests a second, and on the threads of f + 1 replicas 750.
+
+use selex_faults::Faults;
+use selex_sim::Predictor;
+
+use crate::*;
+
+const SERIAL_RATE: f64 = 250.0;
+
+struct ChainReport {
+    accepted_per_second: f64,
+    p99_latency: Duration,
+    executions_per_request: f64,
+}
+
+fn start_predicting_cluster(predictor: Predictor, worker_count: u16, thread_count: u16) -> Cluster {
+    let options = Options { predictor, worker_count, thread_count, ..Options::new(3) };
+    Cluster::start(Options { cache_bytes: 64 << 20, client_weights: vec![64; 4], ..options })
+}
+
+fn count_executions(cluster: &Cluster) -> u64 {
+    cluster.sum_statuses(|status| {
+        status.counters.execution_count + status.worker_counters.discarded_early_execution_count
+    })
+}
+
+/// Measures the second of two seconds.
+fn measure_chain(cluster: &mut Cluster, rate: u32, failing_percent: u32) -> ChainReport {
+    cluster.run_chain(CLIENT, OBJECT, rate, SECOND, failing_percent);
+    let (start, initial_count) = (cluster.now(), count_executions(cluster));
+    cluster.run_chain(CLIENT, OBJECT, rate, SECOND, failing_percent);
+    let accepted = cluster.get_submissions().iter().filter_map(|submission| {
+        submission.get_latency().filter(|&latency| submission.sent_at + latency > start)
+    });
+    let mut latencies = Vec::from_iter(accepted);
+    latencies.sort_unstable();
+    let accepted_count = latencies.len() as f64;
+    let report = ChainReport {
+        accepted_per_second: accepted_count,
+        p99_latency: latencies[latencies.len() * 99 / 100],
+        executions_per_request: (count_executions(cluster) - initial_count) as f64 / accepted_count,
+    };
+    println!(
+        "{accepted_count}/s, p99 {:?}, {:.2} executions",
+        report.p99_latency, report.executions_per_request
+    );
+    report
+}
+
+#[test]
+fn chain_is_spread_over_all_replicas_and_executed_f_plus_1_times() {
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 1, 3);
+    let report = measure_chain(&mut cluster, 1200, 0);
+    assert!(report.accepted_per_second > 1150.0);
+    assert!(report.p99_latency < 50 * MILLISECOND);
+    assert!((3.9..4.3).contains(&report.executions_per_request));
+    for replica in cluster.get_replicas().iter() {
+        assert!(cluster.get_status(replica).worker_counters.early_execution_count > 400);
+    }
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn chain_is_spread_over_the_workers_of_a_replica() {
+    // One worker of each replica could execute 2,500 requests a second.
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 4, 4);
+    assert!(measure_chain(&mut cluster, 3000, 0).accepted_per_second > 2850.0);
+}
+
+#[test]
+fn chain_without_predictions_stays_on_its_maintainers() {
+    let mut cluster = start_predicting_cluster(Predictor::Absent, 1, 3);
+    let report = measure_chain(&mut cluster, 400, 0);
+    assert!(report.accepted_per_second > 0.9 * SERIAL_RATE);
+    assert_eq!(cluster.sum_statuses(|status| status.worker_counters.early_execution_count), 0);
+    for replica in get_ranked(&cluster, 7..10).iter() {
+        assert!(cluster.get_status(replica).counters.execution_count < 20);
+    }
+}
+
+#[test]
+fn wrong_predictions_keep_the_serial_rate_and_at_most_double_the_work() {
+    let cases = [
+        (Predictor::AssumingSuccess, 50),
+        (Predictor::AssumingSuccess, 4),
+        (Predictor::Faulty { percent: 100 }, 0),
+        (Predictor::Faulty { percent: 10 }, 0),
+        (Predictor::Hanging, 0),
+    ];
+    for (predictor, failing_percent) in cases {
+        for thread_count in [1, 3].into_iter().skip(usize::from(predictor == Predictor::Hanging)) {
+            println!("{predictor:?}, {failing_percent}% fail, {thread_count} threads");
+            let mut cluster = start_predicting_cluster(Predictor::Absent, 1, thread_count);
+            let serial_rate = measure_chain(&mut cluster, 700, failing_percent).accepted_per_second;
+            let mut cluster = start_predicting_cluster(predictor, 1, thread_count);
+            let report = measure_chain(&mut cluster, 700, failing_percent);
+            assert!(report.accepted_per_second > 0.95 * serial_rate);
+            assert!(report.executions_per_request < 8.5);
+            cluster.wait_until_settled();
+        }
+    }
+}
+
+/// Applies `inject_fault` to three replicas in the middle of a spread chain.
+fn check_fault_within_chain(inject_fault: impl Fn(&mut Cluster, ReplicaId)) {
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 2, 3);
+    measure_chain(&mut cluster, 900, 0);
+    for rank in [0, 3, 6] {
+        let replica = cluster.rank_replicas(OBJECT)[rank];
+        inject_fault(&mut cluster, replica);
+    }
+    cluster.run_chain(CLIENT, OBJECT, 900, 2 * SECOND, 0);
+    assert!(measure_chain(&mut cluster, 900, 0).accepted_per_second > 3.0 * SERIAL_RATE);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn chain_stays_parallel_after_crashes() {
+    check_fault_within_chain(|cluster, replica| {
+        cluster.crash_replica(replica, DataLoss::UnsyncedWrites);
+    });
+}
+
+#[test]
+fn chain_stays_parallel_after_crashes_of_workers() {
+    check_fault_within_chain(|cluster, replica| {
+        cluster.crash_worker(replica, cluster.get_workers(replica)[0]);
+    });
+}
+
+#[test]
+fn chain_stays_parallel_with_wrong_results_and_objects() {
+    check_fault_within_chain(|cluster, replica| {
+        let faults = Faults { wrong_result: true, wrong_object: true, ..Faults::default() };
+        cluster.add_behavior(replica, faults);
+    });
+}
+
+#[test]
+fn power_loss_within_a_chain_loses_no_accepted_write() {
+    let mut cluster = start_predicting_cluster(Predictor::Faulty { percent: 1 }, 1, 3);
+    cluster.run_chain(CLIENT, OBJECT, 900, 1500 * MILLISECOND, 1);
+    cut_power(&mut cluster);
+    cluster.wait_for_all_answers();
+    cluster.wait_until_settled();
+}

@@ -10,8 +10,8 @@ use crate::HashMap;
 
 /// From this limit on, an object has none.
 const MAX_DEPTH: usize = 512;
-/// From this limit on, fewer than about one prediction in ten has been wrong.
-const MIN_RELIABLE_DEPTH: usize = 8;
+/// From this limit on, fewer than about one prediction in fifty has been wrong.
+const MIN_RELIABLE_DEPTH: usize = 64;
 const HITS_PER_STEP: usize = 2;
 
 /// The limit of each object that has one, times [`HITS_PER_STEP`].

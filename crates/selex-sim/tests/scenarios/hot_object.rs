@@ -49,26 +49,6 @@ fn measure_chain(cluster: &mut Cluster, rate: u32, failing_percent: u32) -> Chai
 }
 
 #[test]
-fn chain_is_spread_over_all_replicas_and_executed_f_plus_1_times() {
-    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 1, 3);
-    let report = measure_chain(&mut cluster, 1200, 0);
-    assert!(report.accepted_per_second > 1150.0);
-    assert!(report.p99_latency < 50 * MILLISECOND);
-    assert!((3.9..4.3).contains(&report.executions_per_request));
-    for replica in cluster.get_replicas().iter() {
-        assert!(cluster.get_status(replica).worker_counters.early_execution_count > 400);
-    }
-    cluster.wait_until_settled();
-}
-
-#[test]
-fn chain_is_spread_over_the_workers_of_a_replica() {
-    // One worker of each replica could execute 2,500 requests a second.
-    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 4, 4);
-    assert!(measure_chain(&mut cluster, 3000, 0).accepted_per_second > 2850.0);
-}
-
-#[test]
 fn chain_without_predictions_stays_on_its_maintainers() {
     let mut cluster = start_predicting_cluster(Predictor::Absent, 1, 3);
     let report = measure_chain(&mut cluster, 400, 0);

@@ -1,15 +1,13 @@
 //! The task that owns a client's connections, and feeds the tracker and the queries.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
-use futures::stream::{AbortHandle, BoxStream, SelectAll};
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
+use selex_transport::{Endpoint, Limits, LinkEvent, LinkSet, TransportError};
 use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
-use selex_types::{Member, Membership, Query, ReplicaId, ServerMessage, decode};
+use selex_types::{DecodeError, Membership, Query, ReplicaId, ServerMessage, decode};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::clock::REFRESH_INTERVAL;
@@ -43,55 +41,33 @@ pub(crate) struct Shared {
 }
 
 pub(crate) struct Driver {
-    endpoint: Endpoint,
     shared: Arc<Shared>,
-    peers: Vec<Peer>,
-    events: SelectAll<BoxStream<'static, (ReplicaId, LinkEvent)>>,
+    /// They are lossy, and polls recover a dropped frame.
+    links: LinkSet,
+    /// The failed attempts of each link since it was last connected.
+    failure_counts: Vec<u64>,
     tracker: Tracker<oneshot::Sender<CallResult>>,
     queries: Queries,
 }
 
-struct Peer {
-    sender: FrameSender,
-    events: AbortHandle,
-}
-
-impl Peer {
-    fn send_frame(&self, frame: Bytes) {
-        // Links are lossy, and polls recover a dropped frame.
-        let _ = self.sender.send(frame, Priority::Immediate);
-    }
-}
+type Event = LinkEvent<Result<ServerMessage, DecodeError>>;
+type Events = Vec<(ReplicaId, Event)>;
 
 impl Driver {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let membership = shared.membership.borrow().clone();
-        let (tracker, queries) =
-            (Tracker::new(membership.quorums(), Instant::now()), Queries::default());
-        let mut driver = Self {
-            endpoint,
+        Self {
             shared,
-            peers: Vec::new(),
-            events: SelectAll::new(),
-            tracker,
-            queries,
-        };
-        let members = membership.quorums().all().iter().zip(&membership.members);
-        driver.peers = members.map(|(id, member)| driver.dial_replica(id, member)).collect();
-        driver
-    }
-
-    fn dial_replica(&mut self, replica: ReplicaId, member: &Member) -> Peer {
-        let (sender, link) =
-            Link::dial(&self.endpoint, &member.client_address, member.key, Purpose::Client, LIMITS);
-        let (stream, events) = futures::stream::abortable(link.map(move |event| (replica, event)));
-        self.events.push(stream.boxed());
-        Peer { sender, events }
+            links: LinkSet::new(endpoint, &membership.members, LIMITS),
+            failure_counts: vec![0; membership.members.len()],
+            tracker: Tracker::new(membership.quorums(), Instant::now()),
+            queries: Queries::default(),
+        }
     }
 
     /// Runs until the last client handle is dropped.
     pub async fn handle_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
-        let mut batch = Vec::new();
+        let (mut batch, mut events) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(tokio::time::sleep(REFRESH_INTERVAL));
         loop {
             tokio::select! {
@@ -104,14 +80,18 @@ impl Driver {
                         self.handle_command(command, is_backlogged, now);
                     }
                 }
-                Some((replica, event)) = self.events.next() => {
-                    self.handle_event(replica, event, Instant::now());
-                }
+                () = poll_fn(|context| self.links.poll_ready(context)) => {}
                 () = &mut timer => timer.as_mut().reset((Instant::now() + REFRESH_INTERVAL).into()),
             }
-            self.handle_ready_events();
-            self.tracker.handle_timeouts(Instant::now());
-            self.flush_outbox();
+            self.handle_events(&mut events, |links, events| {
+                links.receive_events(EVENT_BATCH_SIZE, |replica, event| {
+                    events.push((replica, event.map_frame(decode)))
+                });
+            });
+            let now = Instant::now();
+            self.tracker.handle_timeouts(now);
+            self.flush_outbox(now);
+            self.links.write_frames(now);
             *self.shared.statistics.lock() = self.tracker.get_statistics();
             *self.shared.time_sample.lock() = self.tracker.get_time_sample();
             // A timer that fires early costs less than moving it for each request.
@@ -119,8 +99,8 @@ impl Driver {
             if timeout < timer.deadline() {
                 timer.as_mut().reset(timeout);
             }
-            // Tokio would let this task start thousands of calls before it polls sockets and timers.
-            if !commands.is_empty() {
+            // Tokio would let this task handle thousands of calls or frames before it polls sockets and timers.
+            if !commands.is_empty() || self.links.has_events() {
                 tokio::task::yield_now().await;
             }
         }
@@ -133,14 +113,16 @@ impl Driver {
                 waiter.sender.send_result(Err(CallError::Overloaded { timeout: waiter.timeout }));
             }
             Command::Send(request, waiter) => self.tracker.submit_request(request, waiter, now),
-            Command::Query(replica, _, responder) if replica.index() >= self.peers.len() => {
-                let cause = format!("the cluster has {} replicas", self.peers.len());
+            Command::Query(replica, _, responder)
+                if replica.index() >= self.failure_counts.len() =>
+            {
+                let cause = format!("the cluster has {} replicas", self.failure_counts.len());
                 let _ = responder.send(Err(QueryError::Unreachable { replica, cause }));
             }
             Command::Query(replica, query, responder) => {
                 let frame = self.queries.start_query(replica, query, responder);
                 if self.tracker.get_connected().contains(replica) {
-                    self.peers[replica.index()].send_frame(frame);
+                    self.links.queue_frame(replica, frame, now);
                 }
             }
             Command::SetMembership(membership) => self.set_membership(membership),
@@ -151,36 +133,53 @@ impl Driver {
         let previous = self.shared.membership.send_replace(membership.clone());
         for (replica, member) in previous.quorums().all().iter().zip(&membership.members) {
             if previous.get_member(replica) != Some(member) {
-                self.peers[replica.index()].events.abort();
-                self.peers[replica.index()] = self.dial_replica(replica, member);
+                self.links.replace_member(replica, member);
+                self.failure_counts[replica.index()] = 0;
                 self.handle_disconnected(replica, "its member was replaced");
                 self.tracker.handle_replaced(replica);
             }
         }
     }
 
-    fn handle_ready_events(&mut self) {
-        for _ in 0..EVENT_BATCH_SIZE * self.peers.len() {
-            let Some(Some((replica, event))) = self.events.next().now_or_never() else { break };
-            // A report of the time that is dated before its arrival would make deadlines late.
-            self.handle_event(replica, event, Instant::now());
-        }
+    /// Handles the events that `receive_events` adds to the empty `events`.
+    fn handle_events(
+        &mut self,
+        events: &mut Events,
+        receive_events: impl FnOnce(&mut LinkSet, &mut Events),
+    ) {
+        receive_events(&mut self.links, events);
+        // A report of the time that is dated before its arrival would make deadlines late.
+        let now = Instant::now();
+        events.drain(..).for_each(|(replica, event)| self.handle_event(replica, event, now));
     }
 
-    fn handle_event(&mut self, replica: ReplicaId, event: LinkEvent, now: Instant) {
+    fn handle_event(&mut self, replica: ReplicaId, event: Event, now: Instant) {
         match event {
-            LinkEvent::Frame(frame) => self.handle_frame(replica, &frame, now),
+            LinkEvent::Frame(Ok(ServerMessage::QueryResponse { query_id, response })) => {
+                self.queries.handle_response(replica, query_id, response);
+            }
+            LinkEvent::Frame(Ok(message)) => self.tracker.handle_message(replica, message, now),
+            LinkEvent::Frame(Err(error)) => tracing::debug!(%replica, %error, "ignored a frame"),
             LinkEvent::Connected => {
                 // Frames for a disconnected replica are discarded, and must not be sent twice.
-                self.flush_outbox();
-                let peer = &self.peers[replica.index()];
-                self.queries.iter_frames(replica).for_each(|frame| peer.send_frame(frame));
+                self.flush_outbox(now);
+                self.failure_counts[replica.index()] = 0;
+                for frame in self.queries.iter_frames(replica) {
+                    self.links.queue_frame(replica, frame, now);
+                }
                 self.tracker.handle_connected(replica, now);
             }
             LinkEvent::Disconnected(error) => {
                 tracing::debug!(%replica, %error, "connection failed");
                 self.handle_disconnected(replica, &error.to_string());
-                self.shared.connection_failed.notify_one();
+                // Thousands of clients must not keep asking for the membership while a replica is down.
+                let failure_count = &mut self.failure_counts[replica.index()];
+                *failure_count += 1;
+                if failure_count.is_power_of_two()
+                    || matches!(error, TransportError::KeyMismatch { .. })
+                {
+                    self.shared.connection_failed.notify_one();
+                }
             }
         }
     }
@@ -190,19 +189,9 @@ impl Driver {
         self.queries.handle_disconnected(replica, cause);
     }
 
-    fn handle_frame(&mut self, replica: ReplicaId, frame: &Bytes, now: Instant) {
-        match decode(frame) {
-            Ok(ServerMessage::QueryResponse { query_id, response }) => {
-                self.queries.handle_response(replica, query_id, response);
-            }
-            Ok(message) => self.tracker.handle_message(replica, message, now),
-            Err(error) => tracing::debug!(%replica, %error, "ignored a frame"),
-        }
-    }
-
-    fn flush_outbox(&mut self) {
+    fn flush_outbox(&mut self, now: Instant) {
         for (recipients, frame) in self.tracker.drain_frames() {
-            recipients.iter().for_each(|id| self.peers[id.index()].send_frame(frame.clone()));
+            recipients.iter().for_each(|id| self.links.queue_frame(id, frame.clone(), now));
         }
     }
 }
@@ -211,7 +200,7 @@ impl Driver {
 mod tests {
     use std::time::Duration;
 
-    use selex_types::{ClusterId, Height, SecretKey, Timestamp, encode};
+    use selex_types::{ClusterId, Height, Member, SecretKey, Timestamp};
 
     use super::*;
 
@@ -233,15 +222,13 @@ mod tests {
         };
         let mut driver = Driver::new(Endpoint::new(ClusterId([0; 16]), None), Arc::new(shared));
         let started_at = Instant::now();
-        let report = async move {
+        driver.handle_events(&mut Vec::new(), |_, events| {
             // The driver's thread is descheduled before it receives the report.
             std::thread::sleep(Duration::from_millis(50));
             let time = Timestamp(0) + started_at.elapsed();
             let message = ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 };
-            (ReplicaId(0), LinkEvent::Frame(encode(&message)))
-        };
-        driver.events = SelectAll::from_iter([futures::stream::once(report).boxed()]);
-        driver.handle_ready_events();
+            events.push((ReplicaId(0), LinkEvent::Frame(Ok(message))));
+        });
         let now = Instant::now();
         let estimate = driver.tracker.get_cluster_time(now).unwrap();
         let actual = Timestamp(0) + (now - started_at);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustls::Side;
 use selex_types::PublicKey;
 use selex_types::limits::MAX_TEXT_BYTES;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
@@ -21,7 +21,7 @@ use crate::socket::Socket;
 use crate::writer::Writer;
 use crate::{FrameReceiver, FrameSender, Purpose};
 
-pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<Socket>>;
+pub(crate) type Stream = tokio_rustls::TlsStream<Socket>;
 
 /// The bounds of one connection or link.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,8 @@ pub struct Limits {
     /// queue of this size.
     pub max_queue_bytes: usize,
     /// The connection closes after this long without a byte from the peer. At least 2 s. For
-    /// [`Purpose::Fetch`], it starts when a frame is sent. It does not apply to a silent client.
+    /// [`Purpose::Fetch`] and an anonymous client, it starts when a frame is sent. A listener
+    /// does not apply it to clients.
     pub idle_timeout: Duration,
 }
 
@@ -46,6 +47,7 @@ impl Limits {
 pub struct Connection {
     pub(crate) stream: Stream,
     pub(crate) peer_key: Option<PublicKey>,
+    pub(crate) is_dialer_anonymous: bool,
     pub(crate) peer_address: SocketAddr,
     pub(crate) purpose: Purpose,
     /// Present on the listener's side, which has yet to send its verdict.
@@ -95,9 +97,15 @@ impl Connection {
 
     /// Makes the calling task's runtime poll the socket, in place of the one that accepted it.
     pub fn move_to_current_runtime(&mut self) -> std::io::Result<()> {
-        let socket = &mut self.stream.get_mut().0.get_mut().0;
+        let socket = &mut self.stream.get_mut().0.stream;
         *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
+    }
+
+    pub(crate) fn create_liveness(&self, limits: Limits) -> Liveness {
+        let side =
+            if matches!(self.stream, Stream::Server(_)) { Side::Server } else { Side::Client };
+        Liveness::new(self.purpose, side, self.is_dialer_anonymous, limits.idle_timeout)
     }
 
     pub(crate) fn attach_queue(
@@ -110,21 +118,14 @@ impl Connection {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
         }
-        let side = get_side(&self.stream);
+        self.stream.get_mut().0.enable_buffer();
+        let liveness = Arc::new(self.create_liveness(limits));
         let stream = Arc::new(Mutex::new(self.stream));
         let (failure_sender, failure_receiver) = oneshot::channel();
-        let liveness = Arc::new(Liveness::new(self.purpose, side, limits.idle_timeout));
         let receiver =
             FrameReceiver::new(stream.clone(), limits, liveness.clone(), failure_receiver);
         let permit = self.listener_permit;
         (Writer::new(stream, queue, liveness, self.sent_bytes, permit, failure_sender), receiver)
-    }
-}
-
-pub(crate) fn get_side(stream: &Stream) -> Side {
-    match stream {
-        Stream::Client(_) => Side::Client,
-        Stream::Server(_) => Side::Server,
     }
 }
 

@@ -17,8 +17,9 @@ use borsh::BorshSerialize;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use mio::net::TcpStream;
 use mio::{Events, Interest, Token};
-use selex_types::RateLimiter;
+use selex_types::append_encoded;
 use slab::Slab;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Sleep;
@@ -26,10 +27,11 @@ use tokio::time::Sleep;
 use crate::connection_limit::ConnectionPermit;
 use crate::liveness::TICK_INTERVAL;
 use crate::polled_connection::{PolledConnection, Progress};
-use crate::queue::{FULL_WRITE_BYTES, WRITE_BURST, WRITE_INTERVAL};
 use crate::{Connection, Endpoint, Limits, TransportError};
 
 const MAX_EVENT_COUNT: usize = 1024;
+/// Bounds a turn whose bytes complete no frame.
+const MAX_TURN_READ_COUNT: usize = 8;
 /// A round's writes end after this many connections or bytes.
 const MAX_ROUND_WRITE_COUNT: usize = 128;
 const MAX_ROUND_WRITE_BYTES: usize = 512 << 10;
@@ -68,12 +70,12 @@ pub struct ConnectionSet<T> {
 struct Entry<T> {
     key: ConnectionKey,
     state: T,
+    socket: TcpStream,
     connection: PolledConnection,
     /// It is in `read_queue`, has a timeout, or was popped and has not been read since.
     is_read_scheduled: bool,
     is_write_queued: bool,
     has_write_timeout: bool,
-    write_rate: RateLimiter<Instant>,
     _permit: Option<ConnectionPermit>,
 }
 
@@ -130,12 +132,13 @@ impl<T> ConnectionSet<T> {
     }
 
     /// Takes over `connection` from [`crate::Listener::accept`], as [`Connection::split`] does.
-    pub fn insert_connection(&mut self, connection: Connection, state: T) -> io::Result<()> {
-        let Connection { stream, purpose, mut listener_permit, .. } = connection;
-        let mut connection = PolledConnection::new(stream, purpose, self.limits)?;
+    pub fn insert_connection(&mut self, mut connection: Connection, state: T) -> io::Result<()> {
+        let mut listener_permit = connection.listener_permit.take();
+        let (socket, connection) = PolledConnection::new(connection, self.limits);
+        let mut socket = TcpStream::from_std(socket.into_std()?);
         let index = self.entries.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.get_ref().registry().register(&mut connection.socket, Token(index), interest)?;
+        self.poll.get_ref().registry().register(&mut socket, Token(index), interest)?;
         let key = ConnectionKey((index as u64) << SERIAL_BITS | self.next_serial);
         self.next_serial = (self.next_serial + 1) % (1 << SERIAL_BITS);
         if let Some(permit) = &mut listener_permit {
@@ -144,11 +147,11 @@ impl<T> ConnectionSet<T> {
         self.entries.insert(Entry {
             key,
             state,
+            socket,
             connection,
             is_read_scheduled: false,
             is_write_queued: false,
             has_write_timeout: false,
-            write_rate: RateLimiter::new(WRITE_BURST),
             _permit: listener_permit,
         });
         self.entries[index].queue_write(&mut self.write_queue);
@@ -162,7 +165,7 @@ impl<T> ConnectionSet<T> {
     /// Closes a connection after one more attempt to write its output.
     pub fn close_connection(&mut self, key: ConnectionKey, cause: &dyn std::fmt::Display) {
         if let Some(entry) = find_entry(&mut self.entries, key) {
-            let _ = entry.connection.write_output(&mut 0);
+            let _ = entry.connection.write_output(&entry.socket, &mut 0);
             self.remove_connection(key, cause);
         }
     }
@@ -171,7 +174,7 @@ impl<T> ConnectionSet<T> {
         tracing::debug!(%cause, "a connection ended");
         let mut entry = self.entries.remove(key.get_index());
         // A child process may still hold a copy of the descriptor, which would stay registered.
-        let _ = self.poll.get_ref().registry().deregister(&mut entry.connection.socket);
+        let _ = self.poll.get_ref().registry().deregister(&mut entry.socket);
     }
 
     /// Begins a round: collects the ready connections, and checks the liveness of some.
@@ -241,8 +244,7 @@ impl<T> ConnectionSet<T> {
         {
             return self.remove_connection(key, &error);
         }
-        if connection.liveness.handle_writer_tick() && connection.get_unsent_bytes() == 0 {
-            connection.append_heartbeat();
+        if connection.append_due_heartbeat() {
             entry.queue_write(&mut self.write_queue);
         }
     }
@@ -273,7 +275,8 @@ impl<T> ConnectionSet<T> {
     ) -> Result<(), TransportError> {
         let entry = find_entry(&mut self.entries, key).ok_or(TransportError::Closed)?;
         entry.is_read_scheduled = false;
-        let progress = entry.connection.read_frames(self.limits.max_frame_bytes, handle_frame)?;
+        let progress =
+            entry.connection.read_frames(&entry.socket, MAX_TURN_READ_COUNT, handle_frame)?;
         if progress == Progress::Unfinished {
             entry.queue_read(&mut self.read_queue);
         }
@@ -288,7 +291,7 @@ impl<T> ConnectionSet<T> {
         message: &impl BorshSerialize,
     ) -> Option<usize> {
         let entry = find_entry(&mut self.entries, key)?;
-        let frame_bytes = entry.connection.append_frame(message);
+        let frame_bytes = entry.connection.append_frame(|output| append_encoded(output, message));
         let limit = self.limits.max_queue_bytes;
         if entry.connection.get_unsent_bytes() > limit {
             self.remove_connection(key, &TransportError::QueueOverflow { limit });
@@ -311,20 +314,17 @@ impl<T> ConnectionSet<T> {
             let Some(entry) = find_entry(&mut self.entries, key) else { continue };
             entry.is_write_queued = false;
             let connection = &mut entry.connection;
-            let unsent_bytes = connection.get_unsent_bytes();
-            let is_paced = unsent_bytes < FULL_WRITE_BYTES && !connection.is_write_blocked();
-            if unsent_bytes == 0 {
+            if connection.get_unsent_bytes() == 0 {
                 continue;
             }
-            if is_paced && !entry.write_rate.try_charge(now, WRITE_INTERVAL) {
+            if let Some(time) = connection.pace_write(0, now) {
                 if !std::mem::replace(&mut entry.has_write_timeout, true) {
-                    let time = entry.write_rate.get_ready_time(now);
                     self.timeouts.push(Reverse((time, key, Direction::Write)));
                 }
                 continue;
             }
             write_count += 1;
-            match connection.write_output(&mut sent_bytes) {
+            match connection.write_output(&entry.socket, &mut sent_bytes) {
                 Ok(Progress::Finished) => {}
                 Ok(Progress::Unfinished) => entry.queue_write(&mut self.write_queue),
                 Err(error) => self.remove_connection(key, &error),

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::pki_types::ServerName;
 use selex_types::limits::WIRE_VERSION;
 use selex_types::{ClusterId, PublicKey, SecretKey, encode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
@@ -22,8 +22,6 @@ use crate::socket::Socket;
 use crate::{Connection, TransportError, tls};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// rustls reads 4 KiB at a time. This buffer turns those reads into few system calls.
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// What a connection carries. One port can serve several purposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,6 +132,7 @@ impl Endpoint {
         Ok(Connection {
             stream,
             peer_key: Some(actual),
+            is_dialer_anonymous: self.key.is_none(),
             peer_address,
             purpose,
             listener_permit: None,
@@ -142,10 +141,10 @@ impl Endpoint {
     }
 }
 
-pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<Socket>> {
+pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<Socket> {
     socket.set_nodelay(true)?;
     // Unsent data stays in the send queue, where priorities and the age limit still apply.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(256 << 10)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, Socket(socket)))
+    Ok(Socket::new(socket))
 }

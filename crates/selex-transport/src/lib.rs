@@ -8,6 +8,7 @@
 //! | [`Connection`] | reliable and ordered, until it fails | workers |
 //! | [`ConnectionSet`] | the same, for many connections in one task | accepted clients |
 //! | [`Link`] | lossy, reconnects by itself | dialing replicas and other workers |
+//! | [`LinkSet`] | the same, to all replicas from one task | clients |
 //! | [`Mesh`] | one lossy link per member | coordinators |
 //!
 //! Sending never blocks. Receiving runs in the caller's task, so a slow caller applies
@@ -16,6 +17,7 @@
 mod connection;
 mod connection_limit;
 mod connection_set;
+mod dialer;
 mod dialing;
 mod endpoint;
 mod error;
@@ -23,6 +25,7 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod link;
+mod link_set;
 mod listener;
 mod liveness;
 mod mesh;
@@ -38,6 +41,7 @@ pub use connection_set::{ConnectionKey, ConnectionSet};
 pub use endpoint::{Endpoint, Purpose};
 pub use error::{SendError, TransportError};
 pub use link::{Link, LinkEvent};
+pub use link_set::LinkSet;
 pub use listener::{Listener, ListenerCapacity, accept_socket, bind_socket};
 pub use mesh::{Mesh, MeshReceiver};
 pub use queue::{FrameSender, Priority};

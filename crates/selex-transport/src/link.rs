@@ -4,28 +4,32 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use selex_types::{Backoff, PublicKey};
+use selex_types::PublicKey;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
+use crate::dialer::Dialer;
 use crate::queue::{Overflow, Queue};
 use crate::{Connection, Endpoint, FrameReceiver, FrameSender, Limits, Purpose, TransportError};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
-/// After a timeout, the next attempt allows a round trip as long as the idle timeout.
-pub(crate) const RETRY_TIMEOUT_SCALE: u32 = 2;
-
 #[derive(Debug)]
-pub enum LinkEvent {
+pub enum LinkEvent<F = Bytes> {
     Connected,
-    Frame(Bytes),
+    Frame(F),
     /// The connection ended, or an attempt to connect failed. Frames may have been lost.
     Disconnected(TransportError),
+}
+
+impl<F> LinkEvent<F> {
+    pub fn map_frame<G>(self, convert: impl FnOnce(F) -> G) -> LinkEvent<G> {
+        match self {
+            Self::Connected => LinkEvent::Connected,
+            Self::Frame(frame) => LinkEvent::Frame(convert(frame)),
+            Self::Disconnected(error) => LinkEvent::Disconnected(error),
+        }
+    }
 }
 
 type Attempt = Result<FrameReceiver, TransportError>;
@@ -57,24 +61,13 @@ impl Link {
         purpose: Purpose,
         limits: Limits,
     ) -> (FrameSender, Self) {
-        let (endpoint, address) = (endpoint.clone(), address.to_owned());
+        let mut dialer = Dialer::new(endpoint, address, key, purpose);
         Self::spawn(limits, |driver| async move {
-            let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
-            let mut timeout_scale = 1;
             while driver.queue.has_senders() {
-                let result =
-                    endpoint.connect_with_scale(&address, key, purpose, timeout_scale).await;
-                let has_timed_out = matches!(result, Err(TransportError::HandshakeTimeout(_)));
-                timeout_scale = if has_timed_out { RETRY_TIMEOUT_SCALE } else { 1 };
-                let connected_at = Instant::now();
-                match result {
+                match dialer.connect().await {
                     Ok(connection) => driver.run_connection(connection).await,
                     Err(error) => drop(driver.attempts.send(Err(error)).await),
                 }
-                if connected_at.elapsed() > MAX_BACKOFF {
-                    backoff.reset();
-                }
-                tokio::time::sleep(backoff.record_failure()).await;
             }
         })
     }

@@ -16,8 +16,8 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Stream, send_refusal};
 use crate::connection_limit::ConnectionLimit;
+use crate::dialer::RETRY_TIMEOUT_SCALE;
 use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
-use crate::link::RETRY_TIMEOUT_SCALE;
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -174,9 +174,11 @@ impl HandshakeContext {
         stream.read_exact(&mut hello).await?;
         let verdict = check_hello(&hello, self.endpoint.cluster)
             .and_then(|purpose| Ok((purpose, self.limit.acquire_permit(peer_address.ip())?)));
+        let peer_key = tls::get_peer_key(stream.get_ref().1);
         match verdict {
             Ok((purpose, permit)) => Ok(Connection {
-                peer_key: tls::get_peer_key(stream.get_ref().1),
+                is_dialer_anonymous: peer_key.is_none(),
+                peer_key,
                 stream,
                 peer_address,
                 purpose,

@@ -2,8 +2,9 @@
 //!
 //! A worker has hundreds of fetch connections, most of them idle. On those, a heartbeat only
 //! acknowledges frames that no other write has followed, and only silence after a frame counts
-//! toward the idle timeout. A coordinator has thousands of clients, and loses nothing by one that has
-//! vanished, so a client's heartbeats are rare. All other connections are monitored continuously.
+//! toward the idle timeout. A coordinator treats its thousands of anonymous clients the same way. It
+//! loses nothing by a client that has vanished, so clients' own heartbeats are rare. All other
+//! connections are monitored continuously.
 //!
 //! Ticks are counted instead of time, so a pause of this process does not look like silence.
 
@@ -64,13 +65,20 @@ impl TickCounter {
 }
 
 impl Liveness {
-    pub fn new(purpose: Purpose, side: Side, idle_timeout: Duration) -> Self {
-        let (outbound, inbound) = match (purpose, side) {
-            (Purpose::Fetch, _) => (Monitoring::AfterFrames, Monitoring::AfterFrames),
-            (Purpose::Client, Side::Client) => (Monitoring::Rare, Monitoring::Continuous),
-            (Purpose::Client, Side::Server) => (Monitoring::Continuous, Monitoring::Rare),
-            (Purpose::Peer | Purpose::Worker, _) => Default::default(),
+    pub fn new(
+        purpose: Purpose,
+        side: Side,
+        is_dialer_anonymous: bool,
+        idle_timeout: Duration,
+    ) -> Self {
+        let (dialer, listener) = match purpose {
+            Purpose::Fetch => (Monitoring::AfterFrames, Monitoring::AfterFrames),
+            Purpose::Client if is_dialer_anonymous => (Monitoring::Rare, Monitoring::AfterFrames),
+            Purpose::Client => (Monitoring::Rare, Monitoring::Continuous),
+            Purpose::Peer | Purpose::Worker => (Monitoring::Continuous, Monitoring::Continuous),
         };
+        let (outbound, inbound) =
+            if side == Side::Client { (dialer, listener) } else { (listener, dialer) };
         Self { outbound, inbound, idle_timeout, ..Self::default() }
     }
 
@@ -163,7 +171,7 @@ mod tests {
     }
 
     fn create_ends(purpose: Purpose) -> [Liveness; 2] {
-        [Side::Client, Side::Server].map(|side| Liveness::new(purpose, side, IDLE_TIMEOUT))
+        [Side::Client, Side::Server].map(|side| Liveness::new(purpose, side, false, IDLE_TIMEOUT))
     }
 
     #[test]
@@ -177,6 +185,15 @@ mod tests {
         assert_eq!(count_heartbeats(create_ends(Purpose::Client).each_ref(), true), [2, 60]);
         let timeouts = create_ends(Purpose::Client).each_ref().map(measure_timeout);
         assert_eq!(timeouts, [IDLE_TIMEOUT, UNUSED_TIMEOUT]);
+    }
+
+    #[test]
+    fn anonymous_client_gets_rare_heartbeats_and_detects_silence_after_a_frame() {
+        let ends = [Side::Client, Side::Server]
+            .map(|side| Liveness::new(Purpose::Client, side, true, IDLE_TIMEOUT));
+        assert_eq!(count_heartbeats(ends.each_ref(), true), [2, 2]);
+        ends[0].record_write(true);
+        assert_eq!(measure_timeout(&ends[0]), IDLE_TIMEOUT);
     }
 
     #[test]

@@ -1,29 +1,31 @@
-//! One connection's socket, TLS state and buffers, for an owner that polls its readiness.
+//! One connection's TLS state and buffers, for an owner that polls its socket's readiness.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::ops::ControlFlow;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Instant;
 
-use borsh::BorshSerialize;
-use mio::net::TcpStream;
-use selex_types::append_encoded;
+use selex_types::RateLimiter;
+use socket2::SockRef;
+use tokio::net::TcpStream;
 
-use crate::connection::{ACCEPTANCE, Stream, get_side};
+use crate::connection::{ACCEPTANCE, Stream};
 use crate::frame::{Decoder, HEADER_BYTES, SegmentKind, encode_header};
 use crate::liveness::Liveness;
+use crate::queue::{FULL_WRITE_BYTES, WRITE_BURST, WRITE_INTERVAL};
 use crate::socket::send_slices;
-use crate::{Limits, Purpose, TransportError};
+use crate::{Connection, Limits, TransportError};
 
-/// Bounds a turn whose bytes complete no frame. rustls reads up to 4 KiB at a time.
-const MAX_TURN_READ_COUNT: usize = 8;
-const MAX_WRITE_BYTES: usize = 256 << 10;
+pub(crate) const MAX_WRITE_BYTES: usize = 256 << 10;
 /// A larger output buffer is freed when it is empty.
 const MAX_RETAINED_BYTES: usize = 4 << 10;
 
 pub(crate) struct PolledConnection {
-    pub socket: TcpStream,
     pub liveness: Liveness,
     tls: rustls::Connection,
     decoder: Decoder,
+    max_frame_bytes: usize,
+    write_rate: RateLimiter<Instant>,
     /// Segments, of which those before `output_offset` are encrypted.
     output: Vec<u8>,
     output_offset: usize,
@@ -42,9 +44,9 @@ pub(crate) enum Progress {
 }
 
 impl PolledConnection {
-    pub fn new(stream: Stream, purpose: Purpose, limits: Limits) -> io::Result<Self> {
-        let side = get_side(&stream);
-        let (socket, mut tls, output): (_, rustls::Connection, _) = match stream {
+    pub fn new(connection: Connection, limits: Limits) -> (TcpStream, Self) {
+        let liveness = connection.create_liveness(limits);
+        let (socket, mut tls, output): (_, rustls::Connection, _) = match connection.stream {
             Stream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
                 (socket, tls.into(), Vec::new())
@@ -55,9 +57,10 @@ impl PolledConnection {
             }
         };
         tls.set_buffer_limit(None);
-        Ok(Self {
-            socket: TcpStream::from_std(socket.into_inner().0.into_std()?),
-            liveness: Liveness::new(purpose, side, limits.idle_timeout),
+        let connection = Self {
+            liveness,
+            max_frame_bytes: limits.max_frame_bytes,
+            write_rate: RateLimiter::new(WRITE_BURST),
             tls,
             decoder: Decoder::default(),
             output,
@@ -65,7 +68,8 @@ impl PolledConnection {
             encrypted_bytes: 0,
             is_readable: false,
             is_read_closed: false,
-        })
+        };
+        (socket.stream, connection)
     }
 
     pub fn set_readable(&mut self, is_read_closed: bool) {
@@ -73,10 +77,12 @@ impl PolledConnection {
         self.is_read_closed |= is_read_closed;
     }
 
-    /// Passes frames to `handle_frame` until it breaks or the input ends. The rest stays buffered.
+    /// Passes frames to `handle_frame` until it breaks, the input ends or `max_read_count` reads of up
+    /// to 4 KiB are used. The rest stays buffered.
     pub fn read_frames(
         &mut self,
-        max_frame_bytes: usize,
+        socket: &impl AsFd,
+        max_read_count: usize,
         mut handle_frame: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) -> Result<Progress, TransportError> {
         let mut read_count = 0;
@@ -87,7 +93,7 @@ impl PolledConnection {
                 Ok(available) => {
                     let (mut unread, mut flow) = (available, ControlFlow::Continue(()));
                     while flow.is_continue() && !unread.is_empty() {
-                        let frame = self.decoder.decode_frame(&mut unread, max_frame_bytes)?;
+                        let frame = self.decoder.decode_frame(&mut unread, self.max_frame_bytes)?;
                         self.liveness
                             .record_read(frame.is_some() || self.decoder.has_partial_frame());
                         flow = frame.map_or(flow, |frame| handle_frame(&frame));
@@ -102,10 +108,10 @@ impl PolledConnection {
                     return Err(TransportError::Closed);
                 }
                 Err(_) if !self.is_readable => return Ok(Progress::Finished),
-                Err(_) if read_count == MAX_TURN_READ_COUNT => return Ok(Progress::Unfinished),
+                Err(_) if read_count == max_read_count => return Ok(Progress::Unfinished),
                 Err(_) => {
                     read_count += 1;
-                    self.read_socket()?;
+                    self.read_socket(socket)?;
                 }
             }
         }
@@ -113,8 +119,8 @@ impl PolledConnection {
 
     /// A short read has emptied the socket, which saves a second system call. The end of the stream
     /// has no further event, and so is read.
-    fn read_socket(&mut self) -> io::Result<()> {
-        let mut socket = SocketAdapter { socket: &self.socket, was_read_short: false };
+    fn read_socket(&mut self, socket: &impl AsFd) -> io::Result<()> {
+        let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
         match self.tls.read_tls(&mut socket) {
             Ok(_) => self.is_readable = !socket.was_read_short || self.is_read_closed,
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
@@ -124,10 +130,10 @@ impl PolledConnection {
     }
 
     /// Returns the size of the frame.
-    pub fn append_frame(&mut self, message: &impl BorshSerialize) -> usize {
+    pub fn append_frame(&mut self, append_body: impl FnOnce(&mut Vec<u8>)) -> usize {
         let start = self.output.len();
         self.output.extend_from_slice(&[0; HEADER_BYTES]);
-        append_encoded(&mut self.output, message);
+        append_body(&mut self.output);
         let frame_bytes = self.output.len() - start - HEADER_BYTES;
         self.output[start..][..HEADER_BYTES]
             .copy_from_slice(&encode_header(SegmentKind::Whole, frame_bytes));
@@ -135,9 +141,21 @@ impl PolledConnection {
         frame_bytes
     }
 
-    pub fn append_heartbeat(&mut self) {
-        self.output.extend_from_slice(&encode_header(SegmentKind::Heartbeat, 0));
-        self.liveness.record_write(false);
+    /// Call it once per tick. Returns whether a heartbeat was due.
+    pub fn append_due_heartbeat(&mut self) -> bool {
+        let is_due = self.liveness.handle_writer_tick() && self.get_unsent_bytes() == 0;
+        if is_due {
+            self.output.extend_from_slice(&encode_header(SegmentKind::Heartbeat, 0));
+            self.liveness.record_write(false);
+        }
+        is_due
+    }
+
+    /// Returns until when a write must wait, or takes its token. The owner holds `queued_bytes` more.
+    pub fn pace_write(&mut self, queued_bytes: usize, now: Instant) -> Option<Instant> {
+        let is_short = queued_bytes + self.get_unsent_bytes() < FULL_WRITE_BYTES;
+        (is_short && !self.is_write_blocked() && !self.write_rate.try_charge(now, WRITE_INTERVAL))
+            .then(|| self.write_rate.get_ready_time(now))
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
@@ -150,11 +168,15 @@ impl PolledConnection {
     }
 
     /// Writes a bounded part of the output, and adds its size to `sent_bytes`.
-    pub fn write_output(&mut self, sent_bytes: &mut usize) -> io::Result<Progress> {
+    pub fn write_output(
+        &mut self,
+        socket: &impl AsFd,
+        sent_bytes: &mut usize,
+    ) -> io::Result<Progress> {
         if !self.is_write_blocked() {
             *sent_bytes += self.encrypt_output()?;
         }
-        let mut socket = SocketAdapter { socket: &self.socket, was_read_short: false };
+        let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -181,13 +203,13 @@ impl PolledConnection {
 }
 
 struct SocketAdapter<'a> {
-    socket: &'a TcpStream,
+    socket: BorrowedFd<'a>,
     was_read_short: bool,
 }
 
 impl Read for SocketAdapter<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = self.socket.read(buffer)?;
+        let byte_count = (&*SockRef::from(&self.socket)).read(buffer)?;
         self.was_read_short = byte_count < buffer.len();
         Ok(byte_count)
     }
@@ -199,7 +221,7 @@ impl Write for SocketAdapter<'_> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        send_slices(self.socket, slices)
+        send_slices(&self.socket, slices)
     }
 
     fn flush(&mut self) -> io::Result<()> {

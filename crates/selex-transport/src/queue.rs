@@ -163,19 +163,24 @@ impl State {
 }
 
 #[derive(Default)]
-struct Lane {
+pub(crate) struct Lane {
     frames: VecDeque<(Bytes, Instant)>,
-    byte_count: usize,
+    pub byte_count: usize,
 }
 
 impl Lane {
-    fn pop_frame(&mut self) -> Option<Bytes> {
+    pub fn push_frame(&mut self, frame: Bytes, now: Instant) {
+        self.byte_count += frame.len() + FRAME_OVERHEAD_BYTES;
+        self.frames.push_back((frame, now));
+    }
+
+    pub fn pop_frame(&mut self) -> Option<Bytes> {
         let (frame, _) = self.frames.pop_front()?;
         self.byte_count -= frame.len() + FRAME_OVERHEAD_BYTES;
         Some(frame)
     }
 
-    fn drop_old_frames(&mut self, now: Instant, limit: usize) {
+    pub fn drop_old_frames(&mut self, now: Instant, limit: usize) {
         while self.frames.front().is_some_and(|&(_, queued_at)| {
             self.byte_count > limit || now.duration_since(queued_at) > MAX_FRAME_AGE
         }) {
@@ -219,8 +224,7 @@ impl Queue {
             }
             is_queued = !state.is_closed && lane.byte_count + byte_count <= limit;
             if is_queued {
-                lane.frames.push_back((frame, now));
-                lane.byte_count += byte_count;
+                lane.push_frame(frame, now);
             }
             let is_short = lane.byte_count < FULL_WRITE_BYTES.min(limit / 2);
             state.is_closed = !is_queued;

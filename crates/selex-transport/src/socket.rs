@@ -5,14 +5,33 @@
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-pub(crate) struct Socket(pub TcpStream);
+/// rustls reads 4 KiB at a time. This buffer turns those reads into few system calls.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+pub(crate) struct Socket {
+    pub stream: TcpStream,
+    /// Without capacity, reads are unbuffered.
+    buffer: Vec<u8>,
+    buffer_offset: usize,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream, buffer: Vec::new(), buffer_offset: 0 }
+    }
+
+    /// Until this call, `stream` can be taken without a loss of input.
+    pub fn enable_buffer(&mut self) {
+        self.buffer.reserve_exact(READ_BUFFER_BYTES);
+    }
+}
 
 pub(crate) fn send_slices(socket: &impl AsFd, slices: &[IoSlice]) -> io::Result<usize> {
     SockRef::from(socket).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
@@ -22,9 +41,21 @@ impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
-        buffer: &mut ReadBuf,
+        output: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        let Self { stream, buffer, buffer_offset } = &mut *self;
+        if buffer.capacity() == 0 {
+            return Pin::new(stream).poll_read(context, output);
+        }
+        if *buffer_offset == buffer.len() {
+            buffer.clear();
+            *buffer_offset = 0;
+            ready!(pin!(stream.read_buf(buffer)).poll(context))?;
+        }
+        let byte_count = output.remaining().min(buffer.len() - *buffer_offset);
+        output.put_slice(&buffer[*buffer_offset..][..byte_count]);
+        *buffer_offset += byte_count;
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -34,7 +65,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -42,10 +73,10 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let send = || send_slices(&self.0, slices);
+        let send = || send_slices(&self.stream, slices);
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_io(Interest::WRITABLE, send) {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_io(Interest::WRITABLE, send) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -57,11 +88,11 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 

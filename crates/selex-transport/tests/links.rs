@@ -1,6 +1,6 @@
 //! Connections, links and the mesh over loopback sockets.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_transport::Priority::{Bulk, Deferred, Immediate};
@@ -48,7 +48,11 @@ impl Server {
     }
 
     fn to_member(&self) -> Member {
-        Member { key: self.key, peer_address: self.address.clone(), client_address: String::new() }
+        Member {
+            key: self.key,
+            peer_address: self.address.clone(),
+            client_address: self.address.clone(),
+        }
     }
 
     fn join_mesh(mut self, replica: u8, membership: &Membership) -> (Mesh, MeshReceiver) {
@@ -136,7 +140,7 @@ async fn deferred_frames_wait_for_their_timeout() {
     let ((sender, _receiver), (_sender, mut receiver)) =
         Server::start().await.connect_pair(LIMITS).await;
     for index in 0..3 {
-        let start = std::time::Instant::now();
+        let start = Instant::now();
         sender.send(create_frame(index, 9), Deferred).unwrap();
         assert_eq!(receiver.receive().await.unwrap(), create_frame(index, 9));
         assert!(start.elapsed() >= Duration::from_millis(10));
@@ -281,7 +285,7 @@ async fn flood_of_handshakes_displaces_neither_the_oldest_nor_one_of_another_hos
     for index in 0..560 {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, if index == 200 { 2 } else { 1 }], 0).into()).unwrap();
-        let started_at = std::time::Instant::now();
+        let started_at = Instant::now();
         sockets.push((socket.connect(address.parse().unwrap()).await.unwrap(), started_at));
         tokio::task::yield_now().await;
     }
@@ -340,5 +344,107 @@ async fn link_connects_through_a_proxy_with_a_long_round_trip() {
     assert!(
         tokio::time::timeout(Duration::from_secs(30), connection).await.is_ok(),
         "no connection within 30 s"
+    );
+}
+
+/// Runs `links` until it has an event.
+async fn receive_events(links: &mut LinkSet) -> Vec<(ReplicaId, LinkEvent)> {
+    let mut events = Vec::new();
+    while events.is_empty() {
+        links.write_frames(Instant::now());
+        std::future::poll_fn(|context| links.poll_ready(context)).await;
+        links.receive_events(2, |replica, event| {
+            events.push((replica, event.map_frame(Bytes::copy_from_slice)))
+        });
+    }
+    events
+}
+
+/// Returns a set with one connected link, and the listener's halves.
+async fn connect_link_set(server: &mut Server) -> (LinkSet, Halves) {
+    let mut links = LinkSet::new(Endpoint::new(CLUSTER, None), &[server.to_member()], LIMITS);
+    let (events, halves) = tokio::join!(receive_events(&mut links), async {
+        server.listener.accept().await.split(LIMITS)
+    });
+    assert!(matches!(events[..], [(ReplicaId(0), LinkEvent::Connected)]));
+    (links, halves)
+}
+
+#[tokio::test]
+async fn link_set_carries_frames_of_all_sizes_and_reports_the_close_after_them() {
+    let mut server = Server::start().await;
+    let (mut links, (sender, mut receiver)) = connect_link_set(&mut server).await;
+    let sizes = [0, 1, 100, 16 << 10, 20_000, 3, 200_000, 2 << 20, 5].repeat(3);
+    let frames =
+        Vec::from_iter(sizes.iter().enumerate().map(|(index, &size)| create_frame(index, size)));
+    frames.iter().for_each(|frame| links.queue_frame(ReplicaId(0), frame.clone(), Instant::now()));
+    let echo = tokio::spawn(async move {
+        for _ in sizes {
+            sender.send(receiver.receive().await.unwrap(), Immediate).unwrap();
+        }
+        receiver
+    });
+    let mut events = Vec::new();
+    while events.len() <= frames.len() {
+        events.extend(receive_events(&mut links).await.into_iter().map(|(_, event)| event));
+    }
+    assert!(matches!(events.pop(), Some(LinkEvent::Disconnected(TransportError::Closed))));
+    for (event, expected) in events.iter().zip(&frames) {
+        assert!(matches!(event, LinkEvent::Frame(frame) if frame == expected));
+    }
+    drop(echo);
+    tokio::spawn(async move { server.listener.accept().await.split(LIMITS) });
+    assert!(matches!(receive_events(&mut links).await[0].1, LinkEvent::Connected));
+}
+
+#[tokio::test]
+async fn link_set_sends_paced_frames_without_another_event() {
+    let (mut links, (_sender, mut receiver)) = connect_link_set(&mut Server::start().await).await;
+    for index in 0..100 {
+        links.queue_frame(ReplicaId(0), create_frame(index, 9), Instant::now());
+        links.write_frames(Instant::now());
+    }
+    tokio::spawn(async move { receive_events(&mut links).await });
+    for index in 0..100 {
+        assert_eq!(receiver.receive().await.unwrap(), create_frame(index, 9));
+    }
+}
+
+#[tokio::test]
+async fn link_set_stays_connected_to_a_replica_that_does_not_read_and_drops_stale_frames() {
+    let (mut links, (_sender, mut receiver)) = connect_link_set(&mut Server::start().await).await;
+    (0..15).for_each(|_| links.queue_frame(ReplicaId(0), create_frame(0, 1 << 20), Instant::now()));
+    assert!(
+        tokio::time::timeout(Duration::from_secs(5), receive_events(&mut links)).await.is_err()
+    );
+    links.queue_frame(ReplicaId(0), "current".into(), Instant::now());
+    tokio::spawn(async move { receive_events(&mut links).await });
+    let mut stale_count = 0;
+    while receiver.receive().await.unwrap() != "current" {
+        stale_count += 1;
+    }
+    assert!(stale_count < 10, "{stale_count} stale frames arrived");
+}
+
+#[tokio::test]
+async fn link_set_detects_a_paused_replica_after_a_frame() {
+    let (member_sender, member) = tokio::sync::oneshot::channel();
+    let (_resume_sender, resume) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let mut server = Server::start().await;
+            member_sender.send(server.to_member()).unwrap();
+            let (_sender, mut receiver) = server.listener.accept().await.split(LIMITS);
+            receiver.receive().await.unwrap();
+            let _ = resume.recv();
+        })
+    });
+    let mut links = LinkSet::new(Endpoint::new(CLUSTER, None), &[member.await.unwrap()], LIMITS);
+    receive_events(&mut links).await;
+    links.queue_frame(ReplicaId(0), "first".into(), Instant::now());
+    let (_, event) = receive_events(&mut links).await.remove(0);
+    assert!(
+        matches!(event, LinkEvent::Disconnected(TransportError::IdleTimeout(timeout)) if timeout == LIMITS.idle_timeout)
     );
 }

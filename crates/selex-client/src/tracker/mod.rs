@@ -352,9 +352,10 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Returns the cluster's time since a pending request's first attempt, unless it was restored.
+    /// It is zero while that time is unknown.
     fn measure_request_age(&self, digest: Digest, now: Instant) -> Option<Duration> {
         let signed_at = self.pending.get(&digest)?.request.get_first_signing_time()?;
-        Some(self.get_cluster_time(now)?.duration_since(signed_at))
+        Some(self.get_cluster_time(now).unwrap_or(signed_at).duration_since(signed_at))
     }
 
     fn accept_result(

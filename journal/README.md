@@ -48,6 +48,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [object-sizes](object-sizes.md) | How the selector learns an object's size |
 | [speculation](speculation.md) | Execution during agreement |
 | [receipts-and-confirmations](receipts-and-confirmations.md) | Abbreviated receipts, and one confirmation per block |
+| [compact-receipts](compact-receipts.md) | Receipts in one buffer per peer, with 16-byte digests |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
 | [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |

@@ -19,14 +19,18 @@ pub(crate) fn corrupt_result(result: &mut RequestResult, variant: u64) {
 }
 
 pub(crate) fn corrupt_receipt(content: &mut ReceiptContent, variant: u64) {
-    let digests = match content {
+    match content {
         ReceiptContent::Full { outcome, .. } => {
             corrupt_result(&mut outcome.result, variant);
-            &mut outcome.write_digests[..]
+            for digest in &mut outcome.write_digests {
+                *digest = corrupt_digest(*digest, variant);
+            }
         }
-        ReceiptContent::Abbreviated(digest) => std::slice::from_mut(digest),
-    };
-    digests.iter_mut().for_each(|digest| *digest = corrupt_digest(*digest, variant));
+        ReceiptContent::Abbreviated(digest) => {
+            let corrupted = corrupt_bytes(&digest.0, variant);
+            digest.0.copy_from_slice(&corrupted)
+        }
+    }
 }
 
 pub(crate) fn corrupt_delta(delta: &mut ObjectDelta) {

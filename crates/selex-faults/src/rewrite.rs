@@ -62,12 +62,14 @@ impl FaultContext {
         let mut delay = self.faults.get_link_delay(Some(recipient))?;
         let recipient = recipient.0.into();
         match &mut message {
-            PeerMessage::Receipts(receipts) => {
+            PeerMessage::Receipts(batch) => {
                 self.pass_unless_withheld(Decision::WithholdReceipt, recipient)?;
                 if let Some(variant) = self.choose_wrong_variant(recipient) {
-                    receipts
-                        .iter_mut()
-                        .for_each(|item| corrupt_receipt(&mut item.content, variant));
+                    let mut receipts: Vec<_> = batch.iter().flatten().collect();
+                    for receipt in &mut receipts {
+                        corrupt_receipt(&mut receipt.content, variant);
+                    }
+                    *batch = receipts.into_iter().collect();
                 }
             }
             PeerMessage::CheckpointVote(vote) => {

@@ -40,6 +40,7 @@ mod outbox;
 mod peers;
 mod prefetching;
 mod query;
+mod receipt_queue;
 mod repeat_window;
 mod replicator;
 mod routing;

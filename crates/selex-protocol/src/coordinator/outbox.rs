@@ -1,22 +1,19 @@
 //! Collects what components produce: actions for the driver, events for each other, and counts.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use selex_types::{
-    CoordinatorCounters, Heartbeat, LocalTime, ObjectId, ObjectVersion, PeerErrorCount,
+    CoordinatorCounters, Heartbeat, LocalTime, ObjectId, ObjectVersion, Outcome, PeerErrorCount,
     PeerMessage, QueryResponse, Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage,
     StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
+use super::receipt_queue::ReceiptQueue;
 use super::repeat_window::{RepeatKind, RepeatWindows};
 use super::{Action, AgreementCommand, ConnectionId, Observation, Requester};
 use crate::{HashMap, PeerError};
-
-const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
-/// The least time between two broadcasts of receipts for which no peer waits.
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What one component tells another. The coordinator routes it before the input's handling ends.
 #[derive(Debug, PartialEq)]
@@ -45,12 +42,7 @@ pub(crate) struct Outbox {
     actions: Vec<Action>,
     /// For each worker, the index in `actions` of its confirmation, unless a speculation follows that.
     confirmation_indexes: HashMap<WorkerId, usize>,
-    receipts: Vec<Receipt>,
-    /// When the oldest of `receipts` was queued.
-    receipts_queued_at: LocalTime,
-    next_receipts_at: LocalTime,
-    /// Peers that wait for a receipt that may still be queued.
-    waiting_peers: ReplicaSet,
+    receipts: ReceiptQueue,
     ordering_events: Vec<TrackingEvent>,
 }
 
@@ -164,51 +156,28 @@ impl Outbox {
         self.ordering_events.push(event);
     }
 
-    /// Queues a receipt for all peers. It leaves with other traffic unless a peer waits for it.
-    pub fn broadcast_receipt(&mut self, receipt: Receipt, now: LocalTime) {
-        if self.receipts.is_empty() {
-            self.receipts_queued_at = now;
-        }
-        self.receipts.push(receipt);
+    /// Queues a receipt for `peer`. It leaves with other traffic unless the peer waits for it.
+    pub fn queue_receipt(&mut self, peer: ReplicaId, receipt: &Receipt<&Outcome>) {
+        self.receipts.push(peer, receipt, self.now, &mut self.actions);
     }
 
-    pub fn send_receipts(
-        &mut self,
-        recipients: ReplicaSet,
-        mut receipts: Vec<Receipt>,
-        is_urgent: bool,
-    ) {
-        while !receipts.is_empty() {
-            let mut byte_count = 0;
-            let fitting = receipts.iter().take_while(|&receipt| {
-                let has_capacity = byte_count < MAX_RECEIPT_BATCH_BYTES;
-                byte_count += get_encoded_length(receipt);
-                has_capacity
-            });
-            let remaining = receipts.split_off(fitting.count());
-            let message = PeerMessage::Receipts(std::mem::replace(&mut receipts, remaining));
-            self.push(Action::SendToPeers { recipients, message, is_urgent });
+    /// Sends `peer` the answer to its query at once.
+    pub fn send_receipts(&mut self, peer: ReplicaId, receipts: &[Receipt<impl Borrow<Outcome>>]) {
+        for receipt in receipts {
+            self.receipts.push(peer, receipt, self.now, &mut self.actions);
+        }
+        if !receipts.is_empty() {
+            self.receipts.send_batch(peer, true, &mut self.actions);
         }
     }
 
     pub fn flush_peers(&mut self, peers: ReplicaSet) {
-        self.waiting_peers = self.waiting_peers.union(peers.intersection(self.peers));
+        self.receipts.flush_peers(peers.intersection(self.peers));
     }
 
     pub fn drain(&mut self, now: LocalTime) -> Vec<Action> {
         self.confirmation_indexes.clear();
-        let waiting_peers = std::mem::take(&mut self.waiting_peers);
-        if !self.receipts.is_empty() && (now >= self.next_receipts_at || !waiting_peers.is_empty())
-        {
-            self.next_receipts_at = now + RECEIPT_INTERVAL;
-            // Without inputs, receipts wait here for a tick. They must not wait for other traffic too.
-            let is_urgent = now > self.receipts_queued_at + 3 * RECEIPT_INTERVAL;
-            let receipts = std::mem::take(&mut self.receipts);
-            self.send_receipts(self.peers, receipts, is_urgent);
-        }
-        if !waiting_peers.is_empty() {
-            self.push(Action::FlushPeers(waiting_peers));
-        }
+        self.receipts.drain_into(now, &mut self.actions);
         if !self.ordering_events.is_empty() {
             let events = TrackingEvents(std::mem::take(&mut self.ordering_events));
             self.push(Action::SendToOrdering(events));

@@ -11,13 +11,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a queued message counts for besides its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
-/// A peer may send 50,000 frames, 500 MB or 500,000 receipts per second, or a mix of these.
+/// A peer may send 50,000 frames, 500 MB or 1,000,000 receipts per second, or a mix of these.
 const FRAME_COST: Duration = Duration::from_micros(20);
 const BYTE_COST: Duration = Duration::from_nanos(2);
-const RECEIPT_COST: Duration = Duration::from_micros(2);
-// One peer may execute all of 120,000 requests/s, and send receipts of 250 bytes in 30,000 frames.
+const RECEIPT_COST: Duration = Duration::from_micros(1);
+// One peer may execute all of 200,000 requests/s, and send receipts of 250 bytes in 30,000 frames.
 const _: () = assert!(
-    120_000 * (RECEIPT_COST.as_nanos() + 250 * BYTE_COST.as_nanos())
+    200_000 * (RECEIPT_COST.as_nanos() + 250 * BYTE_COST.as_nanos())
         + 30_000 * FRAME_COST.as_nanos()
         < Duration::from_secs(1).as_nanos()
 );
@@ -83,8 +83,8 @@ impl PeerIngress {
             return Err(PeerError::OverBudget);
         }
         let message = decode(bytes).map_err(PeerError::Malformed)?;
-        if let PeerMessage::Receipts(receipts) = &message {
-            self.rate.charge_cost(now, RECEIPT_COST * receipts.len() as u32);
+        if let PeerMessage::Receipts(batch) = &message {
+            self.rate.charge_cost(now, RECEIPT_COST * batch.get_receipt_count());
         }
         Ok(message)
     }

@@ -56,8 +56,11 @@ impl Behavior for FalseNoResult {
         mut message: PeerMessage,
     ) -> Rewritten<PeerMessage> {
         match &mut message {
-            PeerMessage::Receipts(receipts) => {
-                receipts.iter().for_each(|receipt| self.latest_sequence.set(receipt.sequence));
+            PeerMessage::Receipts(batch) => {
+                batch
+                    .iter()
+                    .flatten()
+                    .for_each(|receipt| self.latest_sequence.set(receipt.sequence));
             }
             PeerMessage::NoResult(statements) => {
                 let cause = *self.causes.choose(sender.random)?;

@@ -19,8 +19,8 @@ use rand::rngs::SmallRng;
 use selex_faults::Delivery;
 use selex_protocol::coordinator::ConnectionId;
 use selex_types::{
-    Block, FetchMessage, PeerMessage, Placement, ReplicaId, SecretKey, ServerMessage, Signable,
-    Signed, Timestamp,
+    Block, FetchMessage, PeerMessage, Placement, Receipt, ReceiptContent, ReplicaId, SecretKey,
+    ServerMessage, Signable, Signed, Timestamp,
 };
 
 pub use self::empty_claims::EmptyClaims;
@@ -53,6 +53,14 @@ pub struct Sender<'a> {
 impl Sender<'_> {
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
         self.key.sign(CLUSTER, body)
+    }
+
+    /// Returns the correct abbreviation of the receipt of an executed request.
+    pub fn abbreviate_receipt(&self, receipt: Receipt) -> Receipt {
+        let ReceiptContent::Full { outcome, .. } = &receipt.content else { return receipt };
+        let digest = self.oracle.compute_outcome_digest(receipt.sequence, outcome);
+        let content = ReceiptContent::Abbreviated(digest.expect("the request was executed"));
+        Receipt { content, ..receipt }
     }
 }
 

@@ -229,8 +229,10 @@ impl Cluster {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.check_recovery(node, heartbeat.recovery),
             _ if self.nodes[node].may_be_overruled => {}
-            PeerMessage::Receipts(receipts) => {
-                receipts.iter().for_each(|receipt| self.oracle.record_receipt(receipt));
+            PeerMessage::Receipts(batch) => {
+                for receipt in batch.iter() {
+                    self.oracle.record_receipt(&receipt.expect("a correct replica encoded it"));
+                }
             }
             PeerMessage::CheckpointVote(vote) if vote.body.voter == self.nodes[node].replica => {
                 self.oracle.record_root(vote.body.height, vote.body.root);

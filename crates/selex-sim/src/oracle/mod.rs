@@ -17,9 +17,9 @@ use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
     AbortVote, AccessMode, AdminCommand, Answer, Block, BlockPayload, ClientId, Command, Digest,
-    Failure, Height, LossEvidence, NoResultCause, ObjectEntry, ObjectId, Outcome, Position,
-    PublicKey, Receipt, ReceiptContent, Request, RequestBody, RequestId, RequestResult, Sequence,
-    Snapshot, StableCheckpoint, Task, TaskInput, Timestamp,
+    Failure, Height, LossEvidence, NoResultCause, ObjectEntry, ObjectId, Outcome, OutcomeDigest,
+    Position, PublicKey, Receipt, ReceiptContent, Request, RequestBody, RequestChecksum, RequestId,
+    RequestResult, Sequence, Snapshot, StableCheckpoint, Task, TaskInput, Timestamp,
 };
 
 use self::model::Model;
@@ -35,7 +35,8 @@ struct Record {
     task: Option<Task>,
     result: Option<RequestResult>,
     write_digests: Option<Vec<Digest>>,
-    receipt_digest: Option<Digest>,
+    request_checksum: Option<RequestChecksum>,
+    receipt_digest: Option<OutcomeDigest>,
     /// An earlier request has lost its outcome since `write_digests` was stated, and writes the key
     /// index node that is this request's write with this index.
     changed_write_index: Option<usize>,
@@ -56,6 +57,8 @@ pub(crate) struct Oracle {
     records: BTreeMap<Sequence, Record>,
     final_requests: BTreeMap<Digest, FinalRequest>,
     digests_by_payload: BTreeMap<(Timestamp, Bytes), Digest>,
+    /// By block time.
+    block_digests: BTreeMap<Timestamp, Digest>,
     latest_block_time: Timestamp,
     sequences: BTreeMap<RequestId, Option<Sequence>>,
     /// For each request with a negative answer, the last block time at which it may take effect.
@@ -98,6 +101,7 @@ impl Oracle {
             records: BTreeMap::new(),
             final_requests: BTreeMap::new(),
             digests_by_payload: BTreeMap::new(),
+            block_digests: BTreeMap::new(),
             latest_block_time: Timestamp(0),
             sequences: BTreeMap::new(),
             deadlines: BTreeMap::new(),
@@ -157,6 +161,7 @@ impl Oracle {
 
     pub fn record_block(&mut self, block: &Block, requests: Vec<Request>) {
         self.latest_block_time = block.time;
+        self.block_digests.insert(block.time, block.digest);
         for (index, request) in requests.into_iter().enumerate() {
             let digest = request.compute_digest();
             if let Command::Service(payload) = &request.body.command {
@@ -332,16 +337,28 @@ impl Oracle {
     }
 
     pub fn record_receipt(&mut self, receipt: &Receipt) {
+        let sequence = receipt.sequence;
         let digest = match &receipt.content {
-            ReceiptContent::Abbreviated(digest) => *digest,
-            ReceiptContent::Full { request_digest, outcome } => {
-                self.record_request(receipt.sequence, *request_digest);
-                self.record_outcome(receipt.sequence, outcome);
-                ReceiptContent::compute_digest(request_digest, outcome)
+            ReceiptContent::Abbreviated(digest) => Some(*digest),
+            ReceiptContent::Full { request_checksum, outcome } => {
+                let record = self.records.entry(sequence).or_default();
+                check_agreement(&mut record.request_checksum, request_checksum, sequence);
+                self.record_outcome(sequence, outcome);
+                self.compute_outcome_digest(sequence, outcome)
             }
         };
-        let record = self.records.entry(receipt.sequence).or_default();
-        check_agreement(&mut record.receipt_digest, &digest, receipt.sequence);
+        let record = self.records.entry(sequence).or_default();
+        digest.inspect(|digest| check_agreement(&mut record.receipt_digest, digest, sequence));
+    }
+
+    /// Returns `None` if no replica has executed the request.
+    pub fn compute_outcome_digest(
+        &self,
+        sequence: Sequence,
+        outcome: &Outcome,
+    ) -> Option<OutcomeDigest> {
+        let time = self.records.get(&sequence)?.task.as_ref()?.time;
+        Some(OutcomeDigest::compute(&self.block_digests[&time], sequence, outcome))
     }
 
     pub fn record_answer(&mut self, request_digest: Digest, answer: &Answer) {
@@ -392,6 +409,7 @@ impl Oracle {
     fn record_request(&mut self, sequence: Sequence, digest: Digest) {
         let record = self.records.entry(sequence).or_default();
         check_agreement(&mut record.request_digest, &digest, sequence);
+        check_agreement(&mut record.request_checksum, &digest.into(), sequence);
         let Some(FinalRequest { request, .. }) = self.final_requests.get(&digest) else {
             panic!("request {sequence} is in no final block");
         };

@@ -3,7 +3,7 @@
 use selex_faults::Faults;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, Traffic, Withhold, send_at_once};
 use selex_sim::{Load, Operation, OutdatedCopyFault};
-use selex_types::{AccessMode, PeerMessage, Receipt, ReceiptContent};
+use selex_types::{AccessMode, PeerMessage};
 
 use crate::*;
 
@@ -295,19 +295,13 @@ struct AbbreviateReceipts;
 impl Behavior for AbbreviateReceipts {
     fn rewrite_peer_message(
         &self,
-        _: &mut Sender,
+        sender: &mut Sender,
         _: ReplicaId,
         mut message: PeerMessage,
     ) -> Rewritten<PeerMessage> {
-        if let PeerMessage::Receipts(receipts) = &mut message {
-            for Receipt { content, .. } in receipts {
-                if let ReceiptContent::Full { request_digest, outcome } = content {
-                    *content = ReceiptContent::Abbreviated(ReceiptContent::compute_digest(
-                        request_digest,
-                        outcome,
-                    ));
-                }
-            }
+        if let PeerMessage::Receipts(batch) = &mut message {
+            *batch =
+                batch.iter().flatten().map(|receipt| sender.abbreviate_receipt(receipt)).collect();
         }
         send_at_once(message)
     }

@@ -125,7 +125,7 @@ struct LateReceipt {
 
 impl Behavior for LateReceipt {
     fn create_message(&self, _: &mut Sender) -> Option<PeerMessage> {
-        Some(PeerMessage::Receipts(vec![self.receipt.borrow().clone()?]))
+        Some(PeerMessage::Receipts([self.receipt.borrow().clone()?].into_iter().collect()))
     }
 
     fn rewrite_peer_message(
@@ -135,9 +135,12 @@ impl Behavior for LateReceipt {
         mut message: PeerMessage,
     ) -> Rewritten<PeerMessage> {
         match &message {
-            PeerMessage::Receipts(receipts) => {
-                self.receipt.borrow_mut().get_or_insert_with(|| receipts[0].clone());
-                if recipient != self.recipient || !self.has_voted.get() {
+            PeerMessage::Receipts(_) if recipient != self.recipient => return None,
+            PeerMessage::Receipts(batch) => {
+                self.receipt
+                    .borrow_mut()
+                    .get_or_insert_with(|| batch.iter().flatten().next().unwrap());
+                if !self.has_voted.get() {
                     return None;
                 }
             }

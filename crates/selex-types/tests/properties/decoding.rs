@@ -47,13 +47,13 @@ proptest! {
     #[test]
     fn replica_link_encodings_are_canonical(mutation in generate_mutation()) {
         let outcome = Outcome { write_digests: vec![Digest::ZERO], ..Outcome::from_result(Ok("ok".into())) };
-        let full = ReceiptContent::Full { request_digest: Digest::ZERO, outcome };
-        let receipts = [full, ReceiptContent::Abbreviated(Digest::ZERO)]
+        let full = ReceiptContent::Full { request_checksum: Digest::ZERO.into(), outcome };
+        let receipts = [full, ReceiptContent::Abbreviated(Default::default())]
             .map(|content| Receipt { sequence: Sequence(1), content, worker: None });
         let certificate = create_certificate(vec![create_vote(0, &[true])]);
         let manifest = Box::new(create_snapshot([]).manifest().clone());
         for message in [
-            PeerMessage::Receipts(receipts.into()),
+            PeerMessage::Receipts(receipts.into_iter().collect()),
             PeerMessage::CheckpointVote(create_vote(1, &[true, false, true])),
             PeerMessage::Announcement { membership: create_membership(4), workers: Vec::new() },
             PeerMessage::SyncResponse(SyncResponse::Checkpoint { certificate, manifest }),

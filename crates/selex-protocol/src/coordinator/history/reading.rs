@@ -146,7 +146,8 @@ fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> V
     let requested = records.filter(|(sequence, _)| sequences.contains(sequence));
     let receipts = requested.filter_map(|(sequence, bytes)| {
         let HistoryRecord { request, outcome, .. }: HistoryRecord = decode(bytes).ok()?;
-        let content = ReceiptContent::Full { request_digest: request.compute_digest(), outcome };
+        let request_checksum = request.compute_digest().into();
+        let content = ReceiptContent::Full { request_checksum, outcome };
         Some(Receipt { sequence, content, worker: None })
     });
     receipts.collect()

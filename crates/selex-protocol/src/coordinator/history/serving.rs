@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use selex_types::{
     HistoryEntry, HistorySummary, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId,
-    ReplicaSet, Sequence,
+    Sequence,
 };
 
 use super::backfill::{MAX_RESPONSE_BYTES, MAX_RESPONSE_CHUNK_COUNT};
@@ -193,7 +193,7 @@ impl History {
             }
             Response::Receipts(peer, receipts) => {
                 self.read_limits.get_peer_limits(peer).read_count -= 1;
-                outbox.send_receipts(ReplicaSet::single(peer), receipts, true);
+                outbox.send_receipts(peer, &receipts);
             }
         }
     }

@@ -2,36 +2,52 @@
 
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
-    Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReceiptContent, ReplicaId, ReplicaSet,
-    Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
+    Answer, Failure, FaultKind, Outcome, OutcomeDigest, Plan, Receipt, ReceiptBatch,
+    ReceiptContent, ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
 };
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
 use super::tally::Tally;
 use crate::PeerError;
-use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::coordinator::{Action, Context, Event, Observation, Outbox};
 
 impl RequestTracker {
-    pub fn handle_receipts(
+    /// Counts the receipts of `batch` up to the first malformed one.
+    pub fn handle_receipt_batch(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipts: Vec<Receipt>,
+        batch: &ReceiptBatch,
+    ) -> Result<(), PeerError> {
+        let mut result = Ok(());
+        let receipts = batch.iter().map_while(|receipt| {
+            receipt.map_err(|error| result = Err(PeerError::Malformed(error))).ok()
+        });
+        self.handle_receipts(context, outbox, sender, receipts);
+        result
+    }
+
+    fn handle_receipts(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        mut receipts: impl Iterator<Item = Receipt>,
     ) {
-        handle_in_groups(
-            self,
-            receipts,
-            |this, group| {
-                this.prefetch_tallies(group.iter().map(|receipt| match &receipt.content {
-                    ReceiptContent::Full { outcome, .. } => (receipt.sequence, Some(outcome)),
-                    ReceiptContent::Abbreviated(_) => (receipt.sequence, None),
-                }))
-            },
-            |this, receipt| this.handle_receipt(context, outbox, sender, receipt),
-        );
+        let mut group = Group::new();
+        loop {
+            group.extend(receipts.by_ref().take(GROUP_LENGTH));
+            if group.is_empty() {
+                return;
+            }
+            self.prefetch_tallies(group.iter().map(|receipt| (receipt.sequence, None)));
+            for receipt in group.drain(..) {
+                self.handle_receipt(context, outbox, sender, receipt);
+            }
+        }
     }
 
     pub(super) fn handle_receipt(
@@ -49,11 +65,13 @@ impl RequestTracker {
             return;
         }
         let is_possible = match &receipt.content {
-            ReceiptContent::Full { request_digest, outcome } => {
-                *request_digest == stored.request.digest
+            ReceiptContent::Full { request_checksum, outcome } => {
+                *request_checksum == stored.request.digest.into()
                     && is_outcome_possible(&stored.request.plan, outcome)
             }
-            ReceiptContent::Abbreviated(_) => stored.may_abbreviate(context, sender),
+            ReceiptContent::Abbreviated(_) => stored
+                .find_abbreviation_recipients(context, sender)
+                .contains(context.config.replica),
         };
         if !is_possible {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
@@ -74,7 +92,7 @@ impl RequestTracker {
     pub fn apply_early_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
         for peer in context.get_peer_ids().iter() {
             let receipts = self.early_receipts.take_through(peer, context.state.position.sequence);
-            self.handle_receipts(context, outbox, peer, receipts);
+            self.handle_receipts(context, outbox, peer, receipts.into_iter());
         }
     }
 
@@ -89,11 +107,17 @@ impl RequestTracker {
         content: ReceiptContent,
     ) {
         let stored = &mut self.log[sequence];
+        let claim = match content {
+            ReceiptContent::Abbreviated(digest) => (digest, None),
+            ReceiptContent::Full { outcome, .. } => {
+                (OutcomeDigest::compute(&stored.block_digest, sequence, &outcome), Some(outcome))
+            }
+        };
         let tally = &mut stored.tally;
         let (was_trusted, was_certified) = (tally.get_trusted().is_some(), tally.is_certified());
         let known_wrong_senders = tally.find_wrong_senders();
         let is_own = sender == context.config.replica;
-        if tally.add_receipt(sender, worker, content, is_own, context.quorums.weak()).is_err() {
+        if tally.add_receipt(sender, worker, claim, is_own, context.quorums.weak()).is_err() {
             // A forced abort has overruled this replica: in this request, whose aborting block it may
             // not have applied yet, or in an earlier one whose outputs it has used.
             let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Receipt, ReplicaId, Sequence, get_encoded_length};
+use selex_types::{Receipt, ReceiptContent, ReplicaId, Sequence, get_encoded_length};
 
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
 const GROUP_LENGTH: u64 = 256;
@@ -54,5 +54,8 @@ impl EarlyReceipts {
 }
 
 fn get_buffered_bytes(receipt: &Receipt) -> usize {
-    size_of::<Receipt>() + get_encoded_length(receipt)
+    match &receipt.content {
+        ReceiptContent::Full { outcome, .. } => size_of::<Receipt>() + get_encoded_length(outcome),
+        ReceiptContent::Abbreviated(_) => size_of::<Receipt>(),
+    }
 }

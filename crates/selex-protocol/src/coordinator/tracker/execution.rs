@@ -189,8 +189,8 @@ impl RequestTracker {
         self.end_backup(sequence, worker);
         self.cancel_backup(outbox, sequence);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
-        let content =
-            ReceiptContent::Full { request_digest: self.log[sequence].request.digest, outcome };
+        let request_checksum = self.log[sequence].request.digest.into();
+        let content = ReceiptContent::Full { request_checksum, outcome };
         self.count_receipt(
             context,
             outbox,
@@ -200,10 +200,8 @@ impl RequestTracker {
             content,
         );
         self.end_execution(context, outbox, sequence, Execution::Finished(worker));
-        let stored = &self.log[sequence];
-        if is_first && let Some(receipt) = stored.create_shortest_receipt(context) {
-            outbox.broadcast_receipt(receipt, context.now);
-            outbox.flush_peers(stored.waiting_peers);
+        if is_first {
+            self.log[sequence].broadcast_receipt(context, outbox);
         }
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    Caller, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion, Receipt,
-    ReceiptContent, ReplicaId, ReplicaSet, ResultSlot, Sequence, TaskMode, Timestamp, WorkerId,
+    Caller, Digest, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion,
+    ReplicaId, ReplicaSet, ResultSlot, Sequence, TaskMode, Timestamp, WorkerId,
 };
 
 use super::aborts::AbortRule;
@@ -40,6 +40,7 @@ pub(super) enum Execution {
 
 pub(crate) struct StoredRequest {
     pub sequence: Sequence,
+    pub(super) block_digest: Digest,
     pub block_time: Timestamp,
     pub running_time: Timestamp,
     pub caller: Caller,
@@ -129,43 +130,6 @@ impl StoredRequest {
         // Every worker produces a shared object, and most tasks read one.
         let producers = if object.is_shared() { &[] } else { self.tally.get_producers() };
         Some(Location { digest, producers: producers.to_vec() })
-    }
-
-    /// Returns this replica's full receipt, if it trusts the outcome.
-    pub fn create_receipt(&self) -> Option<Receipt> {
-        let outcome = self.tally.get_trusted()?.clone();
-        let content = ReceiptContent::Full { request_digest: self.request.digest, outcome };
-        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
-    }
-
-    /// Returns the shortest receipt that this replica may send. A failure or a lost output is never
-    /// abbreviated, because after the decision on a lost input, only receipts of its kind count.
-    pub(super) fn create_shortest_receipt(&self, context: &Context) -> Option<Receipt> {
-        let (outcome, digest) = (self.tally.get_trusted()?, self.tally.get_trusted_digest()?);
-        if outcome.result.is_err()
-            || !self.may_abbreviate(context, context.config.replica)
-            || outcome.has_lost_output()
-        {
-            return self.create_receipt();
-        }
-        let content = ReceiptContent::Abbreviated(digest);
-        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
-    }
-
-    /// Returns whether `sender` is one of the f executors that may abbreviate their receipts. They
-    /// rotate with the sequence, so all replicas send equally many bytes.
-    pub(super) fn may_abbreviate(&self, context: &Context, sender: ReplicaId) -> bool {
-        let executors = self.assignment.executors;
-        executors.iter().position(|executor| executor == sender).is_some_and(|index| {
-            (index + self.sequence.0 as usize) % executors.len() < context.quorums.max_faults()
-        })
-    }
-
-    fn get_finished_worker(&self) -> Option<WorkerId> {
-        match self.execution {
-            Execution::Finished(worker) => Some(worker),
-            _ => None,
-        }
     }
 }
 

@@ -19,6 +19,7 @@ mod object_votes;
 mod prediction;
 mod prefetching;
 mod receipt_queries;
+mod receipts;
 mod sequence_set;
 mod silent_workers;
 mod speculation;

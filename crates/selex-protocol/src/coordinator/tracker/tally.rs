@@ -1,13 +1,11 @@
 //! Counts the receipts for one request, and holds the outcome that this replica trusts.
 
-use selex_types::{
-    Digest, Outcome, ReceiptContent, ReplicaId, ReplicaSet, WorkerAddress, WorkerId,
-};
+use selex_types::{Outcome, OutcomeDigest, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
 use smallvec::{SmallVec, smallvec};
 
 /// The replicas that stated one outcome.
 struct Claim {
-    digest: Digest,
+    digest: OutcomeDigest,
     /// `None` while all its receipts are abbreviated, which at most f are.
     outcome: Option<Outcome>,
     senders: ReplicaSet,
@@ -30,7 +28,8 @@ pub(crate) struct Contradiction;
 impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
     pub fn from_order(outcome: Outcome) -> Self {
-        let (digest, outcome, senders) = (Digest::ZERO, Some(outcome), ReplicaSet::EMPTY);
+        let (digest, outcome, senders) =
+            (OutcomeDigest::default(), Some(outcome), ReplicaSet::EMPTY);
         let claims = smallvec![Claim { digest, outcome, senders, producers: SmallVec::new() }];
         Self { claims, senders, is_trusted: true, is_certified: true }
     }
@@ -41,16 +40,10 @@ impl Tally {
         &mut self,
         sender: ReplicaId,
         worker: Option<WorkerId>,
-        content: ReceiptContent,
+        (digest, outcome): (OutcomeDigest, Option<Outcome>),
         is_own: bool,
         quorum: usize,
     ) -> Result<(), Contradiction> {
-        let (digest, outcome) = match content {
-            ReceiptContent::Abbreviated(digest) => (digest, None),
-            ReceiptContent::Full { request_digest, outcome } => {
-                (ReceiptContent::compute_digest(&request_digest, &outcome), Some(outcome))
-            }
-        };
         let index = self.claims.iter().position(|claim| claim.digest == digest);
         let is_repeated = index.is_some_and(|index| self.claims[index].senders.contains(sender));
         if !self.senders.insert(sender) && !is_repeated && !is_own {
@@ -86,7 +79,7 @@ impl Tally {
         self.get_first_outcome().filter(|_| self.is_trusted)
     }
 
-    pub fn get_trusted_digest(&self) -> Option<Digest> {
+    pub fn get_trusted_digest(&self) -> Option<OutcomeDigest> {
         self.is_trusted.then(|| self.claims[0].digest)
     }
 
@@ -141,6 +134,8 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
+    use selex_types::{Digest, Sequence};
+
     use super::*;
 
     fn add_receipt(
@@ -149,8 +144,8 @@ mod tests {
         reply: &'static str,
     ) -> Result<(), Contradiction> {
         let outcome = Outcome::from_result(Ok(reply.into()));
-        let content = ReceiptContent::Full { request_digest: Digest::ZERO, outcome };
-        tally.add_receipt(ReplicaId(sender), None, content, sender == 0, 2)
+        let digest = OutcomeDigest::compute(&Digest::ZERO, Sequence(1), &outcome);
+        tally.add_receipt(ReplicaId(sender), None, (digest, Some(outcome)), sender == 0, 2)
     }
 
     #[test]

@@ -49,6 +49,7 @@ impl RequestTracker {
         ) * (1 + u32::from(has_low_priority));
         self.log.push(StoredRequest {
             sequence,
+            block_digest: context.state.position.block_digest,
             block_time: context.state.position.time,
             running_time,
             caller,

@@ -1,19 +1,23 @@
 //! Messages between the coordinators of different replicas, apart from agreement's own.
 //! Links are authenticated and may lose messages.
 
+mod receipt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AbortVote, BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height,
-    HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Outcome,
-    Report, Sequence, Signed, WorkerId, WorkerInfo,
+    AbortVote, BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Height,
+    HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Report,
+    Sequence, Signed, WorkerInfo,
 };
+
+pub use receipt::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Heartbeat(Heartbeat),
-    Receipts(Vec<Receipt>),
+    Receipts(ReceiptBatch),
     /// Asks for a receipt for each of these requests whose outcome the recipient trusts.
     ReceiptQuery(Vec<Sequence>),
     /// The requests for which the sender cannot get a result.
@@ -89,33 +93,6 @@ pub struct Heartbeat {
     /// `sent_at_us` of the last heartbeat that the sender has from the recipient, or 0. It acknowledges
     /// the recipient's earlier messages.
     pub echo_us: u64,
-}
-
-/// The sender's statement of one request's outcome. f + 1 matching receipts certify it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Receipt {
-    pub sequence: Sequence,
-    pub content: ReceiptContent,
-    /// The sender's worker that executed the request and has its outputs, if any did.
-    pub worker: Option<WorkerId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ReceiptContent {
-    Full {
-        request_digest: Digest,
-        outcome: Outcome,
-    },
-    /// The digest of the full content. Only f replicas, which the order determines, may send it, so
-    /// any f + 1 matching receipts include a full one.
-    Abbreviated(Digest),
-}
-
-impl ReceiptContent {
-    /// Returns the digest that abbreviates [`Self::Full`] with these fields.
-    pub fn compute_digest(request_digest: &Digest, outcome: &Outcome) -> Digest {
-        Digest::compute_sha256(&[b"selex receipt", &request_digest.0, &crate::encode(outcome)])
-    }
 }
 
 /// A request for checkpoint state. Naming a checkpoint leases it for a bounded time.

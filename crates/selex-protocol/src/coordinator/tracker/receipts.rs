@@ -1,0 +1,99 @@
+//! Creates this replica's receipts, and decides which receipts may be abbreviated.
+
+use selex_types::{
+    Outcome, Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, WorkerId,
+};
+
+use super::StoredRequest;
+use super::log::Execution;
+use crate::coordinator::{Context, Outbox};
+
+impl StoredRequest {
+    /// Returns this replica's full receipt, if it trusts the outcome.
+    pub fn create_receipt(&self) -> Option<Receipt<&Outcome>> {
+        let (request_checksum, outcome) = (self.request.digest.into(), self.tally.get_trusted()?);
+        let content = ReceiptContent::Full { request_checksum, outcome };
+        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
+    }
+
+    /// Queues for each peer the shortest receipt that this replica may send it. A failure or a lost
+    /// output is never abbreviated, because after the decision on a lost input, only receipts of its
+    /// kind count.
+    pub(super) fn broadcast_receipt(&self, context: &Context, outbox: &mut Outbox) {
+        let (Some(full), Some(outcome), Some(digest)) =
+            (self.create_receipt(), self.tally.get_trusted(), self.tally.get_trusted_digest())
+        else {
+            return;
+        };
+        let abbreviated = Receipt { content: ReceiptContent::Abbreviated(digest), ..full };
+        let informed_peers = match outcome.result.is_err() || outcome.has_lost_output() {
+            true => ReplicaSet::EMPTY,
+            false => self.find_abbreviation_recipients(context, context.config.replica),
+        };
+        for peer in context.get_peer_ids().iter() {
+            let is_informed = informed_peers.contains(peer);
+            outbox.queue_receipt(peer, if is_informed { &abbreviated } else { &full });
+        }
+        outbox.flush_peers(self.waiting_peers);
+    }
+
+    /// Returns the replicas to which `sender` may abbreviate its receipt.
+    pub(super) fn find_abbreviation_recipients(
+        &self,
+        context: &Context,
+        sender: ReplicaId,
+    ) -> ReplicaSet {
+        select_recipients(context.quorums, self.sequence, self.assignment.executors, sender)
+    }
+
+    fn get_finished_worker(&self) -> Option<WorkerId> {
+        match self.execution {
+            Execution::Finished(worker) => Some(worker),
+            _ => None,
+        }
+    }
+}
+
+/// Each recipient gets abbreviations from at most f senders: one of f + 1 `executors` from the other
+/// executors, and any other replica from f executors. Those rotate with `sequence`, so that all
+/// replicas send equally many bytes.
+fn select_recipients(
+    quorums: Quorums,
+    sequence: Sequence,
+    executors: ReplicaSet,
+    sender: ReplicaId,
+) -> ReplicaSet {
+    let Some(index) = executors.iter().position(|executor| executor == sender) else {
+        return ReplicaSet::EMPTY;
+    };
+    if (index + sequence.0 as usize) % executors.len() < quorums.max_faults() {
+        quorums.all()
+    } else if executors.len() == quorums.weak() {
+        executors
+    } else {
+        ReplicaSet::EMPTY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_recipient_has_at_most_f_abbreviating_senders() {
+        let quorums = Quorums { replica_count: 7 };
+        for (members, sequence) in (0..128).flat_map(|members| (0..7).map(move |n| (members, n))) {
+            let is_member = |replica: &ReplicaId| members >> replica.0 & 1 == 1;
+            let executors: ReplicaSet = quorums.all().iter().filter(is_member).collect();
+            for recipient in quorums.all().iter() {
+                let may_abbreviate = |&sender: &ReplicaId| {
+                    select_recipients(quorums, Sequence(sequence), executors, sender)
+                        .contains(recipient)
+                };
+                let count = quorums.all().without(recipient).iter().filter(may_abbreviate).count();
+                assert!(count <= quorums.max_faults(), "{executors:?} to {recipient}");
+                assert!(count == quorums.max_faults() || executors.len() != quorums.weak());
+            }
+        }
+    }
+}

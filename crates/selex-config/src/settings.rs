@@ -21,6 +21,8 @@ const MAX_THREAD_COUNT: u16 = 1024;
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicaSettings {
     pub data_directory: PathBuf,
+    /// Holds the agreement log, ideally on a device of its own. Defaults to where the log is.
+    pub agreement_directory: Option<PathBuf>,
     /// Defaults to the member's `peer_address`.
     pub peer_listen_address: Option<String>,
     /// Defaults to the member's `client_address`.
@@ -50,6 +52,7 @@ impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
             data_directory: "data".into(),
+            agreement_directory: None,
             peer_listen_address: None,
             client_listen_address: None,
             metrics_address: None,

@@ -11,6 +11,9 @@ use selex_types::{ReplicaId, WorkerId};
 pub struct ReplicaArguments {
     #[command(flatten)]
     pub(crate) process: ProcessArguments,
+    /// Store the agreement log here, ideally on a device of its own
+    #[arg(long, env = "SELEX_AGREEMENT_DIRECTORY", value_name = "DIR")]
+    agreement_directory: Option<PathBuf>,
     /// Listen for replicas and workers here, instead of at the member's peer_address
     #[arg(long, env = "SELEX_PEER_LISTEN_ADDRESS", value_name = "HOST:PORT")]
     peer_listen_address: Option<String>,
@@ -109,6 +112,9 @@ impl ReplicaArguments {
     pub(crate) fn override_settings(&self, settings: &mut ReplicaSettings) -> anyhow::Result<()> {
         let process = &self.process;
         process.override_data_directory(&mut settings.data_directory)?;
+        let agreement_directory =
+            self.agreement_directory.as_ref().map(std::path::absolute).transpose()?;
+        override_option(&mut settings.agreement_directory, &agreement_directory);
         override_option(&mut settings.metrics_listen_address, &process.metrics_listen_address);
         override_option(&mut settings.peer_listen_address, &self.peer_listen_address);
         override_option(&mut settings.client_listen_address, &self.client_listen_address);

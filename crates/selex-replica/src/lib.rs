@@ -1,5 +1,6 @@
 //! Runs the coordinator and workers of a replica with real sockets, disks and threads.
 
+mod agreement_directory;
 mod arguments;
 mod coalescing;
 mod coordinator;

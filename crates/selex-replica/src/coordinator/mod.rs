@@ -36,6 +36,7 @@ use selex_transport::{Endpoint, Listener, ListenerCapacity};
 use selex_types::{Activity, ActivityRecorder};
 
 use crate::ReplicaArguments;
+use crate::agreement_directory::link_log;
 use crate::earlier_outcomes::check_data;
 use crate::layout::AGREEMENT_DIRECTORY;
 use crate::listening::select_listen_address;
@@ -101,6 +102,9 @@ async fn start_drivers(
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
     let worker_path = (settings.embedded_worker.as_ref())
         .map(|worker| process.directory.resolve_path(process.id, &worker.data_directory));
+    let agreement_directory = (settings.agreement_directory.as_ref())
+        .map(|path| process.directory.resolve_path(process.id, path));
+    link_log(&data_directory, agreement_directory.as_deref())?;
     check_data(
         &process.directory,
         process.id,

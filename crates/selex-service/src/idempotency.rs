@@ -23,12 +23,16 @@ const MAX_SCOPE_NODE_BYTES: usize = MAX_OBJECT_BYTES / 4;
 
 /// The start of a payload's digest.
 pub(crate) type Fingerprint = [u8; 16];
+/// The part of it that a key index has for a result that is elsewhere. It only decides between a
+/// conflict and an unknown outcome, neither of which has an effect.
+type ShortFingerprint = [u8; 8];
 /// A request's result, and a view of each object that it writes.
 pub(crate) type Execution = (RequestResult, Vec<ObjectView>);
 
 /// The payload, the position and the result of a key's first use.
 pub(crate) struct Evidence {
-    pub fingerprint: Fingerprint,
+    /// A [`Fingerprint`] or a [`ShortFingerprint`].
+    pub fingerprint: Vec<u8>,
     pub sequence: Sequence,
     pub result: RequestResult,
 }
@@ -53,7 +57,7 @@ pub(crate) fn execute_once(
     let slots = iter_unindexed_slots(service_plan, context.caller.client, request.key);
     let failure = match request.find_evidence(slots.chain([index])) {
         Ok((_, evidence)) if request.is_reserved_by(&evidence) => None,
-        Ok((slot, evidence)) if request.has_fingerprint(evidence.fingerprint) => {
+        Ok((slot, evidence)) if request.has_fingerprint(&evidence.fingerprint) => {
             Some(request.repeat_result(slot, evidence))
         }
         Ok((slot, Evidence { sequence, .. })) => {
@@ -140,14 +144,14 @@ impl<'a> KeyedRequest<'a> {
     }
 
     /// Returns whether the payload has `fingerprint` under this revision or an earlier one.
-    pub fn has_fingerprint(&self, fingerprint: Fingerprint) -> bool {
+    pub fn has_fingerprint(&self, fingerprint: &[u8]) -> bool {
         let Self { service, context, payload, .. } = *self;
         let earlier_revisions = Revision::R1..context.revision;
-        fingerprint == self.fingerprint
+        self.fingerprint.starts_with(fingerprint)
             || Revision::ALL.into_iter().filter(|it| earlier_revisions.contains(it)).any(
                 |revision| {
                     compute_operation_fingerprint(service, context, payload, revision)
-                        == fingerprint
+                        .starts_with(fingerprint)
                 },
             )
     }
@@ -155,7 +159,7 @@ impl<'a> KeyedRequest<'a> {
     /// Returns whether `evidence` only reserves the key for this operation, which has no result yet.
     fn is_reserved_by(&self, evidence: &Evidence) -> bool {
         evidence.result == Err(Failure::IdempotencyKeyReserved)
-            && self.has_fingerprint(evidence.fingerprint)
+            && self.has_fingerprint(&evidence.fingerprint)
     }
 
     /// Returns the result of a repeat of the operation whose `evidence` is in `slot`.
@@ -227,7 +231,19 @@ impl<'a> KeyedRequest<'a> {
     }
 
     pub fn encode_evidence(&self, result: &RequestResult) -> bytes::Bytes {
-        encode(&(self.fingerprint, self.context.sequence, result))
+        let Context { sequence, revision, .. } = *self.context;
+        match revision >= Revision::R4
+            && *result == Err(Failure::IdempotencyKeyUnresolved { sequence })
+        {
+            // Nearly every entry of a key index has this form, and most executors must fetch it.
+            true => encode(&(
+                self.fingerprint
+                    .first_chunk::<{ size_of::<ShortFingerprint>() }>()
+                    .expect("it is shorter"),
+                sequence,
+            )),
+            false => encode(&(self.fingerprint, sequence, result)),
+        }
     }
 
     pub fn insert_evidence(
@@ -308,9 +324,15 @@ fn compute_operation_fingerprint(
 }
 
 pub(crate) fn decode_evidence(value: &[u8]) -> Evidence {
-    let (fingerprint, sequence, result) =
+    if value.len() == size_of::<(ShortFingerprint, Sequence)>() {
+        let (fingerprint, sequence): (ShortFingerprint, _) =
+            decode(value).expect("the length fits");
+        let result = Err(Failure::IdempotencyKeyUnresolved { sequence });
+        return Evidence { fingerprint: fingerprint.into(), sequence, result };
+    }
+    let (fingerprint, sequence, result): (Fingerprint, _, _) =
         decode(value).expect("only this crate writes a key table");
-    Evidence { fingerprint, sequence, result }
+    Evidence { fingerprint: fingerprint.into(), sequence, result }
 }
 
 pub(crate) fn compute_fingerprint(payload: &[u8]) -> Fingerprint {

@@ -12,9 +12,7 @@ use selex_types::limits::PAGE_BYTES;
 use selex_types::{Failure, IdempotencyKey};
 
 use crate::growing_table::merge_access;
-use crate::idempotency::{
-    Evidence, Execution, Fingerprint, KeyedRequest, compute_fingerprint, decode_evidence,
-};
+use crate::idempotency::{Evidence, Execution, KeyedRequest, compute_fingerprint, decode_evidence};
 use crate::key_slots::{
     Slot, find_scope, get_index_slot, get_scoped_slots, get_sharded_slot, retain_key_tables,
 };
@@ -218,8 +216,9 @@ fn find_earlier_use(request: &KeyedRequest, slots: &ReplayedSlots) -> Option<Fai
         let value = slot.get_namespace().find_value(&table, slot.key, Timestamp(0))?;
         let Evidence { fingerprint, sequence, .. } = decode_evidence(&value);
         let is_same_operation = [request.fingerprint, compute_fingerprint(payload)]
-            .contains(&fingerprint)
-            || is_other_notation(request, fingerprint);
+            .iter()
+            .any(|own| own[..] == fingerprint)
+            || is_other_notation(request, &fingerprint);
         is_same_operation.then_some(sequence)
     };
     let expired_sequence = (slots.iter_slots())
@@ -246,7 +245,7 @@ fn find_mismatch(
     request: &KeyedRequest,
     slots: &ReplayedSlots,
     table: ObjectId,
-    &Evidence { fingerprint, sequence, .. }: &Evidence,
+    &Evidence { ref fingerprint, sequence, .. }: &Evidence,
 ) -> Option<Failure> {
     let KeyedRequest { service, payload, service_plan, .. } = *request;
     if request.has_fingerprint(fingerprint) {
@@ -267,7 +266,7 @@ fn find_mismatch(
     })
 }
 
-fn is_other_notation(request: &KeyedRequest, fingerprint: Fingerprint) -> bool {
+fn is_other_notation(request: &KeyedRequest, fingerprint: &[u8]) -> bool {
     let KeyedRequest { service, context, payload, .. } = *request;
     let notations = call_service(|| Ok(service.list_notations(context.caller.client, payload)));
     notations.iter().flatten().any(|notation| compute_fingerprint(notation) == fingerprint)

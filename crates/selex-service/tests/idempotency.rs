@@ -782,3 +782,19 @@ fn reserved_key_takes_the_result_of_its_operation_only() {
         assert_eq!(server.call(create_key(1), b"a"), Err(expected));
     }
 }
+
+#[test]
+fn index_entry_of_a_successful_write_is_shorter_from_revision_4_and_answers_alike() {
+    for (revision, expected_bytes) in [(Revision::R3, 52), (Revision::R4, 34)] {
+        let (mut server, key) = (Server::new(ObjectId(1), 1), create_key(1));
+        server.context.revision = revision;
+        server.call(key, b"a").unwrap();
+        assert_eq!(server.objects[&find_index_table(key)].len(), expected_bytes);
+        server.context.revision = Revision::CURRENT;
+        server.objects.retain(|object, _| !object.is_object_table_node());
+        let sequence = Sequence(1);
+        assert_eq!(server.call(key, b"a"), Err(Failure::IdempotencyKeyUnresolved { sequence }));
+        server.service.access.object = ObjectId(2);
+        assert_eq!(server.call(key, b"b"), Err(Failure::IdempotencyKeyConflict { sequence }));
+    }
+}

@@ -3,9 +3,10 @@
 //! An object's digest covers the digests of its pages, so a small write rehashes little, and
 //! versions share their unchanged pages in memory, on disk and on the wire.
 
+mod delta_encoding;
+
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
@@ -29,20 +30,9 @@ pub struct Object {
 }
 
 /// An object as the pages that differ from a base. `None` is the base's page at the same index.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectDelta {
-    #[borsh(deserialize_with = "decode_delta_pages")]
     pub pages: Vec<Option<Bytes>>,
-}
-
-/// Checks the page count first, because a page takes 32 times more memory than its encoding may.
-fn decode_delta_pages(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Option<Bytes>>> {
-    let page_count = u32::deserialize_reader(reader)? as usize;
-    if page_count > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
-        let byte_count = page_count.saturating_mul(PAGE_BYTES);
-        return Err(std::io::Error::other(ObjectError::TooLarge { byte_count }));
-    }
-    (0..page_count).map(|_| Option::deserialize_reader(reader)).collect()
 }
 
 /// Returns the digest of an object whose pages have `page_digests`.

@@ -111,6 +111,12 @@ impl Index {
         self.multi_version_objects.iter().filter_map(find_newest).collect()
     }
 
+    /// Returns 0 if there is no version.
+    pub fn find_newest_sequence(&self) -> Sequence {
+        let newest = self.objects.values().filter_map(|versions| versions.last());
+        newest.map(|stored| stored.sequence).max().unwrap_or(Sequence(0))
+    }
+
     pub fn set_adopted_sequence(&mut self, sequence: Sequence) {
         self.adopted_sequence = sequence;
     }

@@ -121,8 +121,7 @@ impl ObjectStore {
         let (directory, mut index) = (&self.shared.directory, self.shared.index.write());
         directory.upgrade_format()?;
         if directory.has_unbound_data()? {
-            let versions = index.iter_after(None).flat_map(|(_, versions)| versions);
-            let newest = versions.map(|stored| stored.sequence.0).max().unwrap_or(0);
+            let Sequence(newest) = index.find_newest_sequence();
             if !directory.try_write_marker(ADOPTED_FILE_NAME, &newest.to_string())? {
                 // The store stays unbound, so the next start adopts all of its versions.
                 index.set_adopted_sequence(Sequence(newest));

@@ -11,8 +11,8 @@ use crate::journal::Journal;
 
 /// Returns the index, and the first segment number that neither a file nor a record uses.
 ///
-/// A record is appended only after its pages are durable, so each intact record is valid by itself.
-/// If later records were lost, it may refer to a removed segment; such versions are left out.
+/// A record is appended only after its pages are durable, so each version that the intact records
+/// describe is valid. If other records were lost, it may refer to a removed segment; such versions are left out.
 pub(super) fn recover_index(
     directory: &Directory,
     journal: &mut Journal,
@@ -23,6 +23,10 @@ pub(super) fn recover_index(
         while let Ok((object, record)) = decode_record(&mut frame) {
             match record {
                 Record::Versions(versions) => drop(objects.insert(object, versions)),
+                Record::Addition(addition) => {
+                    let versions = objects.entry(object).or_default();
+                    versions.extend(versions.last().and_then(|base| addition.apply_to(base)));
+                }
                 Record::Pruning(oldest) => {
                     // If the record with that version was lost, the older ones are still of use.
                     let versions = objects.entry(object).or_default();

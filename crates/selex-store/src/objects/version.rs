@@ -1,7 +1,7 @@
 //! The description of a stored version, and its encoding in the index journal.
 //!
-//! A journal frame is a series of records. A record either lists all stored versions of one object and
-//! replaces the object's earlier records, or it removes the oldest of those versions.
+//! A journal frame is a series of records. A record lists all stored versions of one object and
+//! replaces the object's earlier records, or it adds a version to them, or removes the oldest.
 
 use std::io;
 
@@ -13,6 +13,8 @@ use crate::diff::apply_diff;
 
 /// In place of a record's version count: the sequence number of the oldest remaining version follows.
 const PRUNING_MARKER: u32 = u32::MAX;
+/// In place of a record's version count: an [`Addition`] follows.
+const ADDITION_MARKER: u32 = u32::MAX - 1;
 /// Added to a record's version count. Without it, as up to release 0.4, each version has its digest.
 const NO_DIGESTS_FLAG: u32 = 1 << 31;
 
@@ -45,6 +47,53 @@ enum EncodedPage {
     Diff(Digest, Extent, Extent),
 }
 
+impl EncodedPage {
+    fn new(page: &StoredPage) -> Self {
+        match page.diff {
+            None => Self::Whole(page.digest, page.extent),
+            Some(diff) => Self::Diff(page.digest, page.extent, diff),
+        }
+    }
+
+    fn into_page(self) -> Option<StoredPage> {
+        match self {
+            Self::Shared => None,
+            Self::Whole(digest, extent) => Some(StoredPage { digest, extent, diff: None }),
+            Self::Diff(digest, extent, diff) => {
+                Some(StoredPage { digest, extent, diff: Some(diff) })
+            }
+        }
+    }
+}
+
+/// A version as its difference from the newest earlier one, so that its record does not grow with
+/// the object.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Addition {
+    base_sequence: Sequence,
+    sequence: Sequence,
+    page_count: u16,
+    /// With their indexes, in ascending order.
+    changed_pages: Vec<(u16, EncodedPage)>,
+}
+
+impl Addition {
+    /// Returns `None` if `base` is another version than the record's, as after a lost frame.
+    pub fn apply_to(self, base: &StoredVersion) -> Option<StoredVersion> {
+        if base.sequence != self.base_sequence || self.sequence <= base.sequence {
+            return None;
+        }
+        let mut changed_pages = self.changed_pages.into_iter().peekable();
+        let find_page = |index: u16| {
+            let changed = changed_pages.next_if(|&(changed_index, _)| changed_index == index);
+            changed
+                .map_or(base.pages.get(usize::from(index)).copied(), |(_, page)| page.into_page())
+        };
+        let pages = (0..self.page_count).map(find_page).collect::<Option<_>>()?;
+        Some(StoredVersion::from_pages(self.sequence, pages))
+    }
+}
+
 /// Versions of an object share an extent only at the same page index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct StoredVersion {
@@ -54,6 +103,11 @@ pub(super) struct StoredVersion {
 }
 
 impl StoredVersion {
+    fn from_pages(sequence: Sequence, pages: Vec<StoredPage>) -> Self {
+        let digest = compute_object_digest(&Vec::from_iter(pages.iter().map(|page| page.digest)));
+        Self { sequence, digest, pages: pages.into() }
+    }
+
     /// Iterates over the extents that none of `others` shares.
     pub fn iter_exclusive_extents<'a>(
         &'a self,
@@ -85,6 +139,7 @@ impl StoredVersion {
 
 pub(super) enum Record {
     Versions(Vec<StoredVersion>),
+    Addition(Addition),
     /// The versions before this one are removed.
     Pruning(Sequence),
 }
@@ -96,15 +151,33 @@ pub(super) fn encode_record(frame: &mut Vec<u8>, object: ObjectId, versions: &[S
     for version in versions {
         append_value(frame, (version.sequence, version.pages.len() as u16));
         for (index, page) in version.pages.iter().enumerate() {
-            let encoded = match page.diff {
-                _ if preceding.get(index) == Some(page) => EncodedPage::Shared,
-                None => EncodedPage::Whole(page.digest, page.extent),
-                Some(diff) => EncodedPage::Diff(page.digest, page.extent, diff),
-            };
-            append_value(frame, encoded);
+            let is_shared = preceding.get(index) == Some(page);
+            append_value(
+                frame,
+                if is_shared { EncodedPage::Shared } else { EncodedPage::new(page) },
+            );
         }
         preceding = &version.pages;
     }
+}
+
+/// Appends a [`Record::Addition`] to `frame`.
+pub(super) fn encode_addition(
+    frame: &mut Vec<u8>,
+    object: ObjectId,
+    base: &StoredVersion,
+    version: &StoredVersion,
+) {
+    let pages = (0..).zip(&version.pages);
+    let changed =
+        pages.filter(|&(index, page): &(u16, _)| base.pages.get(usize::from(index)) != Some(page));
+    let addition = Addition {
+        base_sequence: base.sequence,
+        sequence: version.sequence,
+        page_count: version.pages.len() as u16,
+        changed_pages: changed.map(|(index, page)| (index, EncodedPage::new(page))).collect(),
+    };
+    append_value(frame, (object, ADDITION_MARKER, addition));
 }
 
 /// Appends a [`Record::Pruning`] to `frame`.
@@ -119,8 +192,10 @@ fn append_value(frame: &mut Vec<u8>, value: impl BorshSerialize) {
 /// Decodes the record at the start of `frame`, and advances `frame` past it.
 pub(super) fn decode_record(frame: &mut &[u8]) -> io::Result<(ObjectId, Record)> {
     let (object, count_field) = <(ObjectId, u32)>::deserialize(frame)?;
-    if count_field == PRUNING_MARKER {
-        return Ok((object, Record::Pruning(Sequence::deserialize(frame)?)));
+    match count_field {
+        PRUNING_MARKER => return Ok((object, Record::Pruning(Sequence::deserialize(frame)?))),
+        ADDITION_MARKER => return Ok((object, Record::Addition(Addition::deserialize(frame)?))),
+        _ => {}
     }
     let version_count = count_field & !NO_DIGESTS_FLAG;
     let mut versions: Vec<StoredVersion> = Vec::with_capacity(version_count.min(4) as usize);
@@ -132,19 +207,11 @@ pub(super) fn decode_record(frame: &mut &[u8]) -> io::Result<(ObjectId, Record)>
         let page_count = u16::deserialize(frame)?.into();
         let mut pages = Vec::with_capacity(page_count);
         for index in 0..page_count {
-            let page = match EncodedPage::deserialize(frame)? {
-                EncodedPage::Shared => versions.last().and_then(|it| it.pages.get(index)).copied(),
-                EncodedPage::Whole(digest, extent) => {
-                    Some(StoredPage { digest, extent, diff: None })
-                }
-                EncodedPage::Diff(digest, extent, diff) => {
-                    Some(StoredPage { digest, extent, diff: Some(diff) })
-                }
-            };
+            let page = (EncodedPage::deserialize(frame)?.into_page())
+                .or_else(|| versions.last()?.pages.get(index).copied());
             pages.push(page.ok_or(io::ErrorKind::InvalidData)?);
         }
-        let digest = compute_object_digest(&Vec::from_iter(pages.iter().map(|page| page.digest)));
-        versions.push(StoredVersion { sequence, digest, pages: pages.into() });
+        versions.push(StoredVersion::from_pages(sequence, pages));
     }
     Ok((object, Record::Versions(versions)))
 }

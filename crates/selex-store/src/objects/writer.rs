@@ -12,7 +12,7 @@ use selex_types::{BucketId, Digest, DiskSpace, Object, ObjectId, ObjectVersion, 
 use super::Shared;
 use super::compaction::{Compaction, is_seal_due};
 use super::segments::{Extent, SegmentId, SegmentWriter};
-use super::version::{StoredPage, StoredVersion, encode_pruning, encode_record};
+use super::version::{StoredPage, StoredVersion, encode_addition, encode_pruning, encode_record};
 use crate::diff::compute_diff;
 use crate::directory::WriteMode;
 use crate::error::Result;
@@ -46,14 +46,25 @@ pub(super) fn describe_version(
     NewVersion { key, digest: object.digest(), pages, verifies_stored_pages: false }
 }
 
+/// Returns the last of `frames`, after it has added one if that is full.
+fn select_frame(frames: &mut Vec<Vec<u8>>) -> &mut Vec<u8> {
+    if frames.last().is_none_or(|last| last.len() >= MAX_FRAME_BYTES) {
+        frames.push(Vec::new());
+    }
+    frames.last_mut().expect("there is a frame")
+}
+
 pub(super) struct Writer {
     shared: Arc<Shared>,
     segments: SegmentWriter,
     journal: Journal,
-    /// Objects whose versions differ from their last record. It may have duplicates.
+    /// Objects that need a record of all their versions. It may have duplicates.
     changed_objects: Vec<ObjectId>,
-    /// Objects whose oldest versions have been removed since their last record.
-    pruned_objects: Vec<ObjectId>,
+    /// The next frames, with a record for each other change since the last sync.
+    pending_frames: Vec<Vec<u8>>,
+    /// The newest version at the start. No addition rests on one up to it, since the next start may
+    /// read other frames of earlier processes than this one did.
+    inherited_sequence: Sequence,
     /// The last object that the journal's rewrite has covered.
     rewrite_cursor: Option<ObjectId>,
     compaction: Compaction,
@@ -64,13 +75,15 @@ pub(super) struct Writer {
 impl Writer {
     pub fn new(shared: Arc<Shared>, journal: Journal, next_segment: SegmentId) -> Self {
         let segments = SegmentWriter::new(shared.directory.clone(), next_segment);
-        let (changed_objects, pruned_objects, rewrite_cursor, compaction) = Default::default();
+        let inherited_sequence = shared.index.read().find_newest_sequence();
+        let (changed_objects, pending_frames, rewrite_cursor, compaction) = Default::default();
         Self {
             shared,
             segments,
             journal,
             changed_objects,
-            pruned_objects,
+            pending_frames,
+            inherited_sequence,
             rewrite_cursor,
             compaction,
             has_unrecorded_moves: false,
@@ -200,8 +213,16 @@ impl Writer {
     }
 
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
-        self.has_unrecorded_moves |= self.shared.index.write().insert_version(object, version);
-        self.changed_objects.push(object);
+        let mut index = self.shared.index.write();
+        match index.get_versions(object).last() {
+            Some(base)
+                if self.inherited_sequence < base.sequence && base.sequence < version.sequence =>
+            {
+                encode_addition(select_frame(&mut self.pending_frames), object, base, &version)
+            }
+            _ => self.changed_objects.push(object),
+        }
+        self.has_unrecorded_moves |= index.insert_version(object, version);
     }
 
     /// Removes the versions that match `predicate`, and returns the page bytes that this frees.
@@ -218,9 +239,15 @@ impl Writer {
     /// Removes the versions of an object before `key`, and returns the page bytes that this frees.
     pub fn prune_versions(&mut self, key: ObjectVersion) -> u64 {
         let is_older = |stored: &StoredVersion| stored.sequence < key.version;
-        let freed_bytes = self.shared.index.write().remove_versions(key.object, is_older);
-        self.pruned_objects.extend(freed_bytes.map(|_| key.object));
-        freed_bytes.unwrap_or(0)
+        let mut index = self.shared.index.write();
+        let Some(freed_bytes) = index.remove_versions(key.object, is_older) else { return 0 };
+        match index.get_versions(key.object).first() {
+            Some(oldest) => {
+                encode_pruning(select_frame(&mut self.pending_frames), key.object, oldest.sequence)
+            }
+            None => self.changed_objects.push(key.object),
+        }
+        freed_bytes
     }
 
     /// Removes the versions up to `sequence` in `bucket`, and returns the page bytes that this frees.
@@ -299,7 +326,7 @@ impl Writer {
 
     pub fn sync(&mut self) -> Result<()> {
         self.segments.sync()?;
-        if !self.changed_objects.is_empty() || !self.pruned_objects.is_empty() {
+        if !self.changed_objects.is_empty() || !self.pending_frames.is_empty() {
             self.append_records(0)?;
         }
         self.has_unrecorded_moves = false;
@@ -342,23 +369,20 @@ impl Writer {
     /// `min_rewrite_bytes`.
     fn append_records(&mut self, min_rewrite_bytes: usize) -> Result<()> {
         let index = self.shared.index.read();
-        let changed = self.changed_objects.drain(..).map(|object| (object, false));
-        let pruned = self.pruned_objects.drain(..).map(|object| (object, true));
-        let mut objects = Vec::from_iter(changed.chain(pruned));
+        let mut objects = std::mem::take(&mut self.changed_objects);
         objects.sort_unstable();
-        objects.dedup_by_key(|&mut (object, _)| object);
-        let mut frame = Vec::new();
-        for (object, is_only_pruned) in objects {
+        objects.dedup();
+        // These come first, so that a record of all versions replaces what they say of its object.
+        let mut frame = self.pending_frames.pop().unwrap_or_default();
+        for full_frame in self.pending_frames.drain(..) {
+            self.journal.append_frame(&EncodedPayload(&full_frame))?;
+        }
+        for object in objects {
             if frame.len() >= MAX_FRAME_BYTES {
                 self.journal.append_frame(&EncodedPayload(&frame))?;
                 frame.clear();
             }
-            match index.get_versions(object) {
-                [oldest, ..] if is_only_pruned => {
-                    encode_pruning(&mut frame, object, oldest.sequence)
-                }
-                versions => encode_record(&mut frame, object, versions),
-            }
+            encode_record(&mut frame, object, index.get_versions(object));
         }
         let Some(budget) = self.journal.plan_rewrite(index.record_bytes(), frame.len() as u64)
         else {

@@ -66,6 +66,35 @@ fn damaged_base_removes_the_versions_with_its_diffs_and_a_damaged_diff_only_its_
 }
 
 #[test]
+fn journal_grows_by_the_changed_pages_of_a_large_object() {
+    let (directory, mut pages) = (tempdir().unwrap(), [0; 128]);
+    let store = open_store(&directory);
+    for version in 1..20 {
+        pages[version as usize] = 1;
+        store.write_version(create_key(7, version), &create_object(&pages)).unwrap();
+        store.prune_superseded_versions(Sequence(version)).unwrap();
+        store.sync().unwrap();
+    }
+    assert!(disk::sum_lengths(directory.path(), "journal") < 128 * 44 + 19 * 120);
+    drop(store);
+    let expected = Loaded::Found { version: Sequence(19), object: create_object(&pages) };
+    assert_eq!(open_store(&directory).load_version(create_key(7, 19)).unwrap(), expected);
+}
+
+#[test]
+fn version_survives_although_the_journal_has_a_newer_one_than_its_predecessor() {
+    let directory = tempdir().unwrap();
+    drop(write_leaves(&directory, 2));
+    let path = &disk::list_files(directory.path(), "pages")[0];
+    disk::truncate_file(path, disk::get_length(path) - 1);
+    let store = open_store(&directory);
+    store.write_version(create_key(7, 3), &create_leaf(3)).unwrap();
+    store.sync().unwrap();
+    drop(store);
+    assert!(has_leaf(&open_store(&directory), 3));
+}
+
+#[test]
 fn verifying_write_depends_on_no_unverified_base() {
     let directory = tempdir().unwrap();
     let store = write_leaves(&directory, 0);

@@ -382,7 +382,7 @@ fn scrub_rewrites_a_journal_with_a_flipped_bit_but_not_one_with_a_torn_tail() {
     let scrub_journal =
         |store: &ObjectStore| store.scrub_journal(&mut JournalScrub::default(), u64::MAX).unwrap();
     // The offsets cover the two intact frames.
-    for offset in (0..305).step_by(13) {
+    for offset in (0..219).step_by(7) {
         let (directory, store) = create_three_versions();
         drop(store);
         let path = &disk::list_files(directory.path(), "journal")[0];

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Object, ObjectDelta, Page};
+use selex_types::{Object, ObjectDelta, Page, decode, encode};
 
 use crate::create_config;
 
@@ -86,5 +86,20 @@ proptest! {
         if let Ok(object) = create_object(&base).apply_delta(ObjectDelta { pages }) {
             prop_assert_eq!(object.digest(), create_object(&object.to_vec()).digest());
         }
+    }
+}
+
+#[test]
+fn encoded_delta_omits_the_trailing_zeros_of_full_pages() {
+    for (data_bytes, zero_bytes, max_bytes) in
+        [(0, 8192, 256), (257, 7935, 512), (7937, 255, 8192), (10, 1000, 1010)]
+    {
+        let page = [vec![7; data_bytes], vec![0; zero_bytes]].concat();
+        let delta = ObjectDelta { pages: vec![None, Some(page.into())] };
+        let mut bytes = encode(&delta).to_vec();
+        assert_eq!((bytes.len(), decode(&bytes)), (max_bytes + 10, Ok(delta)));
+        // The other tag of the page is no encoding of this delta, and is canonical if it is valid.
+        bytes[5] ^= 3;
+        assert!(decode::<ObjectDelta>(&bytes).into_iter().all(|other| encode(&other) == bytes));
     }
 }

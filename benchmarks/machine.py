@@ -7,9 +7,10 @@ import subprocess
 import time
 from pathlib import Path
 
+from checking import check_runs
 from cluster import HOST_NAME, Cluster, create_cluster
 from processes import reset_machine, start_processes, stop_processes
-from run import Run, check_run, list_observations, run_concurrently, show_run
+from run import Run, list_observations, run_concurrently, show_run
 
 
 def match_argument(pattern, text, example):
@@ -94,7 +95,11 @@ def parse_options():
     add_observation_options(add("observe", help="print where processes spend their time now"))
     check = add("check", help="check the replies of all runs since the state was loaded")
     check.add_argument("name", help="the latest run's name")
-    check.add_argument("--shard", default="0/1", metavar="I/N")
+    extent = check.add_mutually_exclusive_group()
+    extent.add_argument("--shard", metavar="I/N", help="check only this share")
+    help_text = "divide the check between this many machines; run it on all"
+    extent.add_argument("--machine-count", type=int, default=1, metavar="COUNT", help=help_text)
+    check.add_argument("--timeout", type=float, default=60, metavar="SECONDS", help="for machines")
     return parser.parse_args()
 
 
@@ -119,7 +124,7 @@ def run_command(options):
         case "observe":
             print(run_concurrently(list_observations(cluster, options, time.time())), end="")
         case "check":
-            check_run(cluster, options)
+            check_runs(cluster, options)
 
 
 if __name__ == "__main__":

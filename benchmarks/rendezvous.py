@@ -1,7 +1,8 @@
 """Gives the machines of a run one start time, and collects their files on the first generator's.
 
 Each machine sends its host name and the run's name, receives the start time, and later sends a tar
-archive. The connections are not authenticated, like the fault switches of such a cluster.
+archive. For a check, it receives an archive and sends its result instead. The connections are not
+authenticated, like the fault switches of such a cluster.
 """
 
 import shutil
@@ -16,11 +17,28 @@ RETRY_INTERVAL_S = 0.1
 BUFFER_BYTES = 1 << 20
 
 
+def send_archive(connection, stream, paths_by_name):
+    """Sends the files, and ends the sending direction of `connection`."""
+    buffers = {"bufsize": BUFFER_BYTES, "copybufsize": BUFFER_BYTES}
+    with tarfile.open(fileobj=stream, mode="w|", **buffers) as archive:
+        for name, path in paths_by_name.items():
+            archive.add(path, name)
+    stream.flush()
+    connection.shutdown(socket.SHUT_WR)
+
+
+def receive_archive(stream, directory):
+    with tarfile.open(fileobj=stream, mode="r|", bufsize=BUFFER_BYTES) as archive:
+        for member in filter(tarfile.TarInfo.isfile, archive):
+            with (directory / Path(member.name).name).open("xb") as file:
+                shutil.copyfileobj(archive.extractfile(member), file, BUFFER_BYTES)
+
+
 class Collector:
     """The first generator's side."""
 
     def __init__(self, port, run_name, hosts, timeout_s):
-        self.streams = []
+        self.connections, self.streams = [], []
         missing = {f"{host} {run_name}\n".encode(): host for host in hosts}
         with socket.create_server(("", port), backlog=len(hosts) + 1) as server:
             server.settimeout(timeout_s)
@@ -35,6 +53,7 @@ class Collector:
                     raise SystemExit(f"run {run_name} was not started on {names}") from None
                 connection.settimeout(None)
                 if missing.pop(greeting, None):
+                    self.connections.append(connection)
                     self.streams.append(stream)
 
     def send_start_time(self, start_time):
@@ -44,10 +63,16 @@ class Collector:
 
     def receive_files(self, directory):
         for stream in self.streams:
-            with tarfile.open(fileobj=stream, mode="r|", bufsize=BUFFER_BYTES) as archive:
-                for member in filter(tarfile.TarInfo.isfile, archive):
-                    with (directory / Path(member.name).name).open("xb") as file:
-                        shutil.copyfileobj(archive.extractfile(member), file, BUFFER_BYTES)
+            receive_archive(stream, directory)
+
+    def send_files(self, paths):
+        paths_by_name = {f"{index}-{path.name}": path for index, path in enumerate(paths)}
+        for connection, stream in zip(self.connections, self.streams, strict=True):
+            send_archive(connection, stream, paths_by_name)
+
+    def receive_results(self):
+        """Returns whether each machine succeeded, and its text."""
+        return [(stream.readline() == b"1\n", stream.read().decode()) for stream in self.streams]
 
 
 class Participant:
@@ -74,10 +99,16 @@ class Participant:
         return int(line)
 
     def send_files(self, directory):
-        buffers = {"bufsize": BUFFER_BYTES, "copybufsize": BUFFER_BYTES}
-        with tarfile.open(fileobj=self.stream, mode="w|", **buffers) as archive:
-            for path in directory.iterdir():
-                archive.add(path, path.name)
+        paths_by_name = {path.name: path for path in directory.iterdir()}
+        send_archive(self.connection, self.stream, paths_by_name)
+
+    def receive_files(self, directory):
+        receive_archive(self.stream, directory)
+        # Closing a socket with unread padding would reset the connection.
+        self.stream.read()
+
+    def send_result(self, is_success, text):
+        self.stream.write(f"{is_success:d}\n{text}".encode())
         self.stream.flush()
         self.connection.shutdown(socket.SHUT_WR)
 

@@ -185,11 +185,3 @@ def show_run(cluster, options):
     if options.seconds:
         print_seconds(report, options.seconds)
     print_summary(report)
-
-
-def check_run(cluster, options):
-    """Checks the latest run, `options.name`, with all earlier ones and the cluster's state."""
-    directory = find_finished_run(cluster, options.name)
-    earlier = [path for path in directory.parent.glob("*/*.history") if path.parent != directory]
-    command = [*get_merge_command(cluster, directory, "checked.json"), "--shard", options.shard]
-    subprocess.run([*command, *(["--earlier-history", *earlier] if earlier else [])], check=True)

@@ -32,4 +32,6 @@ grep -q '^replica-0-worker-1 .* cores' "$directory/summary"
 run_on_all_hosts stop
 run_on_all_hosts start
 run_on_all_hosts run second --phases 100x2 --observe-for 1 --seconds 1 --all-machines
-run_on_host "${hosts[0]}" check second | grep -E ' [1-9][0-9]* replies and .* 0 violations'
+run_on_all_hosts check second --machine-count 2 | tee "$directory/check"
+grep -qE ' [1-9][0-9]* replies and .* 0 violations' "$directory/check"
+grep -qE '^shard 1/2 .* [1-9][0-9]* replies, .* 0 violations' "$directory/check"

@@ -40,6 +40,8 @@ pub struct Recording {
     pub capacity: Option<Capacity>,
     /// The highest sequence number that was accepted.
     pub last_sequence: Sequence,
+    /// The accepted requests that took a sequence number.
+    pub ordered_count: u64,
     /// The failed requests that were signed, and so may have taken effect.
     pub failed_ids: Vec<RequestId>,
     /// Failures that are not wrong answers, such as a process that exited by itself.
@@ -54,6 +56,7 @@ impl Recording {
         self.errors.extend(other.errors);
         self.generator_samples.extend(other.generator_samples);
         self.connected_client_count += other.connected_client_count;
+        self.ordered_count += other.ordered_count;
         self.polled_count += other.polled_count;
         self.wrong_answer_count += other.wrong_answer_count;
         self.last_sequence = self.last_sequence.max(other.last_sequence);

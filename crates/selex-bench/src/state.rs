@@ -13,10 +13,11 @@ use selex_checker::{
 };
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::{HistoryRecord, ObjectEntry, ObjectId, RequestId, Sequence};
+use selex_types::{Failure, HistoryRecord, ObjectEntry, ObjectId, Sequence};
 
 use crate::Generator;
 use crate::cluster::Cluster;
+use crate::recording::Recording;
 use crate::sender::RequestSender;
 
 /// The most changed objects that are copied into a history, by their estimated size.
@@ -95,19 +96,22 @@ pub async fn record_final_state(
 }
 
 /// Records what only the cluster's history knows about the requests after `start` up to `end`:
-/// which of `failed_ids` took effect, and the time of each block. Reads nothing if neither is needed.
+/// which failed requests took effect, which requests were retried, and the time of each block. Reads
+/// nothing if none of that is needed.
 pub async fn record_order(
     cluster: &Cluster,
     (start, end): (Sequence, Sequence),
-    failed_ids: &[RequestId],
+    recording: &Recording,
     history: &mut HistoryWriter,
 ) -> anyhow::Result<()> {
     let needs_times = matches!(cluster.generator.get_time_source(), TimeSource::ClusterHistory);
-    if failed_ids.is_empty() && !needs_times {
+    let Recording { failed_ids, last_sequence, ordered_count, .. } = recording;
+    let has_gaps = last_sequence.0 > start.0 + ordered_count;
+    if failed_ids.is_empty() && !needs_times && !has_gaps {
         return Ok(());
     }
     let failed_ids = HashSet::<_>::from_iter(failed_ids);
-    let (mut late_requests, mut block_times) = (Vec::new(), Vec::new());
+    let (mut late_requests, mut retried, mut block_times) = (Vec::new(), Vec::new(), Vec::new());
     let handle_record = |record: HistoryRecord| {
         let HistoryRecord { sequence, time, running_time, request, outcome, .. } = record;
         let times = RequestTimes { block: time, running: running_time };
@@ -115,12 +119,15 @@ pub async fn record_order(
             block_times.push((sequence, times));
         }
         let id = request.body.id;
-        if failed_ids.contains(&id) {
+        if matches!(outcome.result, Err(Failure::TableNodeFull(_))) {
+            retried.push(sequence);
+        } else if failed_ids.contains(&id) {
             late_requests.push(LateRequest { id, sequence, time, result: outcome.result });
         }
     };
     connect_administrator(cluster)?.read_history(start, end, handle_record).await?;
     history.write_record(&Record::LateRequests(late_requests))?;
+    history.write_record(&Record::RetriedSequences(retried))?;
     Ok(history.write_record(&Record::BlockTimes(block_times))?)
 }
 

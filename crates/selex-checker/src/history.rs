@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use selex_types::{LogicVersion, Object, ObjectId, Sequence};
 
 use crate::clocks::Clock;
@@ -33,10 +34,11 @@ pub(crate) struct History {
     pub files: Vec<HistoryFile>,
     /// One for each machine.
     pub clocks: Vec<Clock>,
-    /// In sequence order.
+    /// In sequence order, each with its digests in the order of their objects.
     pub final_states: Vec<FinalState>,
     /// `None` if the cluster's history was not read, so that any failed request may have taken effect.
     pub late_requests: Option<Vec<LateRequest>>,
+    pub retried_sequences: BTreeSet<Sequence>,
     block_times: BTreeMap<Sequence, RequestTimes>,
     initial_objects: HashMap<ObjectId, RecordLocation>,
 }
@@ -66,6 +68,7 @@ impl History {
             clocks: vec![Clock::default(); machines.len()],
             final_states: Vec::new(),
             late_requests: None,
+            retried_sequences: BTreeSet::new(),
             block_times: BTreeMap::new(),
             initial_objects: HashMap::new(),
         };
@@ -95,7 +98,13 @@ impl History {
             let location = RecordLocation { file_index: self.files.len(), offset: reader.offset() };
             match reader.read_record()? {
                 Some(Record::Request(request)) => requests.push(request),
-                Some(Record::FinalState(state)) => self.final_states.push(state),
+                Some(Record::FinalState(mut state)) => {
+                    state.digests.par_sort_unstable_by_key(|&(object, _)| object);
+                    self.final_states.push(state);
+                }
+                Some(Record::RetriedSequences(sequences)) => {
+                    self.retried_sequences.extend(sequences)
+                }
                 Some(Record::ClockSample(sample)) => self.clocks[clock_index].add_sample(&sample),
                 Some(Record::LateRequests(late)) => {
                     self.late_requests.get_or_insert_default().extend(late)

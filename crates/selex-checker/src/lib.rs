@@ -15,6 +15,7 @@
 //! indistinguishable from a second execution.
 
 mod clocks;
+mod dependencies;
 mod file;
 mod history;
 mod model;

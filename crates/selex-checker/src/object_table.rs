@@ -3,8 +3,7 @@
 //! Only the objects of the current batch are loaded in full. Between batches, a written object is
 //! its digest and, until its last use, the pages that differ from its initial contents.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::HashMap;
 use rayon::prelude::*;
 use selex_types::{Digest, Object, ObjectDelta, ObjectId};
 
@@ -23,24 +22,22 @@ pub(crate) struct ObjectTable<'a> {
     deltas: HashMap<ObjectId, ObjectDelta>,
     /// The digest of every existing object that has been loaded, as of its last unloading.
     digests: HashMap<ObjectId, Digest>,
-    /// The size of all objects minus that of the initial ones.
-    growth_bytes: i64,
 }
 
 impl<'a> ObjectTable<'a> {
     pub fn new(history: &'a History) -> Self {
         let (loaded, deltas, digests) = Default::default();
-        Self { history, loaded, deltas, digests, growth_bytes: 0 }
+        Self { history, loaded, deltas, digests }
     }
 
-    /// Loads exactly `objects`, in parallel. `is_used_later` says of each other loaded object
+    /// Loads exactly the keys of `objects`, in parallel. `is_used_later` says of each other loaded object
     /// whether its contents are still needed.
-    pub fn load_objects(
+    pub fn load_objects<T>(
         &mut self,
-        objects: &HashSet<ObjectId>,
+        objects: &HashMap<ObjectId, T>,
         is_used_later: impl Fn(ObjectId) -> bool + Sync,
     ) -> Result<(), HistoryError> {
-        let unloaded = Vec::from_iter(self.loaded.extract_if(|id, _| !objects.contains(id)));
+        let unloaded = Vec::from_iter(self.loaded.extract_if(|id, _| !objects.contains_key(id)));
         let unloaded =
             unloaded.into_par_iter().filter_map(|(id, LoadedObject { initial, current })| {
                 let is_kept = current != initial && is_used_later(id);
@@ -53,7 +50,7 @@ impl<'a> ObjectTable<'a> {
             self.digests.insert(id, digest);
             self.deltas.extend(delta.map(|delta| (id, delta)));
         }
-        let missing = objects.iter().filter(|id| !self.loaded.contains_key(id));
+        let missing = objects.keys().filter(|id| !self.loaded.contains_key(id));
         let missing: Vec<_> = missing.map(|&id| (id, self.deltas.remove(&id))).collect();
         let rebuilt = missing.into_par_iter().map(|(id, delta)| Ok((id, self.rebuild(id, delta)?)));
         let rebuilt = rebuilt.collect::<Result<Vec<_>, HistoryError>>()?;
@@ -75,18 +72,15 @@ impl<'a> ObjectTable<'a> {
     }
 
     /// Returns a loaded object's contents, or `None` if it does not exist.
-    pub fn get_object(&self, id: ObjectId) -> Option<Object> {
-        self.loaded[&id].current.clone()
+    pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
+        self.loaded[&id].current.as_ref()
     }
 
-    pub fn set_object(&mut self, id: ObjectId, object: Object) {
-        let current = &mut self.loaded.get_mut(&id).expect("a written object is loaded").current;
-        self.growth_bytes += object.len() as i64 - current.as_ref().map_or(0, Object::len) as i64;
-        *current = Some(object);
-    }
-
-    pub fn growth_bytes(&self) -> i64 {
-        self.growth_bytes
+    pub fn set_objects(&mut self, objects: Vec<(ObjectId, Object)>) {
+        let replace_object = |(id, object)| {
+            self.loaded.get_mut(&id).expect("a written object is loaded").current.replace(object)
+        };
+        Vec::from_iter(objects.into_iter().map(replace_object)).into_par_iter().for_each(drop);
     }
 
     /// Iterates over every object that may exist, some of them more than once.

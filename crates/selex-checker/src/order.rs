@@ -1,6 +1,7 @@
 //! Derives the total order from the accepted sequence numbers, and checks all that needs no
 //! execution: contradictions, exactly-once, deadlines and real-time order.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -60,8 +61,12 @@ pub(crate) fn build_order(
     for file in &mut history.files {
         let mut requests = std::mem::take(&mut file.requests);
         let is_repeat = |request: &RequestRecord| request.action == Action::KeyRepeat;
-        requests.par_sort_by_key(|request| (request.request_id, is_repeat(request)));
-        for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
+        // From the last identifier to the first, so that the memory of finished records is released.
+        requests.par_sort_unstable_by_key(|request| {
+            (Reverse(request.request_id), is_repeat(request), request.sent_at)
+        });
+        order.accepted.reserve_exact(requests.len());
+        while let Some(records) = take_last_request(&mut requests) {
             let (originals, repeats) = records.split_at(records.partition_point(|r| !is_repeat(r)));
             if let Some(mut request) = merge_duplicates(originals, file, report) {
                 for repeat in repeats {
@@ -89,13 +94,26 @@ pub(crate) fn build_order(
         }
     }
     order.accepted.par_iter_mut().for_each(|request| set_block_time(request, history));
-    order.accepted.par_sort_by_key(|request| request.sequence);
+    order
+        .accepted
+        .par_sort_unstable_by_key(|ordered| (ordered.sequence, ordered.request.request_id));
     remove_invalid_sequences(&mut order.accepted, history, report);
     order.first_gap = check_gaps(&order, history, report);
     let leads = ClockLeads::compute(&history.clocks, clock_skew);
     report.clock_uncertainty_us = leads.get_uncertainty_us();
     check_real_time_order(&order.accepted, &leads, report);
     order
+}
+
+/// Removes and returns the records at the end of `records` that have the same identifier.
+fn take_last_request(records: &mut Vec<RequestRecord>) -> Option<Vec<RequestRecord>> {
+    let count =
+        records.chunk_by(|left, right| left.request_id == right.request_id).next_back()?.len();
+    let taken = records.split_off(records.len() - count);
+    if records.len() <= records.capacity() / 2 {
+        records.shrink_to_fit();
+    }
+    Some(taken)
 }
 
 fn index_late_requests(
@@ -251,7 +269,7 @@ fn remove_invalid_sequences(
 }
 
 /// Each sequence number up to the highest recorded one belongs to one request, so there can be no
-/// more gaps than unresolved requests and repeats of keys. Returns the first gap.
+/// more gaps than unresolved requests, retried ones and repeats of keys. Returns the first gap.
 fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<Sequence> {
     let start = history.start_sequence.0;
     let last_accepted = order.accepted.last().map(|request| request.sequence);
@@ -264,7 +282,12 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
     let contiguous_count = offsets.take_while(|(actual, expected)| actual == expected).count();
     let first_gap = Sequence(start + contiguous_count as u64).next();
     let unanswered_count = order.unresolved.len() as u64;
-    let gap_count = gap_count.saturating_sub(order.key_repeat_count);
+    let is_gap = |sequence: &&Sequence| {
+        (first_gap..=last).contains(*sequence)
+            && order.accepted.binary_search_by_key(*sequence, |request| request.sequence).is_err()
+    };
+    let retried_count = history.retried_sequences.iter().filter(is_gap).count() as u64;
+    let gap_count = gap_count.saturating_sub(order.key_repeat_count + retried_count);
     if gap_count > unanswered_count
         && gap_count - unanswered_count > count_keyed_creations(order, history)
     {

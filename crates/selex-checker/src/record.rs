@@ -53,6 +53,9 @@ pub enum Record {
     LateRequests(Vec<LateRequest>),
     /// The times of each block of a run, with the sequence number of its first request.
     BlockTimes(Vec<(Sequence, RequestTimes)>),
+    /// The requests that failed on a full table node, according to the cluster. Their clients repeat
+    /// them with new numbers. The replay verifies that they had no effect.
+    RetriedSequences(Vec<Sequence>),
 }
 
 /// The values of [`selex_service::Context::time`] and [`selex_service::Context::running_time`].

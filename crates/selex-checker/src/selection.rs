@@ -3,8 +3,7 @@
 //! A shard checks the replies of the requests whose first object it has, and its objects' final
 //! digests. It also executes the writes that those depend on, which one backward pass finds.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use rayon::prelude::*;
 use selex_service::Service;
 use selex_types::{ObjectId, Plan, Sequence};
@@ -24,7 +23,7 @@ pub(crate) struct Selection<'a> {
 
 impl<'a> Selection<'a> {
     pub fn compute(accepted: &'a [OrderedRequest], service: &dyn Service, shard: Shard) -> Self {
-        let mut selection = Self { requests: Vec::new(), last_uses: HashMap::new() };
+        let mut selection = Self { requests: Vec::new(), last_uses: HashMap::default() };
         for chunk in accepted.rchunks(PLANNING_CHUNK_LENGTH) {
             let plans = chunk
                 .par_iter()

@@ -3,8 +3,8 @@
 //! The serial execution keeps each entry in a deepest node, since the blocks decide when a table
 //! grows. Until it does, its root is the result of inserting those entries in the requests' order.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashSet};
+use rayon::prelude::*;
 use selex_service::copy_new_entries;
 use selex_types::{Digest, Object, ObjectId, Timestamp};
 
@@ -26,26 +26,45 @@ pub(crate) struct TableRoots {
 }
 
 impl TableRoots {
-    /// Applies the `writes` of one request.
-    pub fn apply_writes(&mut self, writes: Vec<NodeWrite>, running_time: Timestamp) {
-        let roots = writes.iter().map(|write| write.node.get_root_node());
-        if let Some(index) = roots.clone().find(|root| root.is_key_index_node())
-            && !self.unknown_roots.contains(&index)
-        {
-            self.scope_roots.entry(index).or_default().extend(roots.filter(|&root| root != index));
-        }
-        writes.into_iter().for_each(|write| self.apply_write(write, running_time));
+    /// Returns whether the table that has `node` is still compared.
+    pub fn is_compared(&self, node: ObjectId) -> bool {
+        !self.unknown_roots.contains(&node.get_root_node())
     }
 
-    fn apply_write(&mut self, write: NodeWrite, running_time: Timestamp) {
-        let id = write.node.get_root_node();
-        if self.unknown_roots.contains(&id) {
-            return;
+    /// Applies the writes of consecutive `requests`, each with its running time. Different tables
+    /// are updated in parallel.
+    pub fn apply_writes(&mut self, requests: Vec<(Vec<NodeWrite>, Timestamp)>) {
+        let mut tables = HashMap::<ObjectId, (Object, Vec<_>)>::default();
+        for (writes, running_time) in requests {
+            let roots = writes.iter().map(|write| write.node.get_root_node());
+            if let Some(index) = roots.clone().find(|root| root.is_key_index_node())
+                && self.is_compared(index)
+            {
+                self.scope_roots
+                    .entry(index)
+                    .or_default()
+                    .extend(roots.filter(|&root| root != index));
+            }
+            for write in writes {
+                let id = write.node.get_root_node();
+                if self.is_compared(id) {
+                    let take_root = || (self.roots.remove(&id).unwrap_or_default(), Vec::new());
+                    tables.entry(id).or_insert_with(take_root).1.push((write, running_time));
+                }
+            }
         }
-        let root = self.roots.remove(&id).unwrap_or_default();
-        match copy_new_entries(id, root, &write.input, &write.output, running_time) {
-            Ok(root) if root.len() <= id.get_full_node_bytes() => drop(self.roots.insert(id, root)),
-            _ => self.exclude_tables([id]),
+        let roots = tables.into_par_iter().map(|(id, (root, writes))| {
+            let root = writes.into_iter().try_fold(root, |root, (write, running_time)| {
+                let root = copy_new_entries(id, root, &write.input, &write.output, running_time);
+                root.ok().filter(|root| root.len() <= id.get_full_node_bytes())
+            });
+            (id, root)
+        });
+        for (id, root) in roots.collect::<Vec<_>>() {
+            match root {
+                Some(root) => drop(self.roots.insert(id, root)),
+                None => self.exclude_tables([id]),
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
-use selex_checker::{HistoryWriter, Record};
+use selex_checker::{Action, HistoryWriter, Record};
 use selex_types::{Digest, ReplicaSet};
 use tokio_util::sync::CancellationToken;
 
@@ -204,6 +204,9 @@ impl<'a> Measurement<'a> {
         self.recording.failed_ids.extend(attempt.map(|(id, _)| id));
         if let Some(acceptance) = &completion.record.acceptance {
             self.recording.last_sequence = self.recording.last_sequence.max(acceptance.sequence);
+            let is_ordered = sample.kind != RequestKind::Duplicate
+                || completion.record.action == Action::KeyRepeat;
+            self.recording.ordered_count += u64::from(is_ordered);
         }
         Ok(self.setup.history.write_record(&Record::Request(completion.record))?)
     }

@@ -263,10 +263,14 @@ impl<'a> Bench<'a> {
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
             let reading = async {
-                let Recording { last_sequence, failed_ids, .. } = &recording;
-                let end =
-                    record_final_state(&self.cluster, *last_sequence, sender, &mut history).await?;
-                record_order(&self.cluster, (self.start_sequence, end), failed_ids, &mut history)
+                let end = record_final_state(
+                    &self.cluster,
+                    recording.last_sequence,
+                    sender,
+                    &mut history,
+                )
+                .await?;
+                record_order(&self.cluster, (self.start_sequence, end), &recording, &mut history)
                     .await
             };
             match self.connection.block_on(reading) {

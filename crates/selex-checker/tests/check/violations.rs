@@ -147,6 +147,29 @@ fn second_execution_that_no_client_saw_fails() {
 }
 
 #[test]
+fn retried_request_explains_only_its_own_gap_and_must_have_no_effect() {
+    let check_retried = |server: &Server, sequence| {
+        let mut records = server.list_records();
+        records.push(Record::RetriedSequences(vec![Sequence(sequence)]));
+        check_files(&[(&server.header, records)], &CheckOptions::default())
+    };
+    let mut server = create_used_server();
+    server.sequence.0 += 1;
+    server.write_object(3);
+    assert_eq!(check_retried(&server, 101).violations, []);
+    for sequence in [100, 102, 103] {
+        assert_violations!(
+            check_retried(&server, sequence),
+            [Violation::UnexplainedSequences { .. }]
+        );
+    }
+    let mut server = create_used_server();
+    server.write_object(3);
+    server.requests.pop();
+    assert_violations!(check_retried(&server, 101), [Violation::WrongFinalState { .. }]);
+}
+
+#[test]
 fn write_applied_twice_at_one_sequence_fails() {
     let mut server = create_used_server();
     server.write_object(3);

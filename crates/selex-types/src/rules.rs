@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::IDEMPOTENCY_KEY_RETENTION;
-use crate::{ClientRecord, LogicVersion, Revision, Timestamp};
+use crate::{ClientRecord, LogicVersion, Revision, Sequence, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
 pub const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
@@ -34,6 +34,7 @@ pub struct Rules {
     pub unindexed_key_expiry: Timestamp,
     /// Whether [`crate::AdminCommand::ResolveEarlierCalls`] was ordered.
     pub are_earlier_calls_resolved: bool,
+    pub key_horizon: KeyHorizon,
     /// Requests with an idempotency key that a client may send per retention and unit of its weight.
     pub key_quota_per_weight: u32,
     /// An object's owner may be an unregistered identifier, which requests before [`Revision::R4`] could
@@ -50,6 +51,15 @@ pub struct Rules {
     pub selection: SelectionRules,
     /// When reports demote and restore a replica.
     pub demotion: DemotionRules,
+}
+
+/// Tells by an object's version alone that all its idempotency keys have expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyHorizon {
+    /// The keys of all requests before this one have expired.
+    pub first_retained: Sequence,
+    /// The next `first_retained`, and the running time from which it holds.
+    next: (Sequence, Timestamp),
 }
 
 /// The selection rules in every state of version 3. They are kept only because its root covers them.
@@ -135,6 +145,7 @@ impl Rules {
         legacy_key_expiry: Timestamp(0),
         unindexed_key_expiry: Timestamp(0),
         are_earlier_calls_resolved: false,
+        key_horizon: KeyHorizon { first_retained: Sequence(0), next: (Sequence(0), Timestamp(0)) },
         key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
         has_unchecked_owners: false,
         logic_version: LogicVersion::UNVERSIONED,
@@ -200,6 +211,15 @@ impl Rules {
         self.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(1)
     }
 
+    /// Moves [`Self::key_horizon`], about once per retention, at the request `sequence`.
+    pub fn advance_key_horizon(&mut self, sequence: Sequence) {
+        let (first_retained, time) = self.key_horizon.next;
+        if self.revision >= Revision::R4 && self.running_time >= time {
+            self.key_horizon =
+                KeyHorizon { first_retained, next: (sequence, self.compute_key_expiry()) };
+        }
+    }
+
     /// Returns the running time of a request of the current revision in a state with `clients`.
     pub fn compute_upgraded_running_time<'a>(
         &self,
@@ -238,6 +258,7 @@ impl Rules {
         if self.revision >= Revision::R4 {
             self.has_unchecked_owners.serialize(writer)?;
             self.are_earlier_calls_resolved.serialize(writer)?;
+            self.key_horizon.serialize(writer)?;
         }
         Ok(())
     }
@@ -274,6 +295,7 @@ impl Rules {
         if revision >= Revision::R4 {
             rules.has_unchecked_owners = bool::deserialize_reader(reader)?;
             rules.are_earlier_calls_resolved = bool::deserialize_reader(reader)?;
+            rules.key_horizon = KeyHorizon::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

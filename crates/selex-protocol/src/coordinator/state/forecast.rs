@@ -109,13 +109,14 @@ impl Forecast {
         }
         self.sequence = self.sequence.next();
         let Command::Service(_) = body.command else { return None };
+        self.control.rules.advance_key_horizon(self.sequence);
         let find_version =
             |object| self.versions.get(&object).copied().or_else(|| state.find_version(object));
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
-        let exists = |object| find_version(object).is_some();
         let key_quota = rules.get_key_quota(record);
         add_unindexed_tables(request, rules);
-        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, exists) {
+        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, find_version)
+        {
             *request = resolved;
         }
         let (sequence, plan) = (self.sequence, &request.plan);

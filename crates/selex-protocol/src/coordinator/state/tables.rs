@@ -11,7 +11,9 @@ use selex_service::{
     Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
     restrict_to_key_tables,
 };
-use selex_types::{Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules, Snapshot};
+use selex_types::{
+    Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules, Sequence, Snapshot,
+};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -23,16 +25,25 @@ pub(super) fn resolve_request(
     key_quota: u64,
     rules: &Rules,
     full_nodes: &[ObjectId],
-    exists: impl Fn(ObjectId) -> bool,
+    find_version: impl Fn(ObjectId) -> Option<Sequence>,
 ) -> Option<Arc<PlannedRequest>> {
     request.plan.accesses.iter().find(|access| access.object.is_key_table())?;
     let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
     let mut request = request.clone();
     request.full_node = resolve_tables(
         &mut request.plan,
-        |table| (has_legacy_keys || !table.is_legacy_key_table()) && exists(table),
+        |table| (has_legacy_keys || !table.is_legacy_key_table()) && find_version(table).is_some(),
         |node| full_nodes.binary_search(&node).is_ok() && node.allows_child(key_quota),
     );
+    // A node is not written once it has all its children, so the top of a path soon has no live key.
+    let first_retained = rules.key_horizon.first_retained;
+    if first_retained > Sequence(0) {
+        request.plan.accesses.retain(|access| {
+            access.is_write()
+                || !access.object.is_key_index_node()
+                || find_version(access.object).is_none_or(|version| version >= first_retained)
+        });
+    }
     Some(Arc::new(request))
 }
 
@@ -119,6 +130,7 @@ impl ReplicatedState {
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
+        self.control.rules.advance_key_horizon(self.position.sequence);
         let rules = &self.control.rules;
         add_unindexed_tables(request, rules);
         let charge = match find_current_key(request) {
@@ -182,7 +194,7 @@ impl ReplicatedState {
         let key_quota =
             rules.get_key_quota(client.expect("the caller of an ordered request is registered"));
         let resolved =
-            resolve_request(request, key_quota, rules, full_nodes, |id| self.contains_object(id));
+            resolve_request(request, key_quota, rules, full_nodes, |id| self.find_version(id));
         let assignment =
             self.assign_request(service, caller, resolved.as_ref().unwrap_or(request))?;
         if let Some(resolved) = resolved {
@@ -200,7 +212,7 @@ mod tests {
     use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
     use selex_types::{
         AdminCommand, ClientId, ClientRecord, ClientTemplate, Height, Plan, PublicKey,
-        RequestNumber, RequestOptions, RequestTerms, Sequence, Timestamp,
+        RequestNumber, RequestOptions, RequestTerms, Timestamp,
     };
 
     use super::*;
@@ -221,8 +233,10 @@ mod tests {
             let rules = &mut state.control.rules;
             rules.running_time =
                 upgrade_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_secs(seconds);
-            let resolved =
-                resolve_request(&request, 0, rules, &[], |object| object == table).unwrap();
+            let resolved = resolve_request(&request, 0, rules, &[], |object| {
+                (object == table).then_some(Sequence(1))
+            })
+            .unwrap();
             assert_eq!(resolved.plan.accesses.iter().any(|access| access.object == table), is_read);
         }
     }
@@ -241,6 +255,30 @@ mod tests {
         state.apply_hints(&Default::default(), 0);
         state.assign_with_tables(&UnusedService, caller, &mut request).unwrap();
         (request.rejection.as_deref().cloned(), request.plan.accesses.len())
+    }
+
+    #[test]
+    fn inner_node_of_a_key_index_is_read_until_its_last_key_has_expired() {
+        let mut state = create_state(&[Revision::R4]);
+        let mut plan =
+            create_planned_request(ClientId(1), RequestNumber(0), ObjectId::shared(0)).plan;
+        add_key_tables(&mut plan, ClientId(1), IdempotencyKey::from_text("a"), Revision::R4)
+            .unwrap();
+        let path = Vec::from_iter(plan.accesses[1].object.iter_table_path().take(2));
+        // Each hour has one request, and the root's last write is that of hour 30.
+        for hour in 1..100 {
+            state.position.sequence = Sequence(hour);
+            state.control.rules.running_time = Timestamp(0) + Duration::from_hours(hour);
+            state
+                .versions
+                .extend(path.get(1).filter(|_| hour == 31).map(|&id| (id, Sequence(hour))));
+            let (_, access_count) = order_keyed_write(&mut state);
+            match hour {
+                31..=54 => assert_eq!(access_count, 3, "hour {hour}"),
+                ..=30 | 80.. => assert_eq!(access_count, 2, "hour {hour}"),
+                _ => {}
+            }
+        }
     }
 
     struct UnusedService;

@@ -99,7 +99,7 @@ impl Cluster {
         let Some(Process { tracking, .. }) = &mut self.nodes[node].process else { return };
         tracking.handle_input(now, input);
         tracking.handle_timeouts();
-        for action in tracking.drain_actions() {
+        for action in apply_flushes(tracking.drain_actions()) {
             if self.nodes[node].process.is_some() {
                 self.perform_action(node, action);
             }
@@ -259,4 +259,27 @@ impl Cluster {
         self.get_process(node).is_saving = false;
         self.handle_input(node, Input::CheckpointSaved(height));
     }
+}
+
+/// Makes the messages among `actions` urgent for the peers that an [`Action::FlushPeers`] there names.
+fn apply_flushes(actions: Vec<Action>) -> Vec<Action> {
+    let find_peers = |action: &Action| match *action {
+        Action::FlushPeers(peers) => Some(peers),
+        _ => None,
+    };
+    let Some(flushed) = actions.iter().find_map(find_peers) else { return actions };
+    let split_action = |action| match action {
+        Action::SendToPeers { recipients, message, is_urgent: false } => {
+            let parts =
+                [(recipients.intersection(flushed), true), (recipients.difference(flushed), false)];
+            let create_action = |(recipients, is_urgent)| Action::SendToPeers {
+                recipients,
+                message: message.clone(),
+                is_urgent,
+            };
+            parts.map(create_action).into()
+        }
+        other => vec![other],
+    };
+    actions.into_iter().flat_map(split_action).collect()
 }

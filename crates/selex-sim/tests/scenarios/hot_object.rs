@@ -15,7 +15,8 @@ struct ChainReport {
 }
 
 fn start_predicting_cluster(predictor: Predictor, worker_count: u16, thread_count: u16) -> Cluster {
-    let options = Options { predictor, worker_count, thread_count, ..Options::new(3) };
+    let options =
+        Options { predictor, worker_count, thread_count, bucket_count: 256, ..Options::new(3) };
     Cluster::start(Options { cache_bytes: 64 << 20, client_weights: vec![64; 4], ..options })
 }
 
@@ -46,6 +47,26 @@ fn measure_chain(cluster: &mut Cluster, rate: u32, failing_percent: u32) -> Chai
         report.p99_latency, report.executions_per_request
     );
     report
+}
+
+#[test]
+fn chain_is_spread_over_all_replicas_and_executed_f_plus_1_times() {
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 1, 3);
+    let report = measure_chain(&mut cluster, 1200, 0);
+    assert!(report.accepted_per_second > 1150.0);
+    assert!(report.p99_latency < 50 * MILLISECOND);
+    assert!((3.9..4.3).contains(&report.executions_per_request));
+    for replica in cluster.get_replicas().iter() {
+        assert!(cluster.get_status(replica).worker_counters.early_execution_count > 400);
+    }
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn chain_is_spread_over_the_workers_of_a_replica() {
+    // One worker of each replica could execute 2,500 requests a second.
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 4, 4);
+    assert!(measure_chain(&mut cluster, 3000, 0).accepted_per_second > 2850.0);
 }
 
 #[test]

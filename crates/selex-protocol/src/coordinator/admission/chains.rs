@@ -19,8 +19,8 @@ const SPEED_AVERAGING_TIME: Duration = Duration::from_millis(100);
 /// A slower chain stays on its object's maintainers. It could not use more threads, and each move
 /// costs a round of receipts and fetches.
 const MIN_SPREAD_SPEED: f64 = 1.7;
-/// A segment has this much cost per thread of a replica. It is the time that a move may take.
-const SEGMENT_US_PER_THREAD: u64 = 10_000;
+/// A segment keeps the threads of its executors busy for this long, so a move may take as long.
+pub(super) const SEGMENT_TIME: Duration = Duration::from_millis(10);
 /// One worker executes a segment, so the threads of its siblings do not count.
 const MAX_SEGMENT_THREAD_COUNT: u64 = 12;
 /// Segments' numbers repeat from 1 after this one.
@@ -66,7 +66,7 @@ impl Chains {
     pub fn add_request(&mut self, plan: &Plan, cost_us: u64) -> (u64, Option<Link>) {
         let input = self.find_longest_input(plan);
         let wait_us = input.map_or(0, |(wait_us, ..)| wait_us);
-        let speed = input.map_or(0.0, |(.., link)| self.chains[link.chain_index].speed);
+        let speed = input.map_or(1.0, |(.., link)| self.chains[link.chain_index].speed);
         let link = plan.iter_writes().next().map(|_| {
             let chain_index = match input.map(|(.., link)| link) {
                 Some(link) if self.chains[link.chain_index].end_us == link.finish_us => {
@@ -127,10 +127,18 @@ impl Chains {
         write.map_or(0.0, |write| self.chains[write.link.chain_index].speed)
     }
 
+    /// Returns 0 if the writes of `plan` follow a serial chain or none, and up to 1 for a parallel one.
+    pub fn get_parallel_share(&self, plan: &Plan) -> f64 {
+        let objects = plan.iter_writes().filter(|object| object.is_ordinary());
+        let speed = objects.map(|object| self.get_speed(object)).fold(1.0, f64::max);
+        ((speed - 1.0) / (MIN_SPREAD_SPEED - 1.0)).min(1.0)
+    }
+
     /// Returns the [`selex_types::SelectionHints::chain_segments`] of the request that was added last,
     /// which has `plan`. `thread_count` is that of a replica.
     pub fn compute_segment(&self, plan: &Plan, thread_count: u64) -> u8 {
-        let segment_us = SEGMENT_US_PER_THREAD * thread_count.clamp(1, MAX_SEGMENT_THREAD_COUNT);
+        let segment_us =
+            SEGMENT_TIME.as_micros() as u64 * thread_count.clamp(1, MAX_SEGMENT_THREAD_COUNT);
         let costs_us = plan.iter_writes().filter(|object| object.is_ordinary()).map(|object| {
             let write = &self.writes[&object];
             let is_fast = self.chains[write.link.chain_index].speed >= MIN_SPREAD_SPEED;

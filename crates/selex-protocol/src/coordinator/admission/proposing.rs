@@ -16,7 +16,7 @@ use selex_types::{
     StartNonce, Timestamp,
 };
 
-use super::chains::{Chains, get_chain_object};
+use super::chains::{Chains, SEGMENT_TIME, get_chain_object};
 use super::fairness::Class;
 use super::planning::PlannedBlock;
 use super::pool::Visit;
@@ -203,12 +203,18 @@ impl Admission {
                 return Visit::WaitFor(table);
             }
             let chain_limit_us = match demand.class {
-                Class::Normal
-                    if is_heavy && backlog.get_normal_time_ns() >= heavy_limit.time_ns =>
-                {
-                    return Visit::SkipLane;
+                Class::Normal if is_heavy => {
+                    // A parallel chain's requests stay in the backlog while they wait for their
+                    // predecessors, without a thread. That wait must not make the chain serial again.
+                    let share = backlog.get_chains().get_parallel_share(&request.plan);
+                    let added_ns = SEGMENT_TIME.mul_f64(share * scale).as_nanos() as u64;
+                    if backlog.get_normal_time_ns() >= heavy_limit.time_ns + added_ns {
+                        return Visit::SkipLane;
+                    }
+                    let added_us =
+                        limit.chain_us.saturating_sub(heavy_limit.chain_us) as f64 * share;
+                    heavy_limit.chain_us + added_us as u64
                 }
-                Class::Normal if is_heavy => heavy_limit.chain_us,
                 Class::Administration | Class::Normal => limit.chain_us,
                 // The declared cost of the longest chain that normal requests can form.
                 Class::Low if may_join_full_chain => {

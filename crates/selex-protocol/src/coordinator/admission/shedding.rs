@@ -79,7 +79,9 @@ impl Admission {
     fn estimate_wait_s(&self, context: &Context, demand: Demand) -> f64 {
         let queue = &self.pool.queue;
         let chain_us = demand.hot_object.map_or(0, |object| {
-            self.pool.get_write_cost_us(object).min(queue.estimate_chain_wait_us(demand))
+            let cost_us =
+                self.pool.get_write_cost_us(object).min(queue.estimate_chain_wait_us(demand));
+            (cost_us as f64 / self.backlog.get_chains().get_speed(object).max(1.0)) as u64
         });
         let speed = (self.window.get_speed() * get_open_share(context)).max(f64::EPSILON);
         queue.estimate_wait_s(demand, speed).max(chain_us as f64 / 1e6)

@@ -142,12 +142,72 @@ proptest! {
             let get_input = |access: &Access| objects.get(&access.object).cloned().unwrap_or_default();
             let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
             let (outcome, outputs) = run_request(&TableService, &context, &payload, &plan, &inputs);
+            let early = EarlyExecution::run(&TableService, &context, &payload, &plan, &inputs).unwrap();
+            match early.validate(&TableService, &context, &payload, &plan, &inputs) {
+                Some(validated) => prop_assert_eq!(&validated, &(outcome.clone(), outputs.clone())),
+                None => prop_assert!(operations[index].0.iter().any(|entry| model.entries.contains_key(entry))),
+            }
             objects.extend(plan.iter_writes().zip(outputs));
             for (object, size_class) in outcome.iter_sizes(&plan) {
                 prop_assert_eq!(size_class, selex_types::SizeClass::from_byte_count(objects[&object].len()));
             }
             prop_assert_eq!(outcome.result, model.execute_operation(&context, &operations[index]));
         }
+    }
+}
+
+/// Replies with what `self.0` reads of a parent and its table.
+struct ReadingService(fn(&mut [ObjectView]) -> usize);
+
+impl Service for ReadingService {
+    fn plan(&self, _: &[u8]) -> Result<Plan, String> {
+        let objects = [PARENTS[0], ObjectId::table(PARENTS[0], Digest::ZERO)];
+        let accesses = objects.map(|object| Access { object, mode: AccessMode::Read }).into();
+        Ok(Plan { accesses, cost_us: 1, max_reply_bytes: 8 })
+    }
+
+    fn execute(
+        &self,
+        _: &Context,
+        _: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        Ok(self.0(objects).to_le_bytes().into())
+    }
+}
+
+#[test]
+fn early_execution_is_invalid_after_another_input_or_any_other_use_of_a_table() {
+    let context = Context::new(Sequence(1), Timestamp(0), Caller { client: ClientId(1), roles: 0 });
+    let is_valid = |read, parent: &'static [u8]| {
+        let service = ReadingService(read);
+        let (plan, mut inputs) =
+            (service.plan(&[]).unwrap(), [Object::default(), Object::default()]);
+        let early = EarlyExecution::run(&service, &context, &[], &plan, &inputs);
+        inputs[0] = Object::from_bytes(parent.into()).unwrap();
+        early.and_then(|early| early.validate(&service, &context, &[], &plan, &inputs)).is_some()
+    };
+    assert!(is_valid(|objects| objects[0].len(), b""));
+    assert!(!is_valid(|objects| objects[0].len(), b"changed"));
+    let uses: [fn(&mut [ObjectView]) -> usize; 8] = [
+        |objects| objects[1].len(),
+        |objects| objects[1].is_empty().into(),
+        |objects| objects[1].input_digest().0[0].into(),
+        |objects| objects[1].iter_pages().len(),
+        |objects| RetentionTable::iter_entries(&objects[1], Timestamp(0)).count(),
+        |objects| {
+            objects[1].read_at(0, &mut [0]);
+            0
+        },
+        |objects| std::mem::replace(&mut objects[1], create_table_view()).into_object().len(),
+        // The plan only reads the table.
+        |objects| {
+            let (key, now) = (Digest::ZERO, Timestamp(0));
+            RetentionTable::insert_value(&mut objects[1], key, &[], now, RETENTION).iter().count()
+        },
+    ];
+    for (index, use_table) in uses.into_iter().enumerate() {
+        assert!(!is_valid(use_table, b""), "use {index}");
     }
 }
 

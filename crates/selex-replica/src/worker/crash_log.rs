@@ -26,6 +26,8 @@ pub struct CrashLog {
     histories: HashMap<u64, AttemptHistory>,
     /// The fingerprints of the tasks in which the previous process ended.
     suspects: HashSet<u64>,
+    /// The previous process ended in a tentative job.
+    pub follows_tentative_job: bool,
 }
 
 /// What the execution threads and the signal handlers write.
@@ -57,6 +59,7 @@ impl CrashLog {
             files: Arc::new(CrashFiles { log, running_tasks }),
             histories: HashMap::new(),
             suspects: ended.iter().map(|task| task.fingerprint).collect(),
+            follows_tentative_job: false,
         };
         entries.iter().for_each(|&entry| log.add_entry(u64::from_le_bytes(entry)));
         for task in ended.iter().filter(|task| task.is_exclusive) {
@@ -65,6 +68,13 @@ impl CrashLog {
             {
                 log.append_record(task.fingerprint, AttemptRecord::Ended)?;
             }
+        }
+        // The record of a retry lets the next process, which may be a corrected build, predict again.
+        let mut records = entries.iter().map(|&entry| split_entry(u64::from_le_bytes(entry)));
+        let latest = records.rfind(|(fingerprint, _)| fingerprint >> 32 == TENTATIVE_PREFIX);
+        if let Some((fingerprint, _)) = latest.filter(|it| it.1 != AttemptRecord::Retried) {
+            log.follows_tentative_job = true;
+            log.append_record(fingerprint, AttemptRecord::Retried)?;
         }
         Ok(log)
     }
@@ -76,11 +86,6 @@ impl CrashLog {
     /// Returns whether no task has ended an earlier process.
     pub fn is_empty(&self) -> bool {
         self.histories.is_empty()
-    }
-
-    /// Returns whether a tentative job has ended an earlier process.
-    pub fn has_tentative_job(&self) -> bool {
-        self.histories.keys().any(|fingerprint| fingerprint >> 32 == TENTATIVE_PREFIX)
     }
 
     /// Returns the limits for an execution of `task` that is queued now. This process counts a retry
@@ -213,6 +218,18 @@ mod tests {
         others[0].inputs[0] = TaskInput::Version { version: Sequence(0), location: None };
         others[1].caller.roles += 1;
         others.iter().for_each(|other| assert_eq!(log.get_history(other).latest_record, None));
+    }
+
+    #[test]
+    fn tentative_job_that_ends_a_process_turns_predictions_off_only_for_the_next_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CRASH_LOG_FILE);
+        for _ in 0..2 {
+            let mut log = CrashLog::open(&path).unwrap();
+            assert!(!log.follows_tentative_job);
+            log.append_record(compute_tentative_fingerprint(7), AttemptRecord::Hung).unwrap();
+            assert!(CrashLog::open(&path).unwrap().follows_tentative_job);
+        }
     }
 
     #[test]

@@ -56,11 +56,11 @@ impl<'a> Session<'a> {
         );
         let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let allows_prediction = !driver.crash_log.has_tentative_job();
+        let allows_prediction = !driver.crash_log.follows_tentative_job;
         if !allows_prediction {
             tracing::warn!(
-                "a prediction or an execution on predicted inputs has ended an earlier process; this \
-                 worker executes each chain of writes serially until its crash log is deleted"
+                "a prediction or an execution on predicted inputs has ended the previous process; this \
+                 worker executes each chain of writes serially until it is restarted"
             );
         }
         Ok(Self {

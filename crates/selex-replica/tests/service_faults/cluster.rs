@@ -19,6 +19,8 @@ use crate::service::BUILD_FILE;
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const REPLICAS: [ReplicaId; 4] = [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3)];
 
+type Call = tokio::task::JoinHandle<Result<u64, CallError>>;
+
 pub struct TestCluster {
     pub processes: LocalCluster,
     /// How often a process has ended by itself, and has been restarted.
@@ -87,24 +89,41 @@ impl TestCluster {
         options: RequestOptions,
         timeout: Duration,
     ) -> Result<u64, CallError> {
-        let (client, request) = (
-            self.client.clone(),
-            self.identity.prepare_request_with(payload.to_vec().into(), options),
-        );
-        let call = self.runtime.spawn(async move { client.send_request(&request, timeout).await });
+        let call = self.spawn_call(payload, options, timeout);
+        self.wait_for_call(call)
+    }
+
+    /// Like [`Self::call`], for `count` requests at once.
+    pub fn call_concurrently(
+        &mut self,
+        payload: [u8; 2],
+        count: usize,
+    ) -> Vec<Result<u64, CallError>> {
+        let calls =
+            (0..count).map(|_| self.spawn_call(payload, RequestOptions::default(), TIMEOUT));
+        Vec::from_iter(calls).into_iter().map(|call| self.wait_for_call(call)).collect()
+    }
+
+    fn spawn_call(&self, payload: [u8; 2], options: RequestOptions, timeout: Duration) -> Call {
+        let client = self.client.clone();
+        let request = self.identity.prepare_request_with(payload.to_vec().into(), options);
+        self.runtime.spawn(async move {
+            let accepted = client.send_request(&request, timeout).await?;
+            Ok(u64::from_le_bytes(accepted.reply[..].try_into().unwrap()))
+        })
+    }
+
+    fn wait_for_call(&mut self, call: Call) -> Result<u64, CallError> {
         while !call.is_finished() {
             self.restart_count += self.processes.restart_crashed_processes().unwrap().len();
             std::thread::sleep(Duration::from_millis(10));
         }
-        let accepted = self.runtime.block_on(call).unwrap()?;
-        Ok(u64::from_le_bytes(accepted.reply[..].try_into().unwrap()))
+        self.runtime.block_on(call).unwrap()
     }
 
     /// Sends a request in the background.
-    pub fn start_call(&self, payload: [u8; 2]) -> tokio::task::JoinHandle<()> {
-        let client = self.client.clone();
-        let request = self.identity.prepare_request(payload.to_vec().into());
-        self.runtime.spawn(async move { _ = client.send_request(&request, TIMEOUT).await })
+    pub fn start_call(&self, payload: [u8; 2]) -> Call {
+        self.spawn_call(payload, RequestOptions::default(), TIMEOUT)
     }
 
     pub fn set_logic_version(&self, version: u32, timeout: Duration) -> Result<(), CallError> {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod crashes;
+mod predictions;
 mod program;
 mod service;
 mod versions;
@@ -62,6 +63,9 @@ fn main() -> ExitCode {
         crashes::crashes_of_separate_workers_are_aborted,
         crashes::request_that_runs_during_a_crash_on_another_thread_is_not_aborted,
         crashes::hung_worker_ends_although_its_coordinator_is_gone,
+        predictions::wrong_predictions_change_no_result,
+        predictions::predictor_that_crashes_or_hangs_ends_each_replica_at_most_once_and_aborts_nothing,
+        predictions::crash_on_a_wrong_prediction_is_not_blamed_on_the_request,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
         versions::version_is_not_ordered_while_separate_workers_lack_it,

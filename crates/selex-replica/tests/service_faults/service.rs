@@ -27,6 +27,9 @@ pub const KILL: u8 = 9;
 pub const DELAYED_SEGFAULT_ON_OWN_THREAD: u8 = 10;
 /// Adds 1 after twice `CRASH_DELAY`.
 pub const DELAYED_INCREMENT: u8 = 11;
+/// Adds 1 in `PREDICTED_COST`, and has a prediction in the builds with a predictor.
+pub const PREDICTED_INCREMENT: u8 = 12;
+const PREDICTED_COST: Duration = Duration::from_millis(4);
 /// Long enough for all substitutes to start their executions.
 const CRASH_DELAY: Duration = Duration::from_secs(3);
 
@@ -46,6 +49,13 @@ pub const SIGNALED_BUILD: &str = "signaled";
 pub const OUT_OF_MEMORY_BUILD: &str = "out of memory";
 /// Returns from no request, as a machine without spare CPU time does.
 pub const STALLED_BUILD: &str = "stalled";
+/// Predicts that every third increment adds 2.
+pub const WRONG_PREDICTOR_BUILD: &str = "wrong predictor";
+pub const CRASHING_PREDICTOR_BUILD: &str = "crashing predictor";
+pub const HANGING_PREDICTOR_BUILD: &str = "hanging predictor";
+/// Predicts a sum on which an execution crashes.
+pub const POISONING_PREDICTOR_BUILD: &str = "poisoning predictor";
+const POISONOUS_SUM: u64 = 1 << 40;
 const SLOW_DURATION: Duration = Duration::from_secs(12);
 
 static BUILD: OnceLock<String> = OnceLock::new();
@@ -71,7 +81,9 @@ impl Service for Counters {
             return Err("unknown operation".into());
         }
         let access = Access { object: ObjectId(payload[1].into()), mode: AccessMode::Create };
-        Ok(Plan { accesses: vec![access], cost_us: 100, max_reply_bytes: 8 })
+        let cost_us =
+            if payload[0] == PREDICTED_INCREMENT { PREDICTED_COST.as_micros() as u32 } else { 100 };
+        Ok(Plan { accesses: vec![access], cost_us, max_reply_bytes: 8 })
     }
 
     fn execute(
@@ -111,6 +123,10 @@ impl Service for Counters {
                 std::thread::sleep(2 * CRASH_DELAY);
                 1
             }
+            (PREDICTED_INCREMENT, _) => {
+                std::thread::sleep(PREDICTED_COST);
+                1
+            }
             (EXIT_IMMEDIATELY, _) => exit_immediately(),
             (ALLOCATE_TOO_MUCH, _) => leak_memory(1 << 60),
             (KILL, _) => kill_process(getpid(), Signal::KILL).map(|()| 0).unwrap(),
@@ -119,12 +135,25 @@ impl Service for Counters {
             (_, BUILD_WITH_UNVERSIONED_CHANGE) => 7,
             _ => 1,
         };
-        let mut bytes = [0; 8];
-        objects[0].resize(8);
-        objects[0].read_at(0, &mut bytes);
-        bytes = (u64::from_le_bytes(bytes) + addend).to_le_bytes();
-        objects[0].write_at(0, &bytes);
-        Ok(bytes.into())
+        let sum = add_to_counter(&mut objects[0], addend);
+        if sum > POISONOUS_SUM {
+            write_to_unmapped_address();
+        }
+        Ok(sum.to_le_bytes().into())
+    }
+
+    fn predict_writes(&self, context: &Context, _: &[u8], objects: &mut [ObjectView]) -> bool {
+        let addend = match self.build {
+            WRONG_PREDICTOR_BUILD => 1 + u64::from(context.sequence.0.is_multiple_of(3)),
+            CRASHING_PREDICTOR_BUILD => write_to_unmapped_address(),
+            HANGING_PREDICTOR_BUILD => loop {
+                std::thread::park();
+            },
+            POISONING_PREDICTOR_BUILD => POISONOUS_SUM,
+            _ => return false,
+        };
+        add_to_counter(&mut objects[0], addend);
+        true
     }
 
     fn get_max_logic_version(&self) -> LogicVersion {
@@ -134,6 +163,15 @@ impl Service for Counters {
     fn get_required_logic_version(&self, payload: &[u8]) -> LogicVersion {
         LogicVersion(if payload[0] == READ { 2 } else { 1 })
     }
+}
+
+fn add_to_counter(counter: &mut ObjectView, addend: u64) -> u64 {
+    let mut bytes = [0; 8];
+    counter.resize(8);
+    counter.read_at(0, &mut bytes);
+    let sum = u64::from_le_bytes(bytes) + addend;
+    counter.write_at(0, &sum.to_le_bytes());
+    sum
 }
 
 fn consume_cpu_time(duration: Duration) {

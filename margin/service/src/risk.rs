@@ -275,7 +275,7 @@ fn round_down(value: i128) -> i128 {
 }
 
 /// A balance at one price version. `collateral` is an amount, and the other fields are values.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Valuation {
     collateral: i128,
     unrealized_profit: i128,

@@ -8,7 +8,7 @@ use selex_service::{
 
 use crate::authorization::{check_roles, check_suspension};
 use crate::changes::describe_changes;
-use crate::execution::execute_operation;
+use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
 use crate::owner::{convert_owner, resolve_owner};
 use crate::plan::create_plan;
@@ -79,6 +79,17 @@ impl Service for MarginService {
                 execute_operation(&self.settings, context, payload, &operation, objects)
             });
         Ok(selex_types::encode(&reply.map_err(|error| error.to_string())?).into())
+    }
+
+    fn predict_writes(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> bool {
+        context.logic_version != LogicVersion::UNVERSIONED
+            && decode_authorized(context.caller, payload, context.revision)
+                .is_ok_and(|operation| predict_operation(context, &operation, objects))
     }
 
     fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {

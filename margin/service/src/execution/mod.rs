@@ -53,14 +53,7 @@ pub(crate) fn execute_operation(
             ..reply
         });
     }
-    let execution = Execution {
-        caller: context.caller,
-        now: context.time,
-        running_time: context.running_time,
-        revision: context.revision,
-        logic_version: context.logic_version.0,
-        market: MarketView::from_view(market)?,
-    };
+    let execution = Execution::new(context, market)?;
     let mut accounts = execution.open_accounts(operation, others)?;
     let body = execution.dispatch_operation(operation, &mut accounts)?;
     let price_version = get_price_version(&body, &execution.market)?;
@@ -73,10 +66,40 @@ pub(crate) fn execute_operation(
         )
     });
     let detail = names.filter(|names| !names.is_empty()).map(ReplyDetail::PortfolioNames);
-    let record_counts = accounts.iter().map(|account| account.portfolio.get_record_count());
+    let record_counts =
+        accounts.iter().map(|Account { portfolio, .. }| match context.revision < Revision::R4 {
+            true => portfolio.get_record_count(),
+            false => portfolio.get_position_indexes().len(),
+        });
     let spent_ns = cost::estimate_execution_ns(operation, record_counts);
     let work_result = Filler::new(settings, payload).run_remaining_work(objects, spent_ns);
     Ok(Reply { detail, ..create_reply(price_version, work_result, owners, body) })
+}
+
+/// Writes what `operation` does if it passes its margin checks and repeats no trade, without computing
+/// a margin. Returns false if its writes depend on a valuation or on a table.
+pub(crate) fn predict_operation(
+    context: &Context,
+    operation: &Operation,
+    objects: &mut [ObjectView],
+) -> bool {
+    use Operation::*;
+    let (BookTrade { .. }
+    | ClearTrade { .. }
+    | TransferPosition { .. }
+    | AdjustCollateral { .. }
+    | ReserveMargin { .. }
+    | ReleaseMargin { .. }) = operation
+    else {
+        return false;
+    };
+    let (market, others) = objects.split_last_mut().expect("a plan names the market data");
+    // An error precedes the writes, so it predicts unchanged objects.
+    _ = Execution::new(context, market).and_then(|execution| {
+        let execution = Execution { is_prediction: true, ..execution };
+        execution.dispatch_operation(operation, &mut execution.open_accounts(operation, others)?)
+    });
+    true
 }
 
 fn get_price_version(body: &ReplyBody, market: &MarketView) -> Result<u64, MarginError> {
@@ -100,6 +123,8 @@ struct Execution<'a> {
     revision: Revision,
     logic_version: u32,
     market: MarketView<'a>,
+    /// Every portfolio counts as just covered, and every trade as new.
+    is_prediction: bool,
 }
 
 /// A portfolio that the caller may access.
@@ -113,7 +138,19 @@ struct Account<'a> {
     order_table: Option<&'a mut ObjectView>,
 }
 
-impl Execution<'_> {
+impl<'m> Execution<'m> {
+    fn new(context: &Context, market: &'m ObjectView) -> Result<Self, MarginError> {
+        Ok(Self {
+            caller: context.caller,
+            now: context.time,
+            running_time: context.running_time,
+            revision: context.revision,
+            logic_version: context.logic_version.0,
+            market: MarketView::from_view(market)?,
+            is_prediction: false,
+        })
+    }
+
     /// Returns whether the rules that balance the book apply. Requests of earlier releases keep the
     /// outcomes that they had without them.
     fn is_balanced(&self) -> bool {
@@ -249,13 +286,19 @@ impl Execution<'_> {
         }
     }
 
-    /// Reads all lots of `account`.
+    /// Reads all positions of `account`.
     fn compute_balance(&self, account: &Account) -> Balance {
         let funds = account.portfolio.summary.funds.clone();
+        if self.is_prediction {
+            return Balance { funds, ..Balance::default() };
+        }
         Balance { funds, exposure: account.portfolio.compute_exposure(&self.market) }
     }
 
     fn compute_valuation(&self, balance: &Balance) -> Result<Valuation, MarginError> {
+        if self.is_prediction {
+            return Ok(Valuation::default());
+        }
         balance.compute_valuation(&self.market, self.logic_version)
     }
 
@@ -268,6 +311,12 @@ impl Execution<'_> {
     }
 
     fn write_changes(&self, account: &mut Account, balance: Balance, lots: &[Lot]) {
-        account.portfolio.write_changes(balance.funds, lots, &self.market, self.running_time);
+        account.portfolio.write_changes(
+            balance.funds,
+            lots,
+            &self.market,
+            self.running_time,
+            self.revision,
+        );
     }
 }

@@ -35,7 +35,7 @@ impl Execution<'_> {
         ReplyBody::GetPositions {
             owner: portfolio.summary.owner.0,
             collateral: unit.format_amount(portfolio.summary.funds.collateral),
-            lot_count: portfolio.iter_positions().count() as u32,
+            lot_count: portfolio.count_lots() as u32,
             lots: lots.collect(),
         }
     }

@@ -300,6 +300,9 @@ impl Execution<'_> {
         trade_id: &Name,
         order: Order,
     ) -> Result<Option<Status>, MarginError> {
+        if self.is_prediction {
+            return Ok(None);
+        }
         Ok(self.find_trade(account, trade_id)?.map(|record| {
             if !record.has_terms(order.instrument, order.quantity, order.price) {
                 Status::Conflict
@@ -319,14 +322,15 @@ impl Execution<'_> {
     ) -> Result<Option<TradeRecord>, MarginError> {
         let tables = account.trade_table.as_deref().into_iter().chain(account.legacy_trade_table);
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let find_lot =
-            || account.portfolio.find_lot(trade_id).map(|(_, lot)| TradeRecord::from_lot(&lot));
+        let convert_lot = |(_, lot)| TradeRecord::from_lot(&lot);
         let record = TradeRecord::find(tables.clone(), key, self.running_time)?;
         if !tables.into_iter().any(|table| has_lost_trades(table, self.running_time)) {
-            return Ok(record.or_else(find_lot));
+            let find_lot = || account.portfolio.find_unretained_lot(trade_id, self.running_time);
+            return Ok(record.or_else(|| find_lot().map(convert_lot)));
         }
         // The lost node may have had an amendment that superseded `record`.
-        find_lot().or(record).map(Some).ok_or_else(|| MarginError::LostTradeTable(trade_id.clone()))
+        let lot = account.portfolio.find_lot(trade_id).map(convert_lot);
+        lot.or(record).map(Some).ok_or_else(|| MarginError::LostTradeTable(trade_id.clone()))
     }
 
     /// Retains a trade that stands, and returns its lot.

@@ -17,8 +17,16 @@ pub enum TrafficKind {
     GetMargin(u64),
     CheckOrder(u64),
     BookTrade(u64),
+    /// A trade that is always too large for any portfolio, or never.
+    BookSizedTrade {
+        portfolio: u64,
+        is_oversized: bool,
+    },
     AdjustCollateral(u64),
-    TransferPosition { source: u64, destination: u64 },
+    TransferPosition {
+        source: u64,
+        destination: u64,
+    },
     GetGroupMargin(Vec<u64>),
     UpdatePrices,
 }
@@ -38,6 +46,7 @@ impl StateGenerator {
             TrafficKind::GetMargin(portfolio)
             | TrafficKind::CheckOrder(portfolio)
             | TrafficKind::BookTrade(portfolio)
+            | TrafficKind::BookSizedTrade { portfolio, .. }
             | TrafficKind::AdjustCollateral(portfolio) => self.description().get_owner(portfolio),
             TrafficKind::TransferPosition { .. } | TrafficKind::GetGroupMargin(_) => clearing_house,
             TrafficKind::UpdatePrices => PRICE_PUBLISHER_CLIENT,
@@ -46,7 +55,10 @@ impl StateGenerator {
     }
 
     fn draw_operation(&self, random: &mut Random, kind: &TrafficKind, nonce: u64) -> Operation {
-        let is_oversized = random.draw_chance(OVERSIZED_PERCENT);
+        let is_oversized = match *kind {
+            TrafficKind::BookSizedTrade { is_oversized, .. } => is_oversized,
+            _ => random.draw_chance(OVERSIZED_PERCENT),
+        };
         let index = self.draw_instrument(random);
         let instrument = Name::Number(index.into());
         let size = if is_oversized { OVERSIZED_QUANTITY } else { random.draw_in(1..=100) };
@@ -61,15 +73,17 @@ impl StateGenerator {
                 quantity,
                 price: None,
             },
-            TrafficKind::BookTrade(portfolio) => Operation::BookTrade {
-                portfolio: portfolio.into(),
-                trade_id: nonce.into(),
-                instrument,
-                quantity,
-                price: self.draw_price(random, index),
-                order_id: None,
-                confirm: false,
-            },
+            TrafficKind::BookTrade(portfolio) | TrafficKind::BookSizedTrade { portfolio, .. } => {
+                Operation::BookTrade {
+                    portfolio: portfolio.into(),
+                    trade_id: nonce.into(),
+                    instrument,
+                    quantity,
+                    price: self.draw_price(random, index),
+                    order_id: None,
+                    confirm: false,
+                }
+            }
             TrafficKind::AdjustCollateral(portfolio) => {
                 let amount = random.draw_in(-500_000..=1_000_000);
                 let amount = if is_oversized { -OVERSIZED_WITHDRAWAL } else { amount };

@@ -6,6 +6,7 @@
 mod netting;
 mod record;
 mod settlement;
+mod shortcuts;
 mod summary;
 mod view;
 

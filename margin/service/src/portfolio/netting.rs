@@ -10,17 +10,22 @@ use crate::{Lot, MarketView};
 /// Netting rewrites the whole object, so at least this many records are appended between two.
 const MIN_INTERVAL_RECORD_COUNT: usize = 8_192;
 
+/// Returns the sum of `positions` for each instrument where it is not 0, by instrument.
+pub(super) fn sum_positions(positions: impl Iterator<Item = (u32, i64)>) -> Vec<(u32, i64)> {
+    let mut positions: Vec<(u32, i64)> = positions.collect();
+    positions.sort_unstable_by_key(|&(instrument, _)| instrument);
+    let groups = positions.chunk_by(|left, right| left.0 == right.0);
+    let sums = groups.map(|group| (group[0].0, group.iter().map(|&(_, quantity)| quantity).sum()));
+    sums.filter(|&(_, sum)| sum != 0).collect()
+}
+
 /// Returns the fewest lots that have the sums of `positions`, at market prices.
 pub(super) fn create_netted_lots(
     positions: impl Iterator<Item = (u32, i64)>,
     market: &MarketView,
 ) -> Vec<Lot> {
-    let mut positions: Vec<(u32, i64)> = positions.collect();
-    positions.sort_unstable_by_key(|&(instrument, _)| instrument);
     let mut lots = Vec::new();
-    for group in positions.chunk_by(|left, right| left.0 == right.0) {
-        let instrument = group[0].0;
-        let mut remaining: i64 = group.iter().map(|&(_, quantity)| quantity).sum();
+    for (instrument, mut remaining) in sum_positions(positions) {
         while remaining != 0 {
             let quantity = remaining.clamp(-MAX_QUANTITY, MAX_QUANTITY);
             let price = market.compute_price(instrument);
@@ -45,11 +50,11 @@ pub(super) fn net_records(
         if now < summary.imported_expiry { summary.imported_record_count as usize } else { 0 };
     let (mut output, mut closed_count, mut open_lots) = (Vec::new(), 0, Vec::new());
     let mut index = 0;
-    for lot in records.chunk_by(|_, next| !record::is_lot(next)) {
+    for lot in records.chunk_by(|_, next| !record::has_position(next)) {
         if index < protected_end && record::has_trade_id(&lot[0]) {
             output.extend_from_slice(lot);
             closed_count += if index < closed_end { lot.len() } else { 0 };
-        } else if index >= closed_end {
+        } else if index >= closed_end && record::is_lot(&lot[0]) {
             open_lots.push((index, lot));
         }
         index += lot.len();
@@ -71,6 +76,7 @@ pub(super) fn net_records(
     if output.len() + netted.len() + MIN_INTERVAL_RECORD_COUNT > NETTING_RECORD_COUNT {
         netted = net_lots_before(records.len());
     }
+    summary.shortcuts.adjust_to_netting(records, output.len()..output.len() + netted.len());
     output.append(&mut netted);
     summary.netting_record_count =
         NETTING_RECORD_COUNT.max(output.len() + MIN_INTERVAL_RECORD_COUNT) as u32;

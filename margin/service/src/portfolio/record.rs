@@ -3,7 +3,7 @@
 //! | Bytes | Field |
 //! |---|---|
 //! | 0..4 | the instrument's index |
-//! | 4 | the kind: without a trade identifier, with a number, with a text, a continuation, or a credit |
+//! | 4 | the kind: without a trade identifier, with a number, with a text, a continuation, a credit, or part of a subtotal |
 //! | 5 | the price's scale |
 //! | 6 | the length of a text |
 //! | 7 | the [`LotKind`], and a flag for a [`LotCredit`] of 0 |
@@ -19,6 +19,8 @@
 //!
 //! A lot with any other [`LotCredit`] ends with a record that has its value in bytes 8..16, and its
 //! settlement count in bytes 16..20.
+//!
+//! A record of a [subtotal](super::shortcuts) has only an instrument and its position, as the quantity.
 
 use std::iter::Peekable;
 
@@ -35,6 +37,7 @@ const KIND_NUMBER: u8 = 1;
 const KIND_TEXT: u8 = 2;
 const KIND_CONTINUATION: u8 = 3;
 const KIND_CREDIT: u8 = 4;
+const KIND_SUBTOTAL: u8 = 5;
 pub(super) const LOT_KIND_OFFSET: usize = 7;
 const LOT_UNKNOWN: u8 = 0;
 const LOT_BOOKED: u8 = 1;
@@ -51,6 +54,24 @@ pub(crate) type Record = [u8; RECORD_BYTES];
 #[inline]
 pub(super) fn is_lot(record: &Record) -> bool {
     record[KIND_OFFSET] < KIND_CONTINUATION
+}
+
+#[inline]
+pub(super) fn is_subtotal(record: &Record) -> bool {
+    record[KIND_OFFSET] == KIND_SUBTOTAL
+}
+
+#[inline]
+pub(super) fn has_position(record: &Record) -> bool {
+    is_lot(record) || is_subtotal(record)
+}
+
+pub(super) fn create_subtotal((instrument, position): (u32, i64)) -> Record {
+    let mut record = Record::default();
+    record[..KIND_OFFSET].copy_from_slice(&instrument.to_le_bytes());
+    record[KIND_OFFSET] = KIND_SUBTOTAL;
+    record[8..16].copy_from_slice(&position.to_le_bytes());
+    record
 }
 
 #[inline]

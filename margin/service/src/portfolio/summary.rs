@@ -4,13 +4,14 @@
 //! The encoded summary is padded to whole records, and ends with the format version and its padded
 //! length, of 4 bytes each. Format 3 has an extension before the padding. A summary whose extension
 //! is empty has format 2, so requests of revision 1 write the bytes that they always did.
-//! Format 4 likewise has a second extension, which only revision 3 fills.
+//! Format 4 likewise has a second extension, which only revision 3 fills, and format 5 a third.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{ClientId, ObjectView, Timestamp};
 
 use super::record::{RECORD_BYTES, Record};
 use super::settlement::SettlementRecord;
+use super::shortcuts::Shortcuts;
 use crate::error::check_version;
 use crate::limits::NETTING_RECORD_COUNT;
 use crate::risk::{Funds, ReservationLimits, ReservationOrigin};
@@ -20,6 +21,7 @@ const FORMAT: &str = "portfolio";
 const BASE_FORMAT_VERSION: u32 = 2;
 const EXTENDED_FORMAT_VERSION: u32 = 3;
 const SECOND_EXTENSION_FORMAT_VERSION: u32 = 4;
+const SHORTCUTS_FORMAT_VERSION: u32 = 5;
 const FOOTER_BYTES: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,6 +42,8 @@ pub(crate) struct Summary {
     pub funds: Funds,
     #[borsh(skip)]
     pub settlement: SettlementRecord,
+    #[borsh(skip)]
+    pub shortcuts: Shortcuts,
 }
 
 /// The `#[borsh(skip)]` fields of a summary.
@@ -77,6 +81,7 @@ impl Summary {
             netting_record_count: NETTING_RECORD_COUNT as u32,
             funds,
             settlement: SettlementRecord::default(),
+            shortcuts: Shortcuts::default(),
         }
     }
 
@@ -85,7 +90,10 @@ impl Summary {
         selex_types::append_encoded(&mut bytes, self);
         let (extension, mut version) = (self.get_extension(), BASE_FORMAT_VERSION);
         let second = self.get_second_extension();
-        if second != SecondExtension::default() {
+        if self.shortcuts != Shortcuts::default() {
+            selex_types::append_encoded(&mut bytes, &(extension, second, &self.shortcuts));
+            version = SHORTCUTS_FORMAT_VERSION;
+        } else if second != SecondExtension::default() {
             selex_types::append_encoded(&mut bytes, &(extension, second));
             version = SECOND_EXTENSION_FORMAT_VERSION;
         } else if extension != Extension::default() {
@@ -146,8 +154,8 @@ impl Summary {
             let summary = Self::new(name, owner, funds, record_count);
             return Ok(StoredSummary { summary, record_count, has_format_1: true });
         }
-        if ![BASE_FORMAT_VERSION, EXTENDED_FORMAT_VERSION].contains(&version) {
-            check_version(FORMAT, version, SECOND_EXTENSION_FORMAT_VERSION)?;
+        if !(BASE_FORMAT_VERSION..SHORTCUTS_FORMAT_VERSION).contains(&version) {
+            check_version(FORMAT, version, SHORTCUTS_FORMAT_VERSION)?;
         }
         let offset = object.len().checked_sub(byte_count as usize).ok_or_else(invalid)?;
         let mut bytes = vec![0; byte_count as usize];
@@ -160,6 +168,9 @@ impl Summary {
         if version >= SECOND_EXTENSION_FORMAT_VERSION {
             let extension = SecondExtension::deserialize(&mut remaining).map_err(|_| invalid())?;
             summary.set_second_extension(extension);
+        }
+        if version >= SHORTCUTS_FORMAT_VERSION {
+            summary.shortcuts = Shortcuts::deserialize(&mut remaining).map_err(|_| invalid())?;
         }
         Ok(StoredSummary { summary, record_count: offset / RECORD_BYTES, has_format_1: false })
     }

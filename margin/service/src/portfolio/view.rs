@@ -1,10 +1,12 @@
 //! Reads and writes a portfolio in its object's pages.
 
+use std::ops::Range;
+
 use selex_service::limits::PAGE_BYTES;
-use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Timestamp};
+use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Revision, Timestamp};
 use selex_types::prefetch;
 
-use super::netting::{create_netted_lots, net_records};
+use super::netting::{create_netted_lots, net_records, sum_positions};
 use super::record::{
     self, KIND_OFFSET, KIND_WITHOUT_ID, LOT_CANCELLED, LOT_KIND_OFFSET, RECORD_BYTES, Record,
 };
@@ -91,8 +93,14 @@ impl<'a> PortfolioView<'a> {
     /// Iterates over the records from index `first`, by page.
     #[inline]
     fn iter_pages(&self, first: usize) -> impl Iterator<Item = &[Record]> {
-        let end = self.record_count;
-        self.object.iter_pages().enumerate().map(move |(index, page)| {
+        self.iter_range(first..self.record_count)
+    }
+
+    #[inline]
+    fn iter_range(&self, indexes: Range<usize>) -> impl Iterator<Item = &[Record]> {
+        let Range { start: first, end } = indexes;
+        let pages = self.object.iter_pages().enumerate().take(end.div_ceil(RECORDS_PER_PAGE));
+        pages.skip(first / RECORDS_PER_PAGE).map(move |(index, page)| {
             let (records, start) = (page.as_chunks().0, index * RECORDS_PER_PAGE);
             let to_offset = |index: usize| index.saturating_sub(start).min(records.len());
             &records[to_offset(first)..to_offset(end)]
@@ -104,10 +112,21 @@ impl<'a> PortfolioView<'a> {
         self.iter_pages(self.summary.closed_record_count as usize).flatten()
     }
 
-    /// Iterates over the instrument and the quantity of each lot.
+    /// Returns the records that have the open positions: the latest subtotal, and the lots after it.
+    pub fn get_position_indexes(&self) -> Range<usize> {
+        let closed_count = self.summary.closed_record_count as usize;
+        closed_count.max(self.summary.shortcuts.get_subtotal_index())..self.record_count
+    }
+
+    /// Iterates over instruments and quantities whose sums are the positions.
     #[inline]
-    pub fn iter_positions(&self) -> impl Iterator<Item = (u32, i64)> {
-        self.iter_open_records().filter(|record| record::is_lot(record)).map(record::get_position)
+    fn iter_positions(&self) -> impl Iterator<Item = (u32, i64)> {
+        let records = self.iter_range(self.get_position_indexes()).flatten();
+        records.filter(|record| record::has_position(record)).map(record::get_position)
+    }
+
+    pub fn count_lots(&self) -> usize {
+        self.iter_open_records().filter(|record| record::is_lot(record)).count()
     }
 
     /// Iterates over the lots after the first `offset`.
@@ -149,13 +168,13 @@ impl<'a> PortfolioView<'a> {
 
     pub fn compute_exposure(&self, market: &MarketView) -> Exposure {
         let mut exposure = Exposure::default();
-        let mut pages = self.iter_pages(self.summary.closed_record_count as usize).peekable();
+        let mut pages = self.iter_range(self.get_position_indexes()).peekable();
         while let Some(records) = pages.next() {
             market.prefetch_quotes(records.iter().map(|record| record::get_position(record).0));
             // Two records share a cache line.
             let next_records = pages.peek().copied().unwrap_or_default().iter().step_by(2);
             next_records.for_each(|record| prefetch(&record[0]));
-            let lots = records.iter().filter(|record| record::is_lot(record));
+            let lots = records.iter().filter(|record| record::has_position(record));
             let positions = lots.map(record::get_position);
             exposure.add_positions(positions.map(|(index, size)| (market.get_quote(index), size)));
         }
@@ -171,6 +190,17 @@ impl<'a> PortfolioView<'a> {
 
     /// Returns the lot that has `trade_id`, also if it is closed, and the index of its record.
     pub fn find_lot(&self, trade_id: &Name) -> Option<(usize, Lot)> {
+        self.find_lot_before(trade_id, self.record_count)
+    }
+
+    /// Like [`Self::find_lot`], for a `trade_id` that the complete trade table lacks at `now`.
+    pub fn find_unretained_lot(&self, trade_id: &Name, now: Timestamp) -> Option<(usize, Lot)> {
+        let end = self.summary.shortcuts.find_retained_index(now);
+        self.find_lot_before(trade_id, end.unwrap_or(self.record_count))
+    }
+
+    /// No lot has records on both sides of the index `end`.
+    fn find_lot_before(&self, trade_id: &Name, end: usize) -> Option<(usize, Lot)> {
         let trade_id = Some(trade_id.clone());
         let (probe, mut expected) = (Lot::new(0, 0, Decimal::ZERO, trade_id), Vec::new());
         record::append_lot(&mut expected, &probe);
@@ -179,7 +209,7 @@ impl<'a> PortfolioView<'a> {
             _ => record::has_same_text(record, &expected[offset]),
         };
         // Every lot may be a candidate, so its records must be reached in constant time.
-        let pages = Vec::from_iter(self.iter_pages(0));
+        let pages = Vec::from_iter(self.iter_range(0..end));
         let get_record = |index: usize| &pages[index / RECORDS_PER_PAGE][index % RECORDS_PER_PAGE];
         let (distance, mut start) = (expected.len() - 1, 0);
         pages.iter().find_map(|&records| {
@@ -190,7 +220,7 @@ impl<'a> PortfolioView<'a> {
                 let first = index.checked_sub(distance).filter(|first| {
                     (0..distance).all(|offset| is_match(get_record(first + offset), offset))
                 })?;
-                let mut records = (first..self.record_count).map(get_record).peekable();
+                let mut records = (first..end).map(get_record).peekable();
                 let head = records.next().filter(|head| record::has_trade_id(head))?;
                 let lot = record::decode_lot(head, &mut records);
                 (lot.trade_id == probe.trade_id).then_some((first, lot))
@@ -252,6 +282,7 @@ impl<'a> PortfolioView<'a> {
         lots: &[Lot],
         market: &MarketView,
         now: Timestamp,
+        revision: Revision,
     ) {
         self.summary.funds = funds;
         if self.summary.imported_expiry == Timestamp(0) {
@@ -271,7 +302,26 @@ impl<'a> PortfolioView<'a> {
         }
         self.object.resize(self.record_count * RECORD_BYTES);
         self.object.append(records.as_flattened());
-        self.object.append(&self.summary.encode());
         self.record_count += records.len();
+        let imported_count = self.summary.imported_record_count as usize;
+        if revision >= Revision::R4
+            && self.summary.shortcuts.is_subtotal_due(self.record_count, imported_count)
+        {
+            self.append_subtotal(now);
+        }
+        self.object.append(&self.summary.encode());
+    }
+
+    /// Appends a subtotal, unless it would take space that lots may need.
+    fn append_subtotal(&mut self, now: Timestamp) {
+        let positions = sum_positions(self.iter_positions());
+        let end = self.record_count + positions.len();
+        if end >= NETTING_RECORD_COUNT {
+            return self.summary.shortcuts.postpone_subtotal();
+        }
+        let records = Vec::from_iter(positions.into_iter().map(record::create_subtotal));
+        self.object.append(records.as_flattened());
+        self.summary.shortcuts.add_subtotal(self.record_count..end, now);
+        self.record_count = end;
     }
 }

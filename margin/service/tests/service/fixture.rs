@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use selex_margin::*;
 use selex_service::{
-    Caller, ClientId, Context, LogicVersion, Object, ObjectId, Revision, Sequence, Timestamp,
+    Caller, ClientId, Context, LogicVersion, Object, ObjectId, Plan, Revision, Sequence, Timestamp,
     plan_request_for_revision, resolve_tables, run_request,
 };
 use serde_json::{Value, json};
@@ -171,8 +171,11 @@ impl Fixture {
         Ok(Reply::decode_for_payload(payload, &self.run_payload(caller, payload)?).unwrap())
     }
 
-    /// Returns the encoded reply.
-    pub fn run_payload(&mut self, caller: Caller, payload: &[u8]) -> Result<Vec<u8>, String> {
+    fn prepare_request(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+    ) -> Result<(Context, Plan, Vec<Object>), String> {
         let mut plan = plan_request_for_revision(&self.service, payload, self.revision)?;
         let is_full =
             |id| self.objects.get(&id).is_some_and(|node| node.len() >= self.table_node_bytes);
@@ -181,7 +184,21 @@ impl Fixture {
         let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
         let context = Context::new(Sequence(7), self.time, caller);
         let Self { logic_version, revision, running_time, .. } = *self;
-        let context = Context { logic_version, revision, running_time, ..context };
+        Ok((Context { logic_version, revision, running_time, ..context }, plan, inputs))
+    }
+
+    pub fn predict_outputs(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+    ) -> Option<Vec<(ObjectId, Object)>> {
+        let (context, plan, inputs) = self.prepare_request(caller, payload).unwrap();
+        selex_service::predict_outputs(&self.service, &context, payload, &plan, &inputs)
+    }
+
+    /// Returns the encoded reply.
+    pub fn run_payload(&mut self, caller: Caller, payload: &[u8]) -> Result<Vec<u8>, String> {
+        let (context, plan, inputs) = self.prepare_request(caller, payload)?;
         let (outcome, outputs) = run_request(&self.service, &context, payload, &plan, &inputs);
         let outputs = plan.iter_writes().zip(outputs);
         self.objects.extend(outputs.filter(|(_, object)| !object.is_empty()));

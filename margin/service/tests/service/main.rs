@@ -2,6 +2,7 @@
 
 mod amendments;
 mod balance;
+mod busy_portfolios;
 mod canonical;
 mod capacity;
 mod conservation;

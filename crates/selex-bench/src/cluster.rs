@@ -37,6 +37,8 @@ pub struct TemporaryCluster {
     pub worker_count: usize,
     /// The threads of each coordinator, instead of the default for its share of the cores.
     pub coordinator_thread_count: Option<NonZeroU16>,
+    /// The execution threads of each worker, instead of its share of the cores.
+    pub execution_thread_count: Option<NonZeroU16>,
     pub execution: ExecutionMode,
     /// The object cache of one replica, which its workers share equally.
     pub cache_bytes: Option<u64>,
@@ -166,7 +168,8 @@ impl TemporaryCluster {
         let worker_count = self.worker_count.max(1);
         let thread_count = (cores.replica_core_count / self.replica_count / worker_count).max(1);
         for settings in topology.iter_worker_settings() {
-            settings.execution_thread_count = Some(thread_count as u16);
+            settings.execution_thread_count =
+                Some(self.execution_thread_count.map_or(thread_count as u16, NonZeroU16::get));
             settings.cache_bytes =
                 self.cache_bytes.unwrap_or(settings.cache_bytes) / worker_count as u64;
         }

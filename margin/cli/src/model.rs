@@ -19,7 +19,7 @@ use selex_types::{ClientId, Object, ObjectId, Timestamp};
 type CreateKind = fn(&[u64]) -> TrafficKind;
 
 /// The operations of a workload's mix, with how many portfolios each names.
-const OPERATIONS: [(&str, RangeInclusive<usize>, CreateKind); 6] = [
+const OPERATIONS: [(&str, RangeInclusive<usize>, CreateKind); 8] = [
     ("check_order", 1..=1, |ids| TrafficKind::CheckOrder(ids[0])),
     ("get_margin", 1..=1, |ids| TrafficKind::GetMargin(ids[0])),
     ("book_trade", 1..=1, |ids| TrafficKind::BookTrade(ids[0])),
@@ -29,6 +29,14 @@ const OPERATIONS: [(&str, RangeInclusive<usize>, CreateKind); 6] = [
         destination: ids[1],
     }),
     ("get_group_margin", 2..=MAX_GROUP_SIZE, |ids| TrafficKind::GetGroupMargin(ids.to_vec())),
+    ("book_small_trade", 1..=1, |ids| TrafficKind::BookSizedTrade {
+        portfolio: ids[0],
+        is_oversized: false,
+    }),
+    ("book_oversized_trade", 1..=1, |ids| TrafficKind::BookSizedTrade {
+        portfolio: ids[0],
+        is_oversized: true,
+    }),
 ];
 
 struct MarginModel(StateGenerator);

@@ -72,6 +72,9 @@ struct TemporaryArguments {
     /// The threads of each coordinator [default: 1, or by its cores if it is pinned and embeds its worker]
     #[arg(long, value_name = "N")]
     coordinator_threads: Option<NonZeroU16>,
+    /// The execution threads of each worker [default: its share of the cores]
+    #[arg(long, value_name = "N")]
+    execution_threads: Option<NonZeroU16>,
     /// The object cache of each replica
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -174,6 +177,7 @@ impl Arguments {
                 replica_count: self.temporary.replicas,
                 worker_count: self.temporary.workers,
                 coordinator_thread_count: self.temporary.coordinator_threads,
+                execution_thread_count: self.temporary.execution_threads,
                 execution: self.execution.unwrap_or_default(),
                 cache_bytes: self.temporary.cache_mib.map(|mib| u64::from(mib) << 20),
                 work_directory: self.temporary.work_directory.clone(),

@@ -66,6 +66,7 @@ fn create_options<A: Application>(report_directory: &Path) -> anyhow::Result<Ben
             replica_count: REPLICA_COUNT,
             worker_count: 0,
             coordinator_thread_count: None,
+            execution_thread_count: None,
             execution: ExecutionMode::Selective,
             cache_bytes: Some(CACHE_BYTES),
             work_directory: None,

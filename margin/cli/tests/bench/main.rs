@@ -95,6 +95,20 @@ fn every_fault_kind_is_injected_and_survived() {
 }
 
 #[test]
+fn hot_account_gets_serial_results_with_declined_trades_a_liar_and_a_crash() {
+    let faults = [(InjectedFault::WrongResult, 1.0), (InjectedFault::Kill, 4.0)];
+    let faults = faults.map(|(kind, at_s)| format_fault(kind, "1", at_s, 1.0));
+    let (workspace, _lock) = create_workspace(&String::from_iter(faults));
+    let arguments = "--replicas 4 --execution-threads 4 --set phase.duration_s=7 --set phase.rate=500 \
+         --set cost.min_ms=2 --set cost.max_ms=6 --set cost.sleep=true --set phase.keyed_share=1 \
+         --set phase.hot_share=1 --set phase.hot_portfolio_count=1 --set phase.duplicate_share=0.002 \
+         --set phase.mix={book_small_trade=180,book_oversized_trade=1,transfer_position=10,check_order=10}";
+    let counters = &run_bench(&workspace, "hot", arguments)["counters"];
+    let get_count = |name: &str| counters[format!("worker_{name}_count")].as_u64().unwrap();
+    assert!((1..get_count("early_execution")).contains(&get_count("discarded_early_execution")));
+}
+
+#[test]
 fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
     let (workspace, _lock) = create_workspace("");
     let get_execution_count = |arguments| {

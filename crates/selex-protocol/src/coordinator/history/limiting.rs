@@ -52,6 +52,13 @@ pub(super) struct Limiter {
     is_reading_calls: bool,
 }
 
+impl Limiter {
+    /// Returns the history's recent growth in bytes per second.
+    fn get_write_rate(&self) -> f64 {
+        self.recent_bytes / self.recent_s.max(1.0)
+    }
+}
+
 impl History {
     /// Records an ordered request for the service.
     pub fn record_call(&mut self, client: ClientId, sequence: Sequence) {
@@ -71,6 +78,7 @@ impl History {
         let decay = (-elapsed.div_duration_f64(WRITE_RATE_WINDOW)).exp();
         limiter.recent_bytes = limiter.recent_bytes * decay + byte_count as f64;
         limiter.recent_s = limiter.recent_s * decay + elapsed.as_secs_f64();
+        self.feed.set_write_rate(limiter.get_write_rate());
 
         if !limiter.limits.has_archiver {
             for &client in limiter.limits.refused.clients.difference(&limiter.own_refusals.clients)
@@ -122,7 +130,7 @@ impl History {
     /// lags by `archive_lag`, or else until records are released before their retention ends.
     pub(super) fn forecast_time_left(&self, archive_lag: Option<Duration>) -> Option<Duration> {
         let space = self.measure_space(0);
-        let rate = self.limiter.recent_bytes / self.limiter.recent_s.max(1.0);
+        let rate = self.limiter.get_write_rate();
         let is_filling = match archive_lag {
             _ if self.limiter.own_refusals.is_full => return Some(Duration::ZERO),
             Some(lag) => lag > MAX_NORMAL_ARCHIVE_LAG,

@@ -67,9 +67,16 @@ pub(super) struct ChangeCache {
     chunks: BTreeMap<Sequence, ChunkChanges>,
     insertions: VecDeque<(LocalTime, Sequence)>,
     byte_count: usize,
+    /// How many chunks the scans can read while a client waits for its turn.
+    pub turn_chunk_count: usize,
 }
 
 impl ChangeCache {
+    /// Returns how many chunks one response may cover.
+    pub fn get_batch_chunk_count(&self) -> usize {
+        self.turn_chunk_count.max(MAX_BATCH_CHUNK_COUNT)
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -115,7 +122,7 @@ impl ChangeCache {
         index: &HistoryIndex,
         after: Sequence,
     ) -> impl Iterator<Item = &ChunkChanges> {
-        let chunks = index.iter_chunks_from(after.next()).take(MAX_BATCH_CHUNK_COUNT);
+        let chunks = index.iter_chunks_from(after.next()).take(self.get_batch_chunk_count());
         chunks.map_while(|chunk| self.get_chunk(chunk.range))
     }
 }

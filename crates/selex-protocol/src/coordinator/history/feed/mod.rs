@@ -16,11 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::{Caller, Service, call_service};
+use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
     ChangeBatch, ClientId, HistorySummary, LocalTime, QueryResponse, RateLimiter, Sequence,
 };
 
-use super::index::{HistoryIndex, MAX_BATCH_CHUNK_COUNT, take_batch};
+use super::index::{HistoryIndex, take_batch};
 use super::reading::{HistoryRead, Reader};
 use crate::HashMap;
 use crate::coordinator::{Action, Outbox, Requester, TICK_INTERVAL};
@@ -33,10 +34,14 @@ const READ_AHEAD_TTL: Duration = Duration::from_secs(10);
 /// What a client is charged for a query, and for each byte of a response, per second of its time.
 const QUERY_COST: Duration = Duration::from_millis(10);
 const RESPONSE_BYTE_COST: Duration = Duration::from_nanos(50);
-/// Limits the reads of older chunks, and the responses to all clients, to 50 MB/s each.
-const SHARED_BYTE_COST: Duration = Duration::from_nanos(20);
+/// The reads of older chunks, and the responses to all clients, may each have this rate, or this
+/// multiple of the history's write rate. So a lagging client catches up however busy the cluster is.
+const MIN_SHARED_BYTES_PER_SECOND: f64 = 50e6;
+const SHARED_RATE_FACTOR: f64 = 3.0;
 /// Limits the turns of all clients to 5,000 per second.
 const TURN_COST: Duration = Duration::from_micros(200);
+/// How long each of 3,000 clients then waits for its turn.
+const TURN_INTERVAL: Duration = TURN_COST.saturating_mul(3000);
 const MAX_WAITING_QUERY_COUNT_PER_CLIENT: usize = 4;
 
 /// A client's query for its changes after a request.
@@ -86,6 +91,8 @@ pub(super) struct ChangeFeed {
     /// The positions whose next request is being read. Empty if no read is running.
     running_read: Range<Sequence>,
     read_limiter: RateLimiter,
+    /// What 1,000 bytes cost at the shared rate.
+    kilobyte_cost: Duration,
 }
 
 impl ChangeFeed {
@@ -102,7 +109,16 @@ impl ChangeFeed {
             cursors: Cursors::default(),
             running_read: Range::default(),
             read_limiter: RateLimiter::new(TICK_INTERVAL),
+            kilobyte_cost: Duration::from_secs_f64(1e3 / MIN_SHARED_BYTES_PER_SECOND),
         }
+    }
+
+    /// Takes the recent rate at which the history grows.
+    pub fn set_write_rate(&mut self, bytes_per_second: f64) {
+        let shared_rate = MIN_SHARED_BYTES_PER_SECOND.max(SHARED_RATE_FACTOR * bytes_per_second);
+        self.kilobyte_cost = Duration::from_secs_f64(1e3 / shared_rate);
+        self.cache.turn_chunk_count =
+            (shared_rate * TURN_INTERVAL.as_secs_f64()) as usize / SYNC_CHUNK_BYTES;
     }
 
     fn is_authorized(&self, query: ChangeQuery) -> bool {
@@ -139,7 +155,10 @@ impl ChangeFeed {
         if now >= std::mem::replace(&mut self.live_until, now + READ_AHEAD_TTL) {
             self.live_position = certified;
         }
-        let last = index.iter_chunks_from(query.after.next()).take(MAX_BATCH_CHUNK_COUNT).last();
+        let last = index
+            .iter_chunks_from(query.after.next())
+            .take(self.cache.get_batch_chunk_count())
+            .last();
         let end = last.map_or(query.after, |chunk| chunk.range.end.sequence);
         let unread = self.cache.find_cached_end(index, query.after)..end.min(self.live_position);
         if !unread.is_empty() {
@@ -199,7 +218,7 @@ impl ChangeFeed {
         {
             match self.start_read(outbox, index, position..self.live_position) {
                 Some(byte_count) => {
-                    self.read_limiter.charge_cost(now, SHARED_BYTE_COST * byte_count)
+                    self.read_limiter.charge_cost(now, self.kilobyte_cost * byte_count / 1000)
                 }
                 None => self.cursors.stop_cursors(position),
             }
@@ -246,7 +265,7 @@ impl ChangeFeed {
                 let batch = self.cache.create_batch(index, query);
                 let byte_count = batch.changes.iter().map(get_change_bytes).sum::<usize>() as u32;
                 rate_limiter.charge_cost(now, RESPONSE_BYTE_COST * byte_count);
-                self.response_limiter.charge_cost(now, SHARED_BYTE_COST * byte_count);
+                self.response_limiter.charge_cost(now, self.kilobyte_cost * byte_count / 1000);
                 outbox.respond_to_query(query.requester, QueryResponse::Changes(batch));
             }
         }

@@ -1,4 +1,4 @@
-//! Watchers that poll one replica's feed in simulated time, at 15,000 requests per second.
+//! Watchers that poll one replica's feed in simulated time, by default at 15,000 requests per second.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,7 @@ use selex_types::*;
 
 use super::*;
 use crate::coordinator::ConnectionId;
+use crate::coordinator::history::index::MAX_BATCH_CHUNK_COUNT;
 
 const SECOND: Duration = Duration::from_secs(1);
 const CLIENT_COUNT: u64 = 3000;
@@ -22,6 +23,8 @@ struct Simulation {
     outbox: Outbox,
     now: LocalTime,
     certified: Sequence,
+    chunks_per_second: u64,
+    reads_per_tick: usize,
     /// By client.
     positions: Vec<Sequence>,
     next_queries: BTreeSet<(LocalTime, ClientId)>,
@@ -48,6 +51,8 @@ impl Simulation {
             outbox: Outbox::new(ReplicaSet::EMPTY),
             now: LocalTime(0),
             certified: Sequence(0),
+            chunks_per_second: CHUNKS_PER_SECOND,
+            reads_per_tick: 1,
             positions: Vec::new(),
             next_queries: BTreeSet::new(),
             read_chunk_count: 0,
@@ -76,11 +81,12 @@ impl Simulation {
         self.index.extend_verified_ranges();
     }
 
-    /// Every read and every round trip takes one tick.
+    /// Every round trip takes one tick.
     fn run_tick(&mut self) {
         self.now = self.now + TICK_INTERVAL;
         if self.now.0.is_multiple_of(1_000_000) {
-            self.certify_chunks(CHUNKS_PER_SECOND);
+            self.certify_chunks(self.chunks_per_second);
+            self.feed.set_write_rate((self.chunks_per_second << 20) as f64);
         }
         self.feed.handle_tick(&mut self.outbox, &self.index, self.now);
         let later = self.next_queries.split_off(&(self.now, ClientId(0)));
@@ -99,6 +105,10 @@ impl Simulation {
             };
             self.feed.handle_query(&mut self.outbox, &self.index, (query, applied), self.now);
         }
+        (0..self.reads_per_tick).for_each(|_| self.perform_actions());
+    }
+
+    fn perform_actions(&mut self) {
         for action in self.outbox.drain(self.now) {
             match action {
                 Action::ReadHistory(read) => self.read_chunks(&read.entries),
@@ -145,7 +155,7 @@ impl Simulation {
     /// Returns whether the first `client_count` watchers are at most one checkpoint behind.
     fn are_caught_up(&self, client_count: u64) -> bool {
         let oldest = self.positions[..client_count as usize].iter().min().unwrap();
-        self.certified.0 - oldest.0 <= CHUNKS_PER_SECOND * CHUNK_RECORD_COUNT
+        self.certified.0 - oldest.0 <= self.chunks_per_second * CHUNK_RECORD_COUNT
     }
 
     /// Returns how many chunks were read, besides one read of each new one.
@@ -165,6 +175,14 @@ fn watchers_a_minute_behind_read_each_chunk_about_once() {
     let chunk_count = simulation.run_until_caught_up(CLIENT_COUNT, 15 * SECOND);
     // The minute exceeds the cache, so the chunks that were certified meanwhile may be read twice.
     assert!(chunk_count <= (60 + 15) * CHUNKS_PER_SECOND, "{chunk_count}");
+}
+
+#[test]
+fn watchers_catch_up_at_200_000_requests_per_second() {
+    // These lags are those of 20 s at that rate.
+    let mut simulation = Simulation::new((0..CLIENT_COUNT).map(|_| 267_000));
+    (simulation.chunks_per_second, simulation.reads_per_tick) = (67, 3);
+    simulation.run_until_caught_up(CLIENT_COUNT, 60 * SECOND);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {type_name} of {byte_count} bytes: {cause}")]
@@ -15,6 +16,13 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Bytes {
     let mut bytes = Vec::with_capacity(get_encoded_length(value));
     append_encoded(&mut bytes, value);
     bytes.into()
+}
+
+/// Like [`encode`], for bytes that are only hashed. A short encoding needs no allocation.
+pub(crate) fn encode_on_stack<T: BorshSerialize + ?Sized>(value: &T) -> SmallVec<[u8; 512]> {
+    let mut bytes = SmallVec::new();
+    value.serialize(&mut bytes).expect("encoding to memory cannot fail");
+    bytes
 }
 
 pub fn append_encoded<T: BorshSerialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {

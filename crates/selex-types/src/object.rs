@@ -5,7 +5,7 @@
 
 mod delta_encoding;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 
@@ -116,7 +116,9 @@ impl Object {
 
 impl Default for Object {
     fn default() -> Self {
-        Self::from_pages(Vec::new()).expect("the empty object is valid")
+        static EMPTY: LazyLock<Object> =
+            LazyLock::new(|| Object::from_pages(Vec::new()).expect("the empty object is valid"));
+        EMPTY.clone()
     }
 }
 

@@ -132,7 +132,7 @@ impl Acquisition {
 
 pub struct ObjectFetcher {
     sources: Sources,
-    acquisitions: BTreeMap<ObjectVersion, Acquisition>,
+    acquisitions: BTreeMap<ObjectVersion, Box<Acquisition>>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     requests: SentRequests,
     copy_windows: BTreeMap<WorkerAddress, CopyWindow>,
@@ -211,7 +211,7 @@ impl ObjectFetcher {
         }
         let base = context.memory.find_base(key);
         let timeout = self.sources.get_ranking(is_repair).get_timeout();
-        let mut acquisition = Acquisition {
+        let mut acquisition = Box::new(Acquisition {
             digest,
             producers: producers.to_vec(),
             is_repair,
@@ -228,7 +228,7 @@ impl ObjectFetcher {
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
             waits_for_queued_copies: false,
-        };
+        });
         start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
     }
@@ -711,7 +711,7 @@ impl ObjectFetcher {
     }
 
     /// An acquisition is changed only while it is taken out, which keeps `deadlines` consistent.
-    fn take_acquisition(&mut self, key: ObjectVersion) -> Option<Acquisition> {
+    fn take_acquisition(&mut self, key: ObjectVersion) -> Option<Box<Acquisition>> {
         let acquisition = self.acquisitions.remove(&key)?;
         if let Some(deadline) = acquisition.get_deadline() {
             self.deadlines.remove(&(deadline, key));
@@ -719,7 +719,7 @@ impl ObjectFetcher {
         Some(acquisition)
     }
 
-    fn insert_acquisition(&mut self, key: ObjectVersion, acquisition: Acquisition) {
+    fn insert_acquisition(&mut self, key: ObjectVersion, acquisition: Box<Acquisition>) {
         self.deadlines.extend(acquisition.get_deadline().map(|deadline| (deadline, key)));
         self.acquisitions.insert(key, acquisition);
     }

@@ -4,12 +4,12 @@
 //! them; admission bounds their bytes. The cache has the newest other version of each object, whether or not this replica
 //! maintains it, since an old version is the base for fetching a new one.
 
-use std::collections::BTreeMap;
-
 use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use selex_types::{Digest, Object, ObjectId, ObjectVersion, Sequence};
+
+use super::outputs::OutputTable;
 
 /// Nearly every task reads shared objects, so they have a cache that nothing else can fill.
 const SHARED_CACHE_BYTES: u64 = 128 << 20;
@@ -44,8 +44,7 @@ pub fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
 }
 
 pub struct Memory {
-    outputs: BTreeMap<ObjectVersion, Object>,
-    output_bytes: u64,
+    outputs: OutputTable,
     output_limit_bytes: u64,
     reported_percent: u64,
     stable_sequence: Sequence,
@@ -64,8 +63,7 @@ impl Memory {
             )
         });
         Self {
-            outputs: BTreeMap::new(),
-            output_bytes: 0,
+            outputs: OutputTable::default(),
             output_limit_bytes: cache_bytes.max(MIN_OUTPUT_LIMIT_BYTES),
             reported_percent: 0,
             stable_sequence: Sequence(0),
@@ -85,9 +83,7 @@ impl Memory {
 
     /// Returns the version of the object that is closest to `key`, as the base of a delta.
     pub fn find_base(&self, key: ObjectVersion) -> Option<(Sequence, &Object)> {
-        let first = ObjectVersion { version: Sequence(0), ..key };
-        let output = self.outputs.range(first..=key).next_back();
-        let output = output.map(|(key, object)| (key.version, object));
+        let output = self.outputs.find_newest(key);
         let cached = self.get_cache(key.object).peek(&key.object);
         let cached = cached.map(|(version, object)| (*version, object));
         output
@@ -98,12 +94,6 @@ impl Memory {
 
     pub fn insert_output(&mut self, key: ObjectVersion, object: Object) {
         if key.version > self.stable_sequence {
-            let older = self
-                .outputs
-                .range(..=key)
-                .next_back()
-                .filter(|(older, _)| older.object == key.object);
-            self.output_bytes += count_added_bytes(&object, older.map(|(_, older)| older));
             self.outputs.insert(key, object);
         } else {
             self.insert_cached(key, object);
@@ -112,15 +102,12 @@ impl Memory {
 
     /// Caches a verified version, unless a newer one is cached.
     pub fn insert_cached(&mut self, key: ObjectVersion, object: Object) {
-        let cache = &mut self.caches[usize::from(key.object.is_shared())];
-        if cache.peek(&key.object).is_none_or(|(version, _)| *version <= key.version) {
-            cache.insert(key.object, (key.version, object));
-        }
+        cache_version(&mut self.caches, key, object);
     }
 
     /// Returns the outputs' share of their limit, if it has changed since the last call.
     pub fn take_output_percent(&mut self) -> Option<u16> {
-        let percent = 100 * self.output_bytes / self.output_limit_bytes;
+        let percent = 100 * self.outputs.get_byte_count() / self.output_limit_bytes;
         (std::mem::replace(&mut self.reported_percent, percent) != percent)
             .then(|| percent.try_into().unwrap_or(u16::MAX))
     }
@@ -135,22 +122,8 @@ impl Memory {
 
     /// Moves the newest output of each object up to `sequence` to the cache, and drops the others.
     pub fn release_outputs_through(&mut self, sequence: Sequence) {
-        let mut released: Vec<_> =
-            self.outputs.extract_if(.., |key, _| key.version <= sequence).collect();
-        released.reverse();
-        released.dedup_by_key(|(key, _)| key.object);
-        for (key, object) in released {
-            self.insert_cached(key, object);
-        }
-        let predecessors = std::iter::once(None).chain(self.outputs.iter().map(Some));
-        let count_bytes = |((key, object), older): (_, Option<(&ObjectVersion, _)>)| {
-            let key: &ObjectVersion = key;
-            count_added_bytes(
-                object,
-                older.filter(|(older, _)| older.object == key.object).map(|(_, older)| older),
-            )
-        };
-        self.output_bytes = self.outputs.iter().zip(predecessors).map(count_bytes).sum();
+        self.outputs
+            .release_through(sequence, |key, object| cache_version(&mut self.caches, key, object));
     }
 
     fn get_cache(&self, object: ObjectId) -> &VersionCache {
@@ -166,6 +139,13 @@ impl Memory {
         let has_digest = |object: &&Object| digest.is_none_or(|digest| object.digest() == digest);
         let cached =
             cached.filter(|(version, _)| *version == key.version).map(|(_, object)| object);
-        cached.filter(has_digest).or_else(|| self.outputs.get(&key).filter(has_digest))
+        cached.filter(has_digest).or_else(|| self.outputs.get(key).filter(has_digest))
+    }
+}
+
+fn cache_version(caches: &mut [VersionCache; 2], key: ObjectVersion, object: Object) {
+    let cache = &mut caches[usize::from(key.object.is_shared())];
+    if cache.peek(&key.object).is_none_or(|(version, _)| *version <= key.version) {
+        cache.insert(key.object, (key.version, object));
     }
 }

@@ -12,6 +12,7 @@
 //! | `patching` | fetches and verifies changed pages for `persistence`, without loading their base |
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
+//! | `outputs` | the table of those outputs |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
 //! | `sent_requests` | the unanswered requests of `acquisition` |
 //! | `copy_window` | limits the unanswered requests for whole objects at each source |
@@ -26,6 +27,7 @@ mod fetch_window;
 mod interface;
 mod memory;
 mod outbox;
+mod outputs;
 mod patching;
 mod persistence;
 mod prediction;
@@ -287,7 +289,7 @@ impl Worker {
         if !self.scheduler.is_pending(task.sequence) {
             let is_chained =
                 self.allows_prediction && self.predictor.add_task(&mut self.context, &task);
-            self.scheduler.add_task(self.context.now, task, is_chained);
+            self.scheduler.add_task(&mut self.context, &self.fetcher, task, is_chained);
         }
     }
 

@@ -5,13 +5,16 @@
 //! tasks keep in memory. Later tasks return to the backlog to make room for earlier ones, which they
 //! may be waiting for, so the bound cannot deadlock. Only a ready task yields to later ones, since it
 //! waits for none of them.
+//!
+//! Usually the backlog is empty and the inputs are in memory. A task is then ready when it is added.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_service::EarlyExecution;
 use selex_types::{
-    ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput,
+    Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
+    TaskInput,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -104,6 +107,19 @@ impl PendingTask {
         }
     }
 
+    fn register_if_ready(
+        &self,
+        ready: &mut BTreeSet<Rank>,
+        ready_chained: &mut BTreeSet<Sequence>,
+    ) {
+        if self.inputs.iter().all(Option::is_some) {
+            match self.is_chained {
+                true => ready_chained.insert(self.task.sequence),
+                false => ready.insert(Rank::of_task(&self.task)),
+            };
+        }
+    }
+
     /// Shared objects stay in memory anyway, so they count for nothing.
     fn count_prefetch_bytes(&self) -> usize {
         let inputs = self.task.plan.accesses.iter().zip(&self.inputs);
@@ -112,6 +128,10 @@ impl PendingTask {
             .map(|(_, input)| input.as_ref().map_or(self.reserved_bytes_per_input, Object::len))
             .sum()
     }
+}
+
+fn is_input_lost(context: &Context, task: &Task, key: ObjectVersion) -> bool {
+    context.lost.contains(&key) || task.mode.omits_input(key.object)
 }
 
 fn iter_input_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {
@@ -127,7 +147,7 @@ fn iter_input_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {
 pub struct Scheduler {
     thread_count: usize,
     /// The tasks that have not started.
-    tasks: BTreeMap<Sequence, PendingTask>,
+    tasks: HashMap<Sequence, PendingTask>,
     backlog: BTreeSet<Rank>,
     /// Includes the ready tasks.
     admitted: BTreeSet<Rank>,
@@ -152,12 +172,16 @@ impl Scheduler {
     }
 
     /// Adds a task that is not pending.
-    pub fn add_task(&mut self, now: LocalTime, task: Task, is_chained: bool) {
-        let sequence = task.sequence;
+    pub fn add_task(
+        &mut self,
+        context: &mut Context,
+        fetcher: &ObjectFetcher,
+        task: Task,
+        is_chained: bool,
+    ) {
+        let (sequence, now) = (task.sequence, context.now);
         assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
         let rank = Rank { yields_through: sequence, ..Rank::of_task(&task) };
-        self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
-        self.backlog.insert(rank);
         let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
         let pending = PendingTask {
             task,
@@ -168,6 +192,11 @@ impl Scheduler {
             reserved_bytes_per_input: 0,
             progress,
         };
+        if self.backlog.is_empty() && self.prefetch_bytes < PREFETCH_BYTES {
+            return self.admit_task(context, fetcher, pending);
+        }
+        self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, sequence)));
+        self.backlog.insert(rank);
         self.tasks.insert(sequence, pending);
     }
 
@@ -220,9 +249,10 @@ impl Scheduler {
     }
 
     pub fn cancel_tasks_through(&mut self, sequence: Sequence) {
-        while let Some((&oldest, _)) = self.tasks.range(..=sequence).next() {
-            self.cancel_task(oldest);
-        }
+        let mut covered =
+            Vec::from_iter(self.tasks.keys().copied().filter(|&task| task <= sequence));
+        covered.sort_unstable();
+        covered.into_iter().for_each(|task| self.cancel_task(task));
     }
 
     pub fn finish_task(
@@ -272,14 +302,20 @@ impl Scheduler {
 
     /// Admits tasks, and requests their inputs.
     pub fn collect_inputs(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
-        for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
-            if self.missing_inputs.contains(&(key, sequence)) && self.tasks[&sequence].is_admitted()
-            {
-                self.request_input(context, fetcher, sequence, key);
+        loop {
+            for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
+                if self.missing_inputs.contains(&(key, sequence))
+                    && self.tasks[&sequence].is_admitted()
+                {
+                    self.request_input(context, fetcher, sequence, key);
+                }
             }
-        }
-        while let Some(rank) = self.pop_admissible_task() {
-            self.admit_task(context, fetcher, rank);
+            let Some(Rank { sequence, .. }) = self.pop_admissible_task() else { return };
+            let pending = self.tasks.remove(&sequence).expect("a backlog task is pending");
+            for key in iter_input_keys(&pending.task) {
+                self.missing_inputs.remove(&(key, sequence));
+            }
+            self.admit_task(context, fetcher, pending);
         }
     }
 
@@ -356,21 +392,37 @@ impl Scheduler {
         self.backlog.insert(rank);
     }
 
-    fn admit_task(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher, rank: Rank) {
-        let pending = self.tasks.get_mut(&rank.sequence).expect("a backlog task is pending");
-        let create_input = |input: &TaskInput| (*input == TaskInput::Absent).then(Object::default);
-        pending.inputs = pending.task.inputs.iter().map(create_input).collect();
+    /// Gives `pending` the inputs that are in memory. [`Self::collect_inputs`] requests the others.
+    fn admit_task(
+        &mut self,
+        context: &mut Context,
+        fetcher: &ObjectFetcher,
+        mut pending: PendingTask,
+    ) {
+        let task = &pending.task;
+        let find_input = |(access, input): (&Access, &TaskInput)| {
+            let TaskInput::Version { version, location } = input else {
+                return Some(Object::default());
+            };
+            let key = ObjectVersion { object: access.object, version: *version };
+            let digest = location.as_ref().map(|location| location.digest);
+            let is_lost = digest.is_some() && is_input_lost(context, task, key);
+            let object = if is_lost { None } else { context.memory.get_version(key, digest) };
+            if object.is_none() {
+                self.missing_inputs.insert((key, task.sequence));
+                self.inputs_to_request.push((key, task.sequence));
+            }
+            context.outbox.counters.cache_hit_count += u64::from(object.is_some());
+            object.cloned()
+        };
+        pending.inputs = task.plan.accesses.iter().zip(&task.inputs).map(find_input).collect();
         pending.omitted_objects.clear();
         pending.reserved_bytes_per_input = fetcher.get_mean_bytes().max(MIN_RESERVED_BYTES);
+        pending.progress.ready_at = context.now;
         self.prefetch_bytes += pending.count_prefetch_bytes();
-        self.admitted.insert(rank);
-        let keys: Vec<ObjectVersion> = iter_input_keys(&pending.task).collect();
-        if keys.is_empty() {
-            self.ready.insert(Rank::of_task(&pending.task));
-        }
-        for key in keys {
-            self.request_input(context, fetcher, rank.sequence, key);
-        }
+        self.admitted.insert(pending.rank);
+        pending.register_if_ready(&mut self.ready, &mut self.ready_chained);
+        self.tasks.insert(pending.task.sequence, pending);
     }
 
     /// Takes the input from memory, or acquires it unless a pending task is going to produce it.
@@ -384,10 +436,8 @@ impl Scheduler {
         let pending = &self.tasks[&sequence];
         let location = pending.get_location(key);
         let digest = location.map(|location| location.digest);
-        let mode = &pending.task.mode;
-        let is_lost = context.lost.contains(&key) || mode.omits_input(key.object);
-        if digest.is_some() && is_lost {
-            if mode.may_lack_input(key.object) {
+        if digest.is_some() && is_input_lost(context, &pending.task, key) {
+            if pending.task.mode.may_lack_input(key.object) {
                 let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
                 pending.omitted_objects.push(key.object);
                 self.set_input(context.now, sequence, key, Object::default());
@@ -416,12 +466,7 @@ impl Scheduler {
         pending.inputs[index] = Some(object);
         pending.progress.ready_at = now;
         self.prefetch_bytes += pending.count_prefetch_bytes();
-        if pending.inputs.iter().all(Option::is_some) {
-            match pending.is_chained {
-                true => self.ready_chained.insert(sequence),
-                false => self.ready.insert(Rank::of_task(&pending.task)),
-            };
-        }
+        pending.register_if_ready(&mut self.ready, &mut self.ready_chained);
     }
 
     /// One execution per thread is queued ahead, so that no thread waits for the state machine.
@@ -438,7 +483,8 @@ impl Scheduler {
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
         self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
-        let mut inputs = Vec::from_iter(inputs.into_iter().flatten());
+        let mut inputs =
+            Vec::from_iter(inputs.into_iter().map(|input| input.expect("the task is ready")));
         let mut lost_inputs = Vec::new();
         for ((access, input), object) in
             task.plan.accesses.iter().zip(&task.inputs).zip(&mut inputs)

@@ -1,5 +1,7 @@
 //! The canonical encoding of messages and stored state. Callers bound the input's size.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -40,4 +42,19 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
         byte_count: bytes.len(),
         cause: error.to_string(),
     })
+}
+
+/// Encodes a list of at most 255 items, with a length of one byte.
+pub(crate) fn serialize_short_list<T: BorshSerialize>(
+    items: &[T],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    u8::try_from(items.len()).map_err(io::Error::other)?.serialize(writer)?;
+    items.iter().try_for_each(|item| item.serialize(writer))
+}
+
+pub(crate) fn deserialize_short_list<T: BorshDeserialize, L: FromIterator<T>>(
+    reader: &mut impl io::Read,
+) -> io::Result<L> {
+    (0..u8::deserialize_reader(reader)?).map(|_| T::deserialize_reader(reader)).collect()
 }

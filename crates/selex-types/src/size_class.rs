@@ -1,10 +1,9 @@
 //! An object's approximate size in one byte.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+use crate::codec::{deserialize_short_list, serialize_short_list};
 use crate::limits::MAX_OBJECT_BYTES;
 
 /// Each power of two has 2 to the power of this many classes.
@@ -36,23 +35,11 @@ impl SizeClass {
 }
 
 /// The classes of one request's ordinary objects. Its encoding has a length of one byte.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SizeClasses(pub SmallVec<[SizeClass; 16]>);
-
-impl BorshSerialize for SizeClasses {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        u8::try_from(self.0.len()).map_err(io::Error::other)?.serialize(writer)?;
-        self.0.iter().try_for_each(|class| class.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for SizeClasses {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let classes =
-            (0..u8::deserialize_reader(reader)?).map(|_| SizeClass::deserialize_reader(reader));
-        classes.collect::<Result<_, _>>().map(Self)
-    }
-}
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SizeClasses(
+    #[borsh(serialize_with = "serialize_short_list", deserialize_with = "deserialize_short_list")]
+    pub SmallVec<[SizeClass; 16]>,
+);
 
 #[cfg(test)]
 mod tests {

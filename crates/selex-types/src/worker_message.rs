@@ -5,7 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
+use crate::codec::{deserialize_short_list, serialize_short_list};
 use crate::{
     AttemptHistory, BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership,
     ObjectDelta, ObjectEntry, ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey,
@@ -195,7 +197,8 @@ pub enum TaskInput {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     pub digest: Digest,
-    pub producers: Vec<WorkerAddress>,
+    #[borsh(serialize_with = "serialize_short_list", deserialize_with = "deserialize_short_list")]
+    pub producers: SmallVec<[WorkerAddress; 4]>,
 }
 
 #[derive(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use selex_types::{LocalTime, ObjectId, ObjectVersion, OrderedLosses, Sequence};
 
 use super::loss_detector::LostVersions;
+use super::tracker::PreservedObjects;
 use super::{Context, RequestLog};
 
 #[derive(Default)]
@@ -120,7 +121,10 @@ fn list_awaited_versions(
     lost: &LostVersions,
 ) -> Vec<ObjectVersion> {
     let mut versions = BTreeMap::new();
-    for stored in log.iter_open().filter(|stored| stored.keeps_objects) {
+    for stored in log
+        .iter_open()
+        .filter(|stored| stored.get_preserved_objects() != PreservedObjects::Undecided)
+    {
         let is_awaited = |&input: &ObjectVersion| {
             losses.find_listing(input.object) >= Some(stored.sequence) && !lost.contains(input)
         };
@@ -158,8 +162,10 @@ fn find_original_version(
         && !lost.contains(previous)
         && match find_digest(key).zip(find_digest(previous)) {
             Some((digest, previous_digest)) => digest == previous_digest,
-            None if key.object.is_key_table() => producer.keeps_key_tables,
-            None => producer.keeps_objects,
+            None if key.object.is_key_table() => {
+                producer.get_preserved_objects() == PreservedObjects::All
+            }
+            None => producer.get_preserved_objects() != PreservedObjects::Undecided,
         }
     {
         key = previous;

@@ -382,7 +382,10 @@ impl Scheduler {
         for (input, object) in pending.task.inputs.iter_mut().zip(pending.inputs.drain(..)) {
             // The coordinator does not repeat the location of an own output that had arrived.
             if let (TaskInput::Version { location, .. }, Some(object)) = (input, object) {
-                location.get_or_insert(Location { digest: object.digest(), producers: Vec::new() });
+                location.get_or_insert(Location {
+                    digest: object.digest(),
+                    producers: Default::default(),
+                });
             }
         }
         self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, rank.sequence)));

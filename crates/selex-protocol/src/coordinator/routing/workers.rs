@@ -94,7 +94,7 @@ impl TrackingHalf {
             }
             WorkerEvent::Unavailable(key) => {
                 if tracker.get_log().get(key.version).is_none() {
-                    tracker.list_blocked_requests(context, outbox, key.object);
+                    tracker.record_blocking_object(key.object);
                 }
                 self.loss_detector.handle_unavailable(context, tracker.get_log(), key);
                 tracker.rebuild_version(context, outbox, worker, key.version)
@@ -125,7 +125,7 @@ impl TrackingHalf {
             ),
             WorkerEvent::ScrubAdvanced => self.scrubs.record_progress(),
             WorkerEvent::Damaged(object) => {
-                tracker.list_blocked_requests(context, outbox, object);
+                tracker.record_blocking_object(object);
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));
                 self.recovery.restart_recovery();

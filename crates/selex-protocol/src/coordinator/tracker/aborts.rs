@@ -29,13 +29,15 @@ pub(super) fn compute_vote_deadline(context: &Context, expired_count: u32) -> Ti
 }
 
 /// Which votes abort one request. Administrators' commands relax it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct AbortRule {
     excluded: ReplicaSet,
     is_forced: bool,
 }
 
 impl AbortRule {
+    pub const INITIAL: Self = Self { excluded: ReplicaSet::EMPTY, is_forced: false };
+
     pub fn has_quorum(
         self,
         quorums: Quorums,
@@ -204,9 +206,9 @@ impl RequestTracker {
         let Some(stored) = self.log.get_mut(sequence) else { return };
         match *command {
             AdminCommand::ExcludeFromAbort { replicas, .. } => {
-                stored.abort_rule.excluded = replicas
+                stored.exceptions.get_mut().abort_rule.excluded = replicas
             }
-            _ => stored.abort_rule.is_forced = true,
+            _ => stored.exceptions.get_mut().abort_rule.is_forced = true,
         }
         self.stop_retry(sequence);
     }
@@ -270,7 +272,7 @@ impl RequestTracker {
                 NoResultCause::Interrupted(evidence) => Some((voter, evidence)),
                 NoResultCause::InputLost(..) => None,
             });
-            if stored.abort_rule.has_quorum(context.quorums, interruptions) {
+            if stored.exceptions.get().abort_rule.has_quorum(context.quorums, interruptions) {
                 return Some((sequence, Decision::Abort));
             }
             let decision = stored.decide_loss(context, &statements)?;

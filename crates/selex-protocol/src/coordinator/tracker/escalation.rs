@@ -179,13 +179,15 @@ impl RequestTracker {
             || timeouts > 0
             || context.now > stored.timing.ordered_at + MAX_QUERY_DELAY
             || missing.difference(context.suspicion.suspected).is_empty();
-        let timing = &mut stored.timing;
         let interval = context.suspicion.receipt_timeout / 4 * (1 + timeouts.min(LAST_ROUND));
-        if !is_overdue || context.now < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
+        if !is_overdue
+            || context.now < stored.exceptions.get().last_queried_at + interval.min(MAX_QUERY_DELAY)
+        {
             return false;
         }
-        timing.first_queried_at.get_or_insert(context.now);
-        timing.last_queried_at = context.now;
+        let exceptions = stored.exceptions.get_mut();
+        exceptions.first_queried_at.get_or_insert(context.now);
+        exceptions.last_queried_at = context.now;
         true
     }
 
@@ -198,10 +200,12 @@ impl RequestTracker {
         round: u32,
     ) {
         let stored = &self.log[sequence];
-        let timing = &stored.timing;
-        let has_waited =
-            timing.first_queried_at.is_some_and(|at| at + CATCH_UP_DELAY <= context.now);
-        if stored.execution != Execution::NotStarted || (timing.is_late && !has_waited) {
+        let has_waited = stored
+            .exceptions
+            .get()
+            .first_queried_at
+            .is_some_and(|at| at + CATCH_UP_DELAY <= context.now);
+        if stored.execution != Execution::NotStarted || (stored.timing.is_late && !has_waited) {
             return;
         }
         if stored.assignment.executors.contains(context.config.replica) {

@@ -46,7 +46,7 @@ impl RequestTracker {
         self.remove_liveness(context, departed);
         self.vote_state.remove_worker(departed);
         for (sequence, purpose) in self.list_tasks(departed) {
-            self.log[sequence].has_lost_worker = true;
+            self.log[sequence].exceptions.get_mut().has_lost_worker = true;
             self.stop_retry(sequence);
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
             if !self.log[sequence].tally.is_certified() {
@@ -56,7 +56,7 @@ impl RequestTracker {
     }
 
     pub(super) fn list_tasks(&self, worker: WorkerId) -> Vec<(Sequence, Purpose)> {
-        let find_task = |&sequence: &Sequence| match self.log[sequence].execution {
+        let find_task = |sequence: Sequence| match self.log[sequence].execution {
             Execution::Running(running, purpose) if running == worker => Some((sequence, purpose)),
             _ => None,
         };
@@ -268,7 +268,7 @@ impl RequestTracker {
         worker: WorkerId,
     ) -> Task {
         // Whoever has executed the request is not stalled, and has its inputs in memory.
-        let executed: Vec<_> = self
+        let executed: SmallVec<_> = self
             .log
             .get(task.sequence)
             .iter()
@@ -284,7 +284,7 @@ impl RequestTracker {
                 if !executed.is_empty() {
                     producers.clone_from(&executed);
                 }
-                producers.retain(|&source| !self.silent_workers.contains(context, source));
+                producers.retain(|source| !self.silent_workers.contains(context, *source));
             }
         }
         task
@@ -313,7 +313,7 @@ impl RequestTracker {
         let Some(producer) = self.log.get_mut(key.version) else {
             let entry = self.log.find_entry(context, key);
             let entry = entry.expect("an input that precedes the log is in the stable checkpoint");
-            return Some(Location { digest: entry.digest, producers: Vec::new() });
+            return Some(Location { digest: entry.digest, producers: SmallVec::new() });
         };
         let is_computed_there = matches!(producer.execution, Execution::Running(running, _)
             if running == worker || producer.assignment.is_shared_write);
@@ -339,7 +339,7 @@ impl RequestTracker {
         if !is_idle(version) {
             return;
         }
-        let count = self.log[version].rebuild_count;
+        let count = self.log[version].exceptions.get().rebuild_count;
         let (mut producers, mut remaining) = (Vec::new(), BTreeSet::from([version]));
         while producers.len() < count as usize
             && let Some(producer) = remaining.pop_last()
@@ -349,7 +349,7 @@ impl RequestTracker {
             remaining.extend(inputs.filter(|&input| is_idle(input)));
         }
         for producer in remaining {
-            self.log[producer].rebuild_count = count.saturating_mul(2);
+            self.log[producer].exceptions.get_mut().rebuild_count = count.saturating_mul(2);
         }
         for &producer in producers.iter().rev() {
             self.start_execution(context, outbox, producer, Purpose::Replay, Some(worker));
@@ -365,7 +365,7 @@ impl RequestTracker {
     ) {
         self.predicted_requests.retain(|&(sequence, _)| sequence > last);
         let mut running = self.list_backups(last);
-        running.extend(self.running.range(..=last));
+        running.extend(self.running.iter().take_while(|&sequence| sequence <= last));
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
 }

@@ -131,7 +131,7 @@ impl RequestTracker {
             Some(Err(failure))
                 if failure.is_imposed()
                     || self.aborts.is_ordered(sequence)
-                    || stored.rejection_mode.is_some() =>
+                    || stored.exceptions.get().rejection_mode.is_some() =>
             {
                 trusted.map(|outcome| TaskMode::RebuildFailure(Box::new(outcome.clone())))
             }
@@ -147,7 +147,7 @@ impl RequestTracker {
             Some(_) => None,
             // A block that this process has not applied yet may have aborted the request.
             None if !self.is_start_ordered() => return None,
-            None if let Some(mode) = &stored.rejection_mode => {
+            None if let Some(mode) = &stored.exceptions.get().rejection_mode => {
                 return (!self.is_blocked_by_loss(sequence)).then(|| TaskMode::clone(mode));
             }
             None if stored.is_suspended(context) => return None,
@@ -162,7 +162,10 @@ impl RequestTracker {
             }
             Some(interruption) if interruption.phase != Phase::Retrying => None,
             Some(_) => Some(TaskMode::Retry),
-            None if trusted.is_some() || stored.has_lost_worker || !self.is_new(sequence) => {
+            None if trusted.is_some()
+                || stored.exceptions.get().has_lost_worker
+                || !self.is_new(sequence) =>
+            {
                 Some(TaskMode::Repeat)
             }
             None => Some(TaskMode::Execute),
@@ -247,7 +250,7 @@ impl RequestTracker {
                     .filter(|&(sender, _)| !stored.tally.get_senders().contains(sender));
                 let is_abort_expected = evidence.is_some_and(|evidence| {
                     evidence.is_reproducible
-                        || stored.abort_rule.has_quorum(context.quorums, announced)
+                        || stored.exceptions.get().abort_rule.has_quorum(context.quorums, announced)
                 });
                 if !is_abort_expected || context.now > started_at + timeout {
                     return Phase::Retrying;

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use selex_types::{
     Caller, Digest, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion,
-    ReplicaId, ReplicaSet, ResultSlot, Sequence, TaskMode, Timestamp, WorkerId,
+    ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
 };
+use smallvec::SmallVec;
 
-use super::aborts::AbortRule;
+use super::exceptions::{LazyExceptions, PreservedObjects};
 use super::sequence_set::SequenceSet;
 use super::tally::Tally;
 use crate::coordinator::Context;
@@ -45,17 +46,7 @@ pub(crate) struct StoredRequest {
     pub running_time: Timestamp,
     pub caller: Caller,
     pub logic_version: LogicVersion,
-    pub(super) abort_rule: AbortRule,
-    /// A worker has left while it had the task.
-    pub(super) has_lost_worker: bool,
-    /// Once a block has rejected the request, the [`TaskMode::FailWithout`] that replaces its execution.
-    pub(super) rejection_mode: Option<Box<TaskMode>>,
-    /// A block has decided that the request changes no object other than key tables.
-    pub keeps_objects: bool,
-    /// The same for key tables.
-    pub keeps_key_tables: bool,
-    /// How many requests are executed again if an output of this one is unavailable.
-    pub(super) rebuild_count: u32,
+    pub(super) exceptions: LazyExceptions,
     pub request: Arc<PlannedRequest>,
     /// A copy, so that scans of the log need not read `request`.
     pub charge: Charge,
@@ -93,8 +84,6 @@ pub(super) struct Timing {
     pub has_reported_lateness: bool,
     /// How long the busiest executor needs for the work that was ahead of the request.
     pub queue_time: Duration,
-    pub first_queried_at: Option<LocalTime>,
-    pub last_queried_at: LocalTime,
     /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
     pub expected: ReplicaSet,
 }
@@ -109,6 +98,10 @@ impl Timing {
 impl StoredRequest {
     pub fn is_running(&self) -> bool {
         matches!(self.execution, Execution::Running(..))
+    }
+
+    pub fn get_preserved_objects(&self) -> PreservedObjects {
+        self.exceptions.get().preserved_objects
     }
 
     pub fn get_charged_cost_us(&self) -> u64 {
@@ -129,7 +122,7 @@ impl StoredRequest {
         let digest = *self.tally.get_trusted()?.write_digests.get(index)?;
         // Every worker produces a shared object, and most tasks read one.
         let producers = if object.is_shared() { &[] } else { self.tally.get_producers() };
-        Some(Location { digest, producers: producers.to_vec() })
+        Some(Location { digest, producers: SmallVec::from_slice(producers) })
     }
 }
 
@@ -210,7 +203,7 @@ impl RequestLog {
         self.stored_cost_us += u64::from(stored.charge.cost_us);
         self.stored_bytes += stored.charge.byte_count as usize;
         if !stored.tally.is_certified() {
-            self.open.push(stored.sequence);
+            self.open.insert(stored.sequence);
             self.uncertified_count += 1;
             self.uncertified_cost_us += stored.get_charged_cost_us();
         }

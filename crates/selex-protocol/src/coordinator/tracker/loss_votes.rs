@@ -20,7 +20,7 @@ use selex_types::{
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
 use super::statements::REPEAT_INTERVAL;
 use super::tally::Tally;
-use super::{RequestTracker, StoredRequest};
+use super::{PreservedObjects, RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
 
 /// How the votes of all replicas end a request that has no result without a lost input.
@@ -65,7 +65,7 @@ impl LossDecision {
 impl StoredRequest {
     /// Returns whether the request is suspended, and no block has rejected it yet.
     pub(super) fn awaits_rejection(&self, context: &Context) -> bool {
-        self.rejection_mode.is_none() && self.is_suspended(context)
+        self.exceptions.get().rejection_mode.is_none() && self.is_suspended(context)
     }
 
     /// Returns the voters of the `statements` that name an input, and have evidence with `is_selected`.
@@ -103,7 +103,7 @@ impl StoredRequest {
         if find_voters(|evidence| matches!(evidence, Unanswered | Unexecuted)) == quorums.all() {
             return Some(LossDecision::Skip(IndexChange::Keep));
         }
-        if self.rejection_mode.is_some() {
+        if self.exceptions.get().rejection_mode.is_some() {
             let lacks_index = |&(voter, cause): &(_, _)| match cause {
                 NoResultCause::InputLost(node, evidence) => {
                     (node.is_key_index_node() && evidence.is_loss_known()).then_some(voter)
@@ -246,9 +246,12 @@ impl RequestTracker {
         let stored = &mut self.log[sequence];
         let listed: Box<[_]> =
             stored.iter_suspending_inputs(context).map(|input| input.object).collect();
-        stored.keeps_objects = true;
-        stored.keeps_key_tables = listed.iter().any(|object| object.is_key_table());
-        stored.rejection_mode = Some(TaskMode::FailWithout(listed).into());
+        let exceptions = stored.exceptions.get_mut();
+        exceptions.preserved_objects = match listed.iter().any(|object| object.is_key_table()) {
+            true => PreservedObjects::All,
+            false => PreservedObjects::AllButKeyTables,
+        };
+        exceptions.rejection_mode = Some(TaskMode::FailWithout(listed));
         if stored.tally.get_trusted().is_none() {
             // Its entry was computed for an execution, which needs every input.
             self.lost_inputs.remove(&sequence);
@@ -263,9 +266,12 @@ impl RequestTracker {
         sequence: Sequence,
         decision: LossDecision,
     ) {
-        let StoredRequest { keeps_objects, keeps_key_tables, tally, .. } = &mut self.log[sequence];
-        *keeps_key_tables = decision == LossDecision::Skip(IndexChange::Keep);
-        *keeps_objects |= *keeps_key_tables;
+        let StoredRequest { exceptions, tally, .. } = &mut self.log[sequence];
+        let preserved = &mut exceptions.get_mut().preserved_objects;
+        *preserved = match decision {
+            LossDecision::Skip(IndexChange::Keep) => PreservedObjects::All,
+            _ => PreservedObjects::AllButKeyTables.min(*preserved),
+        };
         match (tally.get_trusted(), decision) {
             (Some(outcome), _) if decision.replaces_outcome(outcome) => {
                 return discard_outcome(outbox, sequence);

@@ -82,7 +82,7 @@ impl RequestTracker {
             self.lost_inputs.split_off(&context.state.base.position().sequence.next());
         let find_lost_input = |stored: &StoredRequest| {
             lost.find_lost_input(stored)?;
-            let mode = stored.rejection_mode.as_ref();
+            let mode = stored.exceptions.get().rejection_mode.as_ref();
             let needed = (stored.iter_inputs())
                 .filter(|input| mode.is_none_or(|mode| !mode.may_lack_input(input.object)));
             let blocking = lost.find_first_loss(needed);
@@ -147,7 +147,7 @@ impl RequestTracker {
             Some((stored.sequence, (input.object, LossEvidence::Suspended)))
         };
         let undecided = (self.log.iter_open()).filter(|stored| {
-            stored.rejection_mode.is_none() && stored.tally.get_trusted().is_none()
+            stored.exceptions.get().rejection_mode.is_none() && stored.tally.get_trusted().is_none()
         });
         undecided.filter_map(create_statement).collect()
     }

@@ -8,6 +8,7 @@ mod balancing;
 mod certification;
 mod early_receipts;
 mod escalation;
+mod exceptions;
 mod execution;
 mod fingerprints;
 mod interruptions;
@@ -40,6 +41,7 @@ use selex_types::{
 use super::exchange::Subscription;
 use super::{Action, Context, Job, Outbox};
 use early_receipts::EarlyReceipts;
+pub(super) use exceptions::PreservedObjects;
 use fingerprints::Fingerprints;
 pub(super) use log::{RequestLog, StoredRequest};
 pub(super) use prefetching::prefetch_history;
@@ -61,7 +63,7 @@ pub(super) struct RequestTracker {
     /// For each replica, which of its workers is expected to execute a bucket's requests.
     owners: Vec<OwnerTable>,
     /// The requests whose execution is running.
-    running: BTreeSet<Sequence>,
+    running: sequence_set::SequenceSet,
     silent_workers: silent_workers::SilentWorkers,
     speculations: speculation::Speculations,
     /// The requests that a worker has been told to predict.
@@ -93,7 +95,7 @@ impl RequestTracker {
             loads: loads::WorkerLoads::default(),
             mean_loads: balancing::MeanLoads::new(context),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
-            running: BTreeSet::new(),
+            running: sequence_set::SequenceSet::default(),
             silent_workers: silent_workers::SilentWorkers::default(),
             speculations: speculation::Speculations::default(),
             predicted_requests: BTreeSet::new(),
@@ -140,6 +142,7 @@ impl RequestTracker {
             }
             count => count - 1,
         };
+        self.list_blocked_requests(context, outbox);
         self.receipt_queries.send_queries(outbox, &self.log);
         self.mean_loads.handle_tick(context, &self.log);
         self.discard_old_speculations(context, outbox);

@@ -16,10 +16,13 @@ pub(super) struct SequenceSet {
 }
 
 impl SequenceSet {
-    /// Adds `sequence`, which is greater than every member.
-    pub fn push(&mut self, sequence: Sequence) {
+    pub fn insert(&mut self, sequence: Sequence) {
         if self.words.is_empty() {
             self.first_word_index = sequence.0 / WORD_BITS;
+        }
+        while self.first_word_index > sequence.0 / WORD_BITS {
+            self.words.push_front(0);
+            self.first_word_index -= 1;
         }
         let index = (sequence.0 / WORD_BITS - self.first_word_index) as usize;
         self.words.resize(self.words.len().max(index + 1), 0);
@@ -77,8 +80,9 @@ mod tests {
         for _ in 0..5000 {
             if random.random_ratio(1, 3) {
                 last += random.random_range(1..100);
-                set.push(Sequence(last));
-                expected.insert(Sequence(last));
+                let inserted = Sequence(last - random.random_range(0..300));
+                set.insert(inserted);
+                expected.insert(inserted);
             } else {
                 let member = expected.iter().nth(random.random_range(0..4)).copied();
                 let removed = member.unwrap_or(Sequence(last - 200 + random.random_range(0..400)));

@@ -12,13 +12,22 @@ struct Claim {
     producers: SmallVec<[WorkerAddress; 4]>,
 }
 
+/// What this replica knows of the first claim. It only rises.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Certainty {
+    #[default]
+    Untrusted,
+    /// Its own execution had that outcome.
+    Executed,
+    Certified,
+}
+
 #[derive(Default)]
 pub(crate) struct Tally {
     /// The trusted claim, if any, is first.
     claims: SmallVec<[Claim; 1]>,
     senders: ReplicaSet,
-    is_trusted: bool,
-    is_certified: bool,
+    certainty: Certainty,
 }
 
 /// This replica's own execution and f + 1 receipts, or two of its own executions, disagree.
@@ -31,7 +40,7 @@ impl Tally {
         let (digest, outcome, senders) =
             (OutcomeDigest::default(), Some(outcome), ReplicaSet::EMPTY);
         let claims = smallvec![Claim { digest, outcome, senders, producers: SmallVec::new() }];
-        Self { claims, senders, is_trusted: true, is_certified: true }
+        Self { claims, senders, certainty: Certainty::Certified }
     }
 
     /// Counts a receipt, and trusts its outcome if it is this replica's own or has `quorum`
@@ -63,24 +72,25 @@ impl Tally {
             claim.producers.retain(|producer| producer.replica != sender);
             claim.producers.push(WorkerAddress { replica: sender, worker });
         }
-        let is_certified = claim.senders.len() >= quorum;
-        if is_own || is_certified {
-            if self.is_trusted && index != 0 {
-                return Err(Contradiction);
-            }
-            self.claims.swap(0, index);
-            self.is_trusted = true;
-            self.is_certified |= is_certified;
+        let certainty = match is_own {
+            _ if claim.senders.len() >= quorum => Certainty::Certified,
+            true => Certainty::Executed,
+            false => return Ok(()),
+        };
+        if self.is_trusted() && index != 0 {
+            return Err(Contradiction);
         }
+        self.claims.swap(0, index);
+        self.certainty = certainty.max(self.certainty);
         Ok(())
     }
 
     pub fn get_trusted(&self) -> Option<&Outcome> {
-        self.get_first_outcome().filter(|_| self.is_trusted)
+        self.get_first_outcome().filter(|_| self.is_trusted())
     }
 
     pub fn get_trusted_digest(&self) -> Option<OutcomeDigest> {
-        self.is_trusted.then(|| self.claims[0].digest)
+        self.is_trusted().then(|| self.claims[0].digest)
     }
 
     pub fn get_first_outcome(&self) -> Option<&Outcome> {
@@ -88,7 +98,11 @@ impl Tally {
     }
 
     pub fn is_certified(&self) -> bool {
-        self.is_certified
+        self.certainty == Certainty::Certified
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.certainty != Certainty::Untrusted
     }
 
     pub fn get_senders(&self) -> ReplicaSet {
@@ -104,7 +118,7 @@ impl Tally {
 
     /// Returns the workers that claim to have executed to the trusted outcome.
     pub fn get_producers(&self) -> &[WorkerAddress] {
-        if self.is_trusted { &self.claims[0].producers } else { &[] }
+        if self.is_trusted() { &self.claims[0].producers } else { &[] }
     }
 
     /// Iterates over the workers that claim to have executed the request, to any outcome.
@@ -114,7 +128,7 @@ impl Tally {
 
     /// Returns the senders whose receipts contradict the certified outcome.
     pub fn find_wrong_senders(&self) -> ReplicaSet {
-        if !self.is_certified {
+        if !self.is_certified() {
             return ReplicaSet::EMPTY;
         }
         self.senders.difference(self.claims[0].senders)

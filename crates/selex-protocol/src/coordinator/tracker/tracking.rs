@@ -6,7 +6,7 @@ use std::time::Duration;
 use selex_types::{Command, Outcome, ReplicaSet, Sequence};
 
 use super::RequestTracker;
-use super::aborts::AbortRule;
+use super::exceptions::LazyExceptions;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::tally::Tally;
 use crate::coordinator::admission::{PendingCall, PlannedRequest};
@@ -53,12 +53,7 @@ impl RequestTracker {
             block_time: context.state.position.time,
             running_time,
             caller,
-            abort_rule: AbortRule::default(),
-            has_lost_worker: false,
-            rejection_mode: None,
-            keeps_objects: false,
-            keeps_key_tables: false,
-            rebuild_count: 1,
+            exceptions: LazyExceptions::default(),
             logic_version,
             charge: request.get_charge(assignment.input_bytes),
             request,

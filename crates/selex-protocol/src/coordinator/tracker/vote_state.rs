@@ -35,6 +35,8 @@ pub(super) struct VoteState {
     saved: AbortVoteState,
     saving: Option<AbortVoteState>,
     next_listing_at: LocalTime,
+    /// The objects for the next [`RequestTracker::list_blocked_requests`].
+    blocking_objects: BTreeSet<ObjectId>,
     /// A result that waits for the disk, and all later ones, which may be computed from it.
     deferred_results: Vec<(WorkerId, WorkerEvent)>,
 }
@@ -223,27 +225,38 @@ impl RequestTracker {
         }
     }
 
-    /// Lists the unanswered requests that need `object`, whose stored version is damaged or unavailable.
-    /// It may be lost, and a restart before the listing would then lose all that they write.
-    pub fn list_blocked_requests(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        object: ObjectId,
-    ) {
+    /// Records that the stored version of `object` is damaged or unavailable. An overloaded worker
+    /// reports thousands per second, so they share the next tick's scan of the open requests.
+    pub fn record_blocking_object(&mut self, object: ObjectId) {
+        self.vote_state.blocking_objects.insert(object);
+    }
+
+    /// Lists the unanswered requests that need a blocking object. It may be lost, and a restart before
+    /// the listing would then lose all that they write.
+    pub(super) fn list_blocked_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        let objects = std::mem::take(&mut self.vote_state.blocking_objects);
+        if objects.is_empty() {
+            return;
+        }
+        let find_blocking_input = |stored: &StoredRequest| {
+            let input = stored.iter_inputs().find(|input| objects.contains(&input.object))?;
+            Some((stored.sequence, input.object))
+        };
         let open = self.log.iter_open().take(MAX_UNANSWERED_COUNT);
-        let blocked =
-            open.filter(|stored| stored.iter_inputs().any(|input| input.object == object));
-        let mut sequences = Vec::from_iter(blocked.map(|stored| stored.sequence));
-        sequences.retain(|&sequence| {
-            self.is_unanswered(sequence) && !self.interruptions.contains_key(&sequence)
+        let mut blocked = Vec::from_iter(open.filter_map(find_blocking_input));
+        blocked.retain(|(sequence, _)| {
+            self.is_unanswered(*sequence) && !self.interruptions.contains_key(sequence)
         });
         // Replicas that have not tried to execute them must list them too.
-        for &sequence in &sequences {
+        for &(sequence, object) in &blocked {
             let cause = NoResultCause::InputLost(object, LossEvidence::Unanswered);
             self.statements.set_own_cause(context, sequence, cause);
         }
-        self.list_requests(context, outbox, sequences);
+        self.list_requests(
+            context,
+            outbox,
+            blocked.into_iter().map(|(sequence, _)| sequence).collect(),
+        );
     }
 
     /// Lists those of `sequences`, which are in the log, that are unanswered.

@@ -47,6 +47,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [placement-rules](placement-rules.md) | Running a request where its bytes are stored |
 | [object-sizes](object-sizes.md) | How the selector learns an object's size |
 | [speculation](speculation.md) | Execution during agreement |
+| [value-speculation](value-speculation.md) | Executing one object's writes in parallel, on predicted inputs |
 | [receipts-and-confirmations](receipts-and-confirmations.md) | Abbreviated receipts, and one confirmation per block |
 | [compact-receipts](compact-receipts.md) | Receipts in one buffer per peer, with 16-byte digests |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
@@ -111,6 +112,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | File | Subject |
 |---|---|
 | [margin-service](margin-service.md) | The layout of a portfolio, and the simulated cost |
+| [position-subtotals](position-subtotals.md) | A trade that does not read the earlier lots |
 | [margin-rules](margin-rules.md) | Profit and loss, units and trade identifiers |
 | [trade-tables](trade-tables.md) | Trade identifiers in the growing table, their migration, and the time of `close_out` |
 | [balanced-book](balanced-book.md) | One rule for the book, what a lot records of its counterparty, and refused amendments |

@@ -1,6 +1,6 @@
 //! Measures a trade's time, hashing included, as the trades of one portfolio accumulate.
 //!
-//! `cargo run --release -p selex-margin --example measure_growth`
+//! `cargo run --release -p selex-margin --example measure_growth [-- --without-subtotals]`
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -17,13 +17,12 @@ const TRADES_PER_COLUMN: u64 = 15_000;
 const COLUMN_COUNT: u64 = 8;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let has_subtotals = std::env::args().all(|argument| argument != "--without-subtotals");
+    let revision = if has_subtotals { Revision::CURRENT } else { Revision::R3 };
     println!("mean µs per trade, for each further {TRADES_PER_COLUMN} trades");
     for instrument_count in [3, 20_000] {
-        // Revision 3 writes no subtotals.
-        for revision in [Revision::R3, Revision::CURRENT] {
-            let times_us = measure_trades(instrument_count, revision)?;
-            println!("{instrument_count:5} instruments, {revision:?}: {times_us:5?}");
-        }
+        let times_us = measure_trades(instrument_count, revision)?;
+        println!("{instrument_count:5} instruments: {times_us:5?}");
     }
     Ok(())
 }

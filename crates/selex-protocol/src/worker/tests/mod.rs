@@ -3,6 +3,7 @@
 mod copy_window;
 mod fetching;
 mod persistence;
+mod prediction;
 mod scheduling;
 mod serving;
 mod speculation;

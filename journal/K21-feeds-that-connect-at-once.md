@@ -19,6 +19,6 @@ swapped cores between the runs. Each pair is the calls' p50/p99 in ms, and no re
 | Following | 2,254/3,440 and 355/1,140 | 77/308 and 191/786 |
 | Paused | 17/66 and 26/88 | 29/72 and 40/122 |
 
-**Test.** `connecting_feeds_take_little_time_of_a_single_protocol_thread` in crates/selex-replica/src/coordinator/clients.rs. Without the fix, 200 feeds took 72 ms of that thread.
+**Test.** `connecting_feeds_take_little_time_of_a_single_protocol_thread` in crates/selex-replica/src/coordinator/clients/tests.rs. Without the fix, 200 feeds took 72 ms of that thread.
 
 **Cost.** One more thread, and a wake-up for each query of a feed or an administrator. A replica with 3,000 feeds used about 0.1 core more.

@@ -4,7 +4,6 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use smallvec::SmallVec;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {type_name} of {byte_count} bytes: {cause}")]
@@ -20,11 +19,19 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Bytes {
     bytes.into()
 }
 
-/// Like [`encode`], for bytes that are only hashed. A short encoding needs no allocation.
-pub(crate) fn encode_on_stack<T: BorshSerialize + ?Sized>(value: &T) -> SmallVec<[u8; 512]> {
-    let mut bytes = SmallVec::new();
-    value.serialize(&mut bytes).expect("encoding to memory cannot fail");
-    bytes
+/// Calls `use_bytes` with the encoding of `value`. A short one needs no allocation.
+pub(crate) fn with_encoding<T: BorshSerialize + ?Sized, R>(
+    value: &T,
+    use_bytes: impl FnOnce(&[u8]) -> R,
+) -> R {
+    let mut buffer = [0; 512];
+    match buffer.get_mut(..get_encoded_length(value)) {
+        Some(bytes) => {
+            value.serialize(&mut &mut *bytes).expect("the buffer has the encoding's length");
+            use_bytes(bytes)
+        }
+        None => use_bytes(&encode(value)),
+    }
 }
 
 pub fn append_encoded<T: BorshSerialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {

@@ -9,7 +9,7 @@ use rand_core::{OsRng, RngCore};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::codec::encode_on_stack;
+use crate::codec::with_encoding;
 
 macro_rules! define_byte_arrays {
     ($($(#[$documentation:meta])* $name:ident($length:literal);)*) => {$(
@@ -75,7 +75,7 @@ impl Digest {
 
     /// Hashes the encoding of `value`. `domain` separates the digests of different types.
     pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
-        Self::of_bytes(&encode_on_stack(&(domain, value)))
+        with_encoding(&(domain, value), Self::of_bytes)
     }
 }
 

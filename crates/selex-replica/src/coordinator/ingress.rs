@@ -84,6 +84,7 @@ impl PeerIngress {
         }
         let message = decode(bytes).map_err(PeerError::Malformed)?;
         if let PeerMessage::Receipts(batch) = &message {
+            batch.iter().try_for_each(|receipt| receipt.map(drop)).map_err(PeerError::Malformed)?;
             self.rate.charge_cost(now, RECEIPT_COST * batch.get_receipt_count());
         }
         Ok(message)
@@ -113,6 +114,16 @@ mod tests {
         assert!(matches!(ingress.decode_frame(now, &[0xff]), Some(Err(PeerError::Malformed(_)))));
         assert!(ingress.decode_frame(now + BAN_DURATION / 2, &heartbeat).is_none());
         assert!(matches!(ingress.decode_frame(now + BAN_DURATION, &heartbeat), Some(Ok(_))));
+    }
+
+    #[test]
+    fn batch_with_a_missing_receipt_is_malformed() {
+        let mut frame = encode(&PeerMessage::Receipts([].into_iter().collect())).to_vec();
+        assert!(matches!(PeerIngress::new().decode_frame(LocalTime(1), &frame), Some(Ok(_))));
+        // The count of receipts follows the message's tag.
+        frame[1] = 1;
+        let result = PeerIngress::new().decode_frame(LocalTime(1), &frame);
+        assert!(matches!(result, Some(Err(PeerError::Malformed(_)))));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::codec::encode_on_stack;
+use crate::codec::with_encoding;
 use crate::{DecodeError, Digest, Outcome, Sequence, WorkerId, append_encoded};
 
 /// The flags in the first byte of an encoded receipt.
@@ -59,8 +59,8 @@ pub struct OutcomeDigest(pub [u8; 16]);
 impl OutcomeDigest {
     /// `block_digest` is that of the block that ordered the request at `sequence`.
     pub fn compute(block_digest: &Digest, sequence: Sequence, outcome: &Outcome) -> Self {
-        let bytes = encode_on_stack(&(b"selex receipt", block_digest, sequence, outcome));
-        let digest = Digest::compute_sha256(&[&bytes]);
+        let fields = (b"selex receipt", block_digest, sequence, outcome);
+        let digest = with_encoding(&fields, |bytes| Digest::compute_sha256(&[bytes]));
         Self(std::array::from_fn(|index| digest.0[index]))
     }
 }

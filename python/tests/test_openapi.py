@@ -148,8 +148,8 @@ def test_errors_match(cluster: Cluster, gateway: DocumentedGateway, tmp_path: Pa
 
 def test_batch_with_a_reply_and_an_error_matches(gateway: DocumentedGateway) -> None:
     calls: list[dict[str, object]] = [
-        {"request": {"operation": "get_margin", "portfolio": portfolio}, "idempotency_key": key}
-        for portfolio, key in [(0, "existing"), (10**9, "absent")]
+        {"request": {**READ, "portfolio": portfolio}, "idempotency_key": key}
+        for portfolio, key in [(READ["portfolio"], "existing"), ("ABSENT", "absent")]
     ]
     _, body = gateway.post_batch(calls)
     assert [result["status"] for result in body["results"]] == [200, 422]

@@ -9,8 +9,8 @@ use crate::{Decimal, ListedLot, MarginError, Name, PriceUpdate};
 
 const PAYLOAD_VERSION: u8 = 1;
 
-#[derive(BorshSerialize, BorshDeserialize, serde::Deserialize)]
-#[serde(tag = "operation", rename_all = "snake_case")]
+#[derive(BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(serde::Deserialize), serde(tag = "operation", rename_all = "snake_case"))]
 pub(super) enum Operation {
     GetMargin { portfolio: u64 },
     CheckOrder { portfolio: u64, instrument: u32, quantity: i64 },
@@ -252,7 +252,7 @@ fn legacy_payload_decodes_to_the_same_operation() {
         r#"{"operation": "update_prices", "prices": [{"instrument": 1, "price": 2}]}"#,
         r#"{"operation": "book_trade", "portfolio": 1, "trade_id": 2, "instrument": 3, "quantity": -4, "price": 5}"#,
         r#"{"operation": "open_portfolio", "portfolio": 1}"#,
-        r#"{"operation": "get_positions", "portfolio": 1}"#,
+        r#"{"operation": "get_positions", "portfolio": 1, "offset": 2, "limit": 3}"#,
     ] {
         let operation: crate::Operation = serde_json::from_str(json).unwrap();
         let legacy_json = json.replace(r#"{"instrument": 1, "price": 2}"#, "[1, 2]");

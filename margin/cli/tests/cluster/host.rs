@@ -6,11 +6,14 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use selex_config::ProcessId;
-use selex_transport::{Endpoint, Limits, Purpose};
-use selex_types::ReplicaId;
+use selex_transport::{Endpoint, Limits, LinkEvent, LinkSet, Purpose};
+use selex_types::{Member, ReplicaId};
 
 use crate::common::deposits::Deposits;
 use crate::common::gateway::Gateway;
@@ -170,6 +173,57 @@ fn idle_connections_leave_file_descriptors_for_the_stores() {
     Deposits::start(&workspace).finish();
     workspace.wait_until_healthy();
     assert!(processes.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
+}
+
+/// Counts each connection of an anonymous client to `member`.
+async fn count_connections(endpoint: Endpoint, member: Member, connection_count: Arc<AtomicUsize>) {
+    let mut links = LinkSet::new(endpoint, &[member], Limits::new(1024, 1024));
+    loop {
+        std::future::poll_fn(|context| links.poll_ready(context)).await;
+        links.receive_events(1, |_, event| {
+            connection_count
+                .fetch_add(matches!(event, LinkEvent::Connected).into(), Ordering::Relaxed);
+        });
+        links.write_frames(Instant::now());
+    }
+}
+
+#[test]
+fn ten_thousand_clients_of_one_host_connect_at_once_and_again_after_a_restart() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    // A replica accepts fewer under a lower limit on open files.
+    let client_count =
+        maximum.filter(|&limit| limit < 20_000).map_or(10_000, |limit| limit / 5) as usize;
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let start_replica = |replica| workspace.start_process(&format!("replica --replica {replica}"));
+    // With one replica down, every deposit needs the one to which the clients connect.
+    let [first_replica, _second, _third] = [0, 1, 2].map(start_replica);
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    let cluster = workspace.get_directory().load_cluster().unwrap();
+    let (endpoint, member) = (Endpoint::new(cluster.id, None), &cluster.membership.members[0]);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let counts = Vec::from_iter((0..client_count).map(|_| Arc::<AtomicUsize>::default()));
+    for count in &counts {
+        runtime.spawn(count_connections(endpoint.clone(), member.clone(), count.clone()));
+    }
+    let wait_for_connections = || {
+        wait_until("all clients to connect", || {
+            counts.iter().all(|count| count.load(Ordering::Relaxed) > 0)
+        });
+        deposits.wait_for_progress();
+        assert!(
+            counts.iter().all(|count| count.swap(0, Ordering::Relaxed) == 1),
+            "a client was disconnected"
+        );
+    };
+    wait_for_connections();
+    drop(first_replica);
+    let _restarted = start_replica(0);
+    wait_for_connections();
+    deposits.finish();
 }
 
 fn assert_private(path: &Path) {

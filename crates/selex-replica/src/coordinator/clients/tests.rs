@@ -208,12 +208,22 @@ async fn connections_that_do_not_read_are_closed_at_their_limit_and_at_the_total
 }
 
 #[tokio::test]
-async fn heartbeats_keep_idle_connections_open() {
-    let server = Server::start(1).await;
+async fn heartbeats_keep_idle_unanswered_and_unread_connections_open() {
+    let mut server = Server::start(1).await;
     let mut clients = Vec::new();
     for _ in 0..200 {
-        clients.push(server.connect(None).await);
+        clients.push(server.connect(Some(SecretKey::generate())).await);
     }
+    let [unanswered, mut unread] = [server.connect(None).await, server.connect(None).await];
+    send_messages(&unanswered, &create_query(0), 1);
+    let mut permits = Vec::new();
+    send_messages(&unread, &create_query(0), 1500);
+    server.fill_budget(&mut permits, 1000).await;
+    // The acknowledgement of the earlier frames arrives first.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(timeout(QUIET_TIME, unread.1.receive()).await.is_err());
+    send_messages(&unread, &create_query(0), 1);
+    clients.extend([unanswered, unread]);
     let failures = clients.iter_mut().map(|(_, receiver)| Box::pin(receiver.receive()));
     assert!(timeout(Duration::from_secs(5), futures::future::select_all(failures)).await.is_err());
 }

@@ -216,8 +216,13 @@ struct FixedLoad {
 }
 
 impl Application for FixedLoad {
-    fn propose(&mut self, _: Height, _: Timestamp, _: Vec<Block>) -> BoxFuture<'static, Bytes> {
-        Box::pin(std::future::ready(self.payload.clone()))
+    fn propose(
+        &mut self,
+        _: Height,
+        _: Timestamp,
+        _: Vec<Block>,
+    ) -> BoxFuture<'static, selex_types::ProposedPayload> {
+        Box::pin(std::future::ready(self.payload.clone().into()))
     }
 
     fn verify(&mut self, _: Block, _: Vec<Block>) -> BoxFuture<'static, Verdict> {

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use selex_types::{Activity, ActivityRecorder, WallTime};
+use selex_types::{Activity, ActivityRecorder, ProposedPayload, WallTime};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -30,13 +29,13 @@ pub struct Agreement {
 #[derive(Default)]
 struct Operations {
     write: Option<BoxFuture<'static, Result<Duration, Error>>>,
-    payload: Option<BoxFuture<'static, Bytes>>,
+    payload: Option<BoxFuture<'static, ProposedPayload>>,
     verdict: Option<BoxFuture<'static, Verdict>>,
 }
 
 enum Completion {
     Write(Duration),
-    Payload(Bytes),
+    Payload(ProposedPayload),
     Verdict(Verdict),
 }
 
@@ -110,6 +109,7 @@ impl Agreement {
             };
             step_started_at = Instant::now();
             self.update_time();
+            self.mailbox.take_batches().iter().for_each(|batch| self.node.add_batch(batch));
             match completion {
                 Some(Completion::Write(duration)) => {
                     self.activities.record_duration(Activity::AgreementSync, duration);

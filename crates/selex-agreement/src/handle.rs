@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{ActivityRecorder, Height, Membership, ReplicaId, ReplicaSet, Timestamp};
+use selex_types::{
+    ActivityRecorder, Height, Membership, ReplicaId, ReplicaSet, RequestBatch, Timestamp,
+};
 use tokio::sync::watch;
 
 use crate::mailbox::Mailbox;
@@ -45,6 +47,9 @@ pub struct Status {
     pub acknowledged_time: Timestamp,
     /// Views that this replica timed out since it started.
     pub timeout_count: u64,
+    /// Proposals that this replica has rebuilt from batches, and those for which it lacked one.
+    pub expanded_count: u64,
+    pub missed_count: u64,
     /// Durable writes of the log since this replica started.
     pub sync_count: u64,
     /// The size of those writes.
@@ -76,6 +81,12 @@ impl Handle {
     /// Accepts a message that `sender` passed to its [`Network`](crate::Network).
     pub fn receive_message(&self, sender: ReplicaId, message: Bytes) {
         self.mailbox.push_frame(sender, message);
+    }
+
+    /// Stores a batch that its entry replica has sent to all, so that proposals can refer to it. The
+    /// caller limits their rate.
+    pub fn add_batch(&self, batch: RequestBatch) {
+        self.mailbox.push_batch(batch);
     }
 
     /// Reports that [`Application::propose`](crate::Application::propose) may now have a payload.

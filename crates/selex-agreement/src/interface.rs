@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use selex_types::{Block, Height, ReplicaSet, Timestamp};
+use selex_types::{Block, Height, ProposedPayload, ReplicaSet, Timestamp};
 
 /// Authenticated, lossy, bounded links to the other replicas.
 pub trait Network: Send + 'static {
@@ -26,7 +26,7 @@ pub trait Application: Send + 'static {
         height: Height,
         time: Timestamp,
         ancestors: Vec<Block>,
-    ) -> BoxFuture<'static, Bytes>;
+    ) -> BoxFuture<'static, ProposedPayload>;
 
     /// Validates another replica's proposal. Its height, time and size are already checked.
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict>;

@@ -11,6 +11,7 @@ mod block;
 mod block_clock;
 mod block_store;
 mod chain;
+mod compression;
 mod config;
 mod driver;
 mod engine;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use selex_types::ReplicaId;
+use selex_types::{ReplicaId, RequestBatch};
 use tokio::sync::Notify;
 
 use crate::handle::Command;
@@ -25,6 +25,7 @@ pub struct Mailbox {
 #[derive(Default)]
 struct State {
     commands: Vec<Command>,
+    batches: Vec<RequestBatch>,
     queues: BTreeMap<ReplicaId, PeerQueue>,
     has_work: bool,
     is_waiting_for_work: bool,
@@ -49,6 +50,15 @@ impl Mailbox {
     pub fn push_frame(&self, sender: ReplicaId, frame: Bytes) {
         self.state.lock().queues.entry(sender).or_default().push(frame);
         self.wakeup.notify_one();
+    }
+
+    /// It wakes no one, since a batch matters only for a later proposal.
+    pub fn push_batch(&self, batch: RequestBatch) {
+        self.state.lock().batches.push(batch);
+    }
+
+    pub fn take_batches(&self) -> Vec<RequestBatch> {
+        std::mem::take(&mut self.state.lock().batches)
     }
 
     pub fn push_command(&self, command: Command) {

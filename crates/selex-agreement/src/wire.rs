@@ -13,6 +13,7 @@ use selex_types::{Digest, ReplicaSet};
 use crate::BlockId;
 use crate::block::BlockBody;
 use crate::block_clock::ClockResponse;
+use crate::compression::CompressedBlock;
 
 const MAX_FRAME_MESSAGE_COUNT: usize = 8;
 /// Exceeds the size of a certificate of the largest membership.
@@ -37,6 +38,8 @@ pub struct Header {
     pub is_abandoning: bool,
     /// The sender needs views to pass before it may vote.
     pub is_rejoining: bool,
+    /// The entry replicas to whose batches a proposal for the sender should not refer.
+    pub unreliable_entries: ReplicaSet,
 }
 
 /// The library's network channels.
@@ -87,6 +90,7 @@ pub enum Message {
         token: u64,
     },
     ClockResponse(ClockResponse),
+    CompressedProposal(CompressedBlock),
 }
 
 pub fn encode_frame(header: Header, messages: &[Message]) -> Bytes {
@@ -123,6 +127,7 @@ impl Message {
         match self {
             Self::Engine { bytes, .. } => bytes.len() <= MAX_ENGINE_MESSAGE_BYTES,
             Self::Proposal(block) => block.is_within_limits(),
+            Self::CompressedProposal(block) => block.is_within_limits(),
             // Each block costs the receiver three hashes, however small it is.
             Self::BlockResponse { blocks, .. } => {
                 blocks.split_last().is_none_or(|(last, others)| {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
+use selex_types::{Answer, CallProgress, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION, ReuseGuard};
-use crate::tracker::{FlowId, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
+use crate::tracker::{FlowId, Forwarding, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
 };
@@ -25,6 +25,8 @@ pub(crate) struct Pending<S> {
     pub expired: ReplicaSet,
     pub expiry_polled_at: Option<Instant>,
     pub link_probe: LinkProbe,
+    /// `None` once the request was sent to all replicas.
+    pub forwarding: Option<Forwarding>,
     pub waiters: Vec<Waiter<S>>,
     /// The latest timeout of the request's calls.
     pub last_timeout_at: Instant,
@@ -101,6 +103,7 @@ impl<S: ResultSender> Pending<S> {
             expired: ReplicaSet::EMPTY,
             expiry_polled_at: None,
             link_probe: LinkProbe::default(),
+            forwarding: None,
             waiters: Vec::with_capacity(1),
             last_timeout_at,
             submitted_at: now,
@@ -130,6 +133,18 @@ impl<S: ResultSender> Pending<S> {
         self.attempt.encode_submission(self.request.record_submission(now, self.last_timeout_at))
     }
 
+    /// Encodes the submission for a replica that this client has not sent the request. It is a retry if
+    /// an entry replica may have forwarded it there.
+    pub fn encode_routed_submission(
+        &self,
+        needs_forwarding: bool,
+        is_retry: bool,
+        now: Instant,
+    ) -> Bytes {
+        let progress = self.request.record_submission(now, self.last_timeout_at);
+        self.attempt.encode_submission(CallProgress { needs_forwarding, is_retry, ..progress })
+    }
+
     /// Switches to `attempt` if it is newer, and returns whether its deadline is later.
     pub fn adopt_attempt(&mut self, attempt: Attempt, expires_at: Instant) -> bool {
         let is_extended = attempt.deadline > self.attempt.deadline;
@@ -137,6 +152,7 @@ impl<S: ResultSender> Pending<S> {
             self.expired = ReplicaSet::EMPTY;
             self.unauthorized = ReplicaSet::EMPTY;
             self.expires_at = expires_at;
+            self.forwarding = None;
         }
         if attempt.deadline >= self.attempt.deadline {
             self.attempt = attempt;
@@ -305,7 +321,8 @@ impl<S: ResultSender> Pending<S> {
 
     pub fn get_next_timeout(&self, quorums: Quorums) -> Instant {
         let timeouts = self.waiters.iter().map(|waiter| waiter.ends_at).chain(self.retry_due_at);
-        let timeouts = timeouts.chain(self.renewal_due_at);
+        let fallback_at = self.forwarding.and_then(|forwarding| forwarding.fallback_at);
+        let timeouts = timeouts.chain(self.renewal_due_at).chain(fallback_at);
         timeouts.chain(self.poll_due_at).fold(self.get_expiry_poll_time(quorums), Instant::min)
     }
 

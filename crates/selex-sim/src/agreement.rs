@@ -135,8 +135,8 @@ impl Cluster {
             return None;
         }
         let ancestors = self.get_ancestors(node).to_vec();
-        let payload =
-            self.call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors))?;
+        let payload = self
+            .call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors).bytes)?;
         self.get_process(node).participant.has_work = !payload.is_empty();
         (is_due || !payload.is_empty()).then(|| self.rewrite_proposal(node, payload))
     }
@@ -174,6 +174,10 @@ impl Cluster {
                 let is_signed = unverified
                     .iter()
                     .all(|unverified| self.clients.is_signed(unverified.request()));
+                if is_signed && !unverified.is_empty() {
+                    let input = OrderingInput::SignaturesVerified(block.digest);
+                    self.handle_ordering_input(voter, input);
+                }
                 is_signed.then_some(true).ok_or_else(|| "a request is forged".into())
             }
             BlockVerdict::Abstain => Ok(false),

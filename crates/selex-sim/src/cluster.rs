@@ -84,7 +84,7 @@ impl Cluster {
             process_count: 0,
             placement: control.create_placement(),
             agreement: Agreement::new(control.membership.clone()),
-            clients: Clients::new(control.membership.quorums()),
+            clients: Clients::new(control.membership.quorums(), options.seed),
             oracle: Oracle::new(&genesis),
             last_durability_check: DurabilityCheck::default(),
             query_response: None,

@@ -13,6 +13,7 @@ mod client;
 mod cluster;
 mod durability;
 mod faults;
+mod forwarding;
 mod genesis;
 mod health;
 mod liveness;

@@ -85,24 +85,32 @@ impl Cluster {
             delay += self.conditions.chunk_delay;
         }
         let sender = self.nodes[node].replica;
-        for target in self.find_linked_nodes(node, recipient) {
-            let delay =
-                delay + self.transmit_peer_bytes(node, target, get_encoded_length(&message));
-            for arrival in self.draw_arrivals() {
-                let input = Input::Peer { sender, message: message.clone() };
-                self.schedule_on_node(target, delay + arrival, NodeEvent::Input(input));
-            }
-        }
+        self.send_peer_event(node, recipient, get_encoded_length(&message), delay, || {
+            NodeEvent::Input(Input::Peer { sender, message: message.clone() })
+        });
     }
 
     /// Sends a frame of the production agreement.
     pub(crate) fn send_frame(&mut self, node: NodeId, recipient: ReplicaId, frame: &Bytes) {
         let sender = self.nodes[node].replica;
+        self.send_peer_event(node, recipient, frame.len(), Duration::ZERO, || {
+            NodeEvent::Simplex(SimplexEvent::Frame(sender, frame.clone()))
+        });
+    }
+
+    /// Sends a message of `byte_count` bytes to another coordinator, after `delay`.
+    pub(crate) fn send_peer_event(
+        &mut self,
+        node: NodeId,
+        recipient: ReplicaId,
+        byte_count: usize,
+        delay: Duration,
+        create_event: impl Fn() -> NodeEvent,
+    ) {
         for target in self.find_linked_nodes(node, recipient) {
-            let delay = self.transmit_peer_bytes(node, target, frame.len());
+            let delay = delay + self.transmit_peer_bytes(node, target, byte_count);
             for arrival in self.draw_arrivals() {
-                let event = NodeEvent::Simplex(SimplexEvent::Frame(sender, frame.clone()));
-                self.schedule_on_node(target, delay + arrival, event);
+                self.schedule_on_node(target, delay + arrival, create_event());
             }
         }
     }

@@ -10,7 +10,7 @@ use selex_types::{ClientId, DiskSpace, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
     Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
-    HostileProposer, Mutation, PrivateCertificates, SplitClaims, Traffic, Withhold,
+    FaultyEntry, HostileProposer, Mutation, PrivateCertificates, SplitClaims, Traffic, Withhold,
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed, OutdatedCopyFault};
 
@@ -223,7 +223,13 @@ impl Cluster {
                     .then(|| self.draw_delay(Duration::from_millis(300)));
                 self.add_behavior(replica, Withhold { traffic, recipients: replicas, delay });
             }
-            13 => self.add_behavior(replica, EmptyClaims),
+            13 if self.random.random() => self.add_behavior(replica, EmptyClaims),
+            13 => {
+                use FaultyEntry::{Divert, Equivocate, Forge};
+                let faults = [FaultyEntry::Withhold(replicas), Equivocate, Forge, Divert];
+                let fault = faults[self.random.random_range(0..faults.len())];
+                self.add_behavior(replica, fault);
+            }
             14 => self.add_behavior(replica, SplitClaims),
             15 => self.add_behavior(replica, PrivateCertificates(replicas)),
             _ => self.add_twin(replica, replicas),

@@ -9,7 +9,9 @@ use rand::Rng;
 use selex_agreement::state_machine::{Action, Command, Node, Write};
 use selex_agreement::{Config, Status, Timeouts, Verdict};
 use selex_protocol::coordinator::{AgreementCommand, OrderingInput};
-use selex_types::{Block, Membership, Position, ReplicaId, ReplicaSet, Timestamp, WallTime};
+use selex_types::{
+    Block, Membership, Position, ReplicaId, ReplicaSet, RequestBatch, Timestamp, WallTime,
+};
 
 use crate::genesis::CLUSTER;
 use crate::node::{NodeEvent, NodeId};
@@ -82,6 +84,21 @@ impl Cluster {
         Some(self.get_node(replica).process.as_ref()?.simplex.as_ref()?.node.get_status().voters)
     }
 
+    /// Returns the sums of the counts of timeouts and of compressed proposals, over the running replicas.
+    pub fn sum_agreement_counters(&self) -> Status {
+        let agreements =
+            self.nodes.iter().filter_map(|node| node.process.as_ref()?.simplex.as_ref());
+        agreements.map(|simplex| simplex.node.get_status()).fold(
+            Status::default(),
+            |sum, status| Status {
+                timeout_count: sum.timeout_count + status.timeout_count,
+                expanded_count: sum.expanded_count + status.expanded_count,
+                missed_count: sum.missed_count + status.missed_count,
+                ..sum
+            },
+        )
+    }
+
     pub(crate) fn command_simplex(&mut self, node: NodeId, command: AgreementCommand) {
         if self.get_process(node).simplex.is_none() {
             if let AgreementCommand::SkipTo { position, memberships } = command {
@@ -105,6 +122,12 @@ impl Cluster {
             AgreementCommand::ScheduleMembership(next) => Command::ScheduleMembership(next),
         };
         self.pass_command(node, command);
+    }
+
+    pub(crate) fn add_simplex_batch(&mut self, node: NodeId, batch: &RequestBatch) {
+        if self.get_process(node).simplex.is_some() {
+            self.get_simplex(node).node.add_batch(batch);
+        }
     }
 
     fn pass_command(&mut self, node: NodeId, command: Command) {
@@ -206,7 +229,11 @@ impl Cluster {
             Action::Propose { time, ancestors, .. } => {
                 let payload = self
                     .call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors));
-                let payload = self.rewrite_proposal(node, payload.expect("the node is running"));
+                let mut payload = payload.expect("the node is running");
+                let rewritten = self.rewrite_proposal(node, payload.bytes.clone());
+                if rewritten != payload.bytes {
+                    payload = rewritten.into();
+                }
                 self.get_simplex(node).node.handle_payload(payload);
                 self.schedule_simplex_step(node, Duration::ZERO);
             }

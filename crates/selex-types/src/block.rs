@@ -143,6 +143,11 @@ impl<R: BorshSerialize> BlockPayload<R> {
 }
 
 impl BlockPayload {
+    /// Returns where the first request starts in the encoding of a payload with `reports`.
+    pub fn compute_request_offset(reports: &[Signed<Report>]) -> usize {
+        crate::get_encoded_length(&(reports, Vec::<Request>::new()))
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if bytes.is_empty() { Ok(Self::default()) } else { crate::decode(bytes) }
     }

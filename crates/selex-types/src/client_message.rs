@@ -10,7 +10,7 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
-    /// Sent to all replicas. The request's executors reply.
+    /// The request's executors reply.
     Submit(Request, CallProgress),
     /// Asks for the reply to a submitted request. Any replica answers once it trusts the outcome.
     Poll {
@@ -25,15 +25,20 @@ pub enum ClientMessage {
     },
     /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers.
     GetTime,
+    /// Makes this connection receive the replies to the forwarded requests with the proven address, and
+    /// gives that address to the requests that the replica forwards for it.
+    Subscribe(crate::AddressProof),
 }
 
-/// What a client reports about the call behind a submission. It is unsigned, and only statistics use it.
+/// What a client reports about the call behind a submission. It is unsigned, and changes no outcome.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CallProgress {
     /// The time since the request's first call. It saturates, which bounds a liar's effect on a mean.
     pub wait_ms: u16,
     /// The request was submitted before.
     pub is_retry: bool,
+    /// The recipient is an entry replica, and is asked to forward the request to the others.
+    pub needs_forwarding: bool,
     /// The time until the caller's timeout. It saturates, and 0 means that it is unknown.
     pub remaining_ms: u16,
 }
@@ -68,6 +73,12 @@ pub enum ServerMessage {
         block_clock: Timestamp,
         /// Its estimate of how long that block would take to become final.
         ordering_delay_ms: u32,
+    },
+    /// Confirms [`ClientMessage::Subscribe`].
+    Subscribed,
+    /// The entry replica has pooled the request, but cannot forward it. Send it to the others.
+    NotForwarded {
+        request_digest: Digest,
     },
 }
 

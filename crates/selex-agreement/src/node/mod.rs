@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selex_types::{Block, Height, ReplicaSet, Timestamp, WallTime};
+use selex_types::{Block, Height, ReplicaSet, RequestBatch, Timestamp, WallTime};
 
 use self::proposing::Proposal;
 pub use self::receiving::BAN_DURATION;
@@ -22,6 +22,7 @@ use self::receiving::{PeerError, PeerLimits};
 use self::voting::{EarlyCheck, Verification};
 use crate::block_clock::{BlockClock, BlockClockReading};
 use crate::chain::Chain;
+use crate::compression::BatchStore;
 use crate::engine::{CertifyRequest, Engine, Event, Input};
 use crate::epochs::Epochs;
 use crate::equivocation::Equivocator;
@@ -62,6 +63,7 @@ pub struct Node {
     peers: ReplicaSet,
     log: Log,
     chain: Chain,
+    batches: BatchStore,
     epochs: Epochs,
     /// Absent until the genesis of an epoch is known.
     engine: Option<Engine>,
@@ -109,6 +111,7 @@ impl Node {
             peers: quorums.all().without(config.replica),
             log,
             chain: Chain::new(config.start, blocks),
+            batches: BatchStore::default(),
             epochs,
             engine: None,
             inputs: Vec::new(),
@@ -163,6 +166,11 @@ impl Node {
             Command::StartLogSegment => self.log.request_segment(),
         }
         Ok(())
+    }
+
+    /// See [`Handle::add_batch`](crate::Handle::add_batch).
+    pub fn add_batch(&mut self, batch: &RequestBatch) {
+        self.batches.add_batch(batch, self.now);
     }
 
     pub fn handle_work(&mut self) {
@@ -362,6 +370,8 @@ impl Node {
             voters: self.list_recent_voters(),
             skipped_leaders: self.pacemaker.suspicion.compute_skipped(header),
             block_clock: self.read_block_clock(),
+            expanded_count: self.batches.expanded_count,
+            missed_count: self.batches.missed_count,
             rejected_frame_count: self.rejected_frame_count,
             view_timeout: self.pacemaker.get_timeout(),
             ordering_delay: self.pacemaker.get_ordering_delay(),

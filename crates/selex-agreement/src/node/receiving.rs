@@ -6,6 +6,7 @@ use selex_types::{RateLimiter, ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::block::BlockBody;
+use crate::compression::CompressedBlock;
 use crate::engine::{Input, Kind, Statement};
 use crate::fetcher::{self, Fetch};
 use crate::wire::{self, Channel, Header, Message, Position};
@@ -23,6 +24,8 @@ const MIN_FRAME_COST: Duration = Duration::from_micros(200);
 const FRAME_BURST: Duration = Duration::from_secs(1);
 const MIN_RESPONSE_COST: Duration = Duration::from_micros(500);
 const RESPONSE_BURST: Duration = Duration::from_millis(50);
+/// After a missing batch, proposals include its entry replica's requests for this many view timeouts.
+const UNRELIABLE_ENTRY_TIMEOUT_COUNT: u32 = 12;
 
 /// Why a peer's frame was rejected.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +80,7 @@ impl Node {
         }
         let (header, messages) = wire::decode_frame(frame)?;
         self.pacemaker.suspicion.record_header(sender, header, self.now);
+        self.batches.record_unreliable_entries(sender, header.unreliable_entries);
         // A response never causes a summary, so that two replicas cannot keep answering each other.
         let is_response =
             matches!(messages.last(), Some(Message::Summary { .. } | Message::ClockResponse(_)));
@@ -101,6 +105,7 @@ impl Node {
                 let digest = self.chain.add_block(sender, block, self.now);
                 self.start_early_check(sender, digest);
             }
+            Message::CompressedProposal(block) => self.handle_compressed_proposal(sender, &block),
             Message::BlockRequest { digest, block_count } => {
                 self.send_blocks(sender, Fetch { digest, block_count });
             }
@@ -140,6 +145,34 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    fn handle_compressed_proposal(&mut self, sender: ReplicaId, compressed: &CompressedBlock) {
+        let cost = COST_PER_BYTE * compressed.count_payload_bytes() as u32;
+        self.peer_limits[sender.index()].frames.charge_cost(self.now, cost);
+        match self.batches.expand_block(compressed) {
+            Ok(block) => {
+                self.batches.expanded_count += 1;
+                let digest = self.chain.add_block(sender, block, self.now);
+                self.start_early_check(sender, digest);
+            }
+            Err(entries) => {
+                self.batches.missed_count += 1;
+                tracing::debug!(%sender, ?entries, "a proposal refers to absent batches");
+                // Otherwise any faulty replica could turn the compression off for good.
+                if self.is_current_or_next_leader(sender) {
+                    let ttl = UNRELIABLE_ENTRY_TIMEOUT_COUNT * self.pacemaker.get_timeout();
+                    self.batches.mark_unreliable(entries, self.now + ttl);
+                }
+                let request = Message::BlockRequest { digest: compressed.digest, block_count: 1 };
+                self.send_reply(sender, vec![request]);
+            }
+        }
+    }
+
+    fn is_current_or_next_leader(&self, replica: ReplicaId) -> bool {
+        let leader = self.pacemaker.get_leader().index();
+        [leader, (leader + 1) % self.epochs.get_quorums().replica_count].contains(&replica.index())
     }
 
     /// Returns whether the engine took `input`.

@@ -20,6 +20,7 @@ impl Node {
             suspects,
             is_abandoning: self.pacemaker.is_abandoning(self.now),
             is_rejoining: !self.rejoin.is_complete(),
+            unreliable_entries: self.batches.list_unreliable_entries(self.now),
         }
     }
 

@@ -84,7 +84,7 @@ impl Application for TestApplication {
         height: Height,
         _time: Timestamp,
         ancestors: Vec<Block>,
-    ) -> BoxFuture<'static, Bytes> {
+    ) -> BoxFuture<'static, selex_types::ProposedPayload> {
         let world = self.world.lock();
         let start = world.count_requests(self.instance, height, &ancestors);
         let end = world.submitted_at.len();
@@ -101,7 +101,7 @@ impl Application for TestApplication {
             if let Behavior::ProposesLate(delay) = behavior {
                 tokio::time::sleep(delay).await;
             }
-            payload
+            payload.into()
         })
     }
 

@@ -298,6 +298,7 @@ async fn extreme_values_in_well_formed_messages_harm_nothing() {
         let origin = wire::Origin { epoch, genesis: block.to_id(digest) };
         let position = Position { epoch, view: value };
         let header = Header {
+            unreliable_entries: ReplicaSet::EMPTY,
             position,
             suspects: ReplicaSet::all(64),
             is_abandoning: true,

@@ -205,6 +205,7 @@ impl PreparedRequest {
         CallProgress {
             wait_ms: convert_to_ms(wait),
             remaining_ms: convert_to_ms(ends_at - now).max(1),
+            needs_forwarding: false,
             is_retry: self.0.was_sent.swap(true, Ordering::Relaxed),
         }
     }

@@ -2,8 +2,10 @@
 //!
 //! | Event | Response |
 //! |---|---|
-//! | a new request | submit, once the link's window and the identity's congestion window allow it |
-//! | a new connection | submit all pending requests |
+//! | a new request | submit to the entry replica, once the link's window and the identity's congestion window allow it |
+//! | a refusal from the entry replica | submit to all others at once, and change the entry replica |
+//! | no result for twice the typical latency | change the entry replica, and submit to the new one |
+//! | a new connection | subscribe, and submit all pending requests |
 //! | f + 1 matching answers | accept |
 //! | differing answers | poll the other replicas at once |
 //! | too few answers | poll after as long again as the first answer took |
@@ -26,6 +28,7 @@ mod attempts;
 mod bandwidth;
 mod budget;
 mod congestion;
+mod entry;
 mod link_probe;
 mod link_queue;
 mod outbox;
@@ -46,6 +49,8 @@ use self::abandoned::AbandonedRequests;
 use self::budget::RetryBudget;
 use self::congestion::Congestion;
 pub(crate) use self::congestion::FlowId;
+use self::entry::EntrySelector;
+pub(crate) use self::entry::Forwarding;
 pub(crate) use self::link_probe::{LinkProbe, MAX_LIFETIME};
 use self::outbox::{Outbox, parse_marker};
 use crate::clock::{ClusterClock, TimeSample};
@@ -106,6 +111,7 @@ pub struct Tracker<S> {
     /// The requests that wait for the reply quota. Only the oldest of a session retries by itself.
     quota_queue: BTreeSet<(RequestId, Digest)>,
     connected: ReplicaSet,
+    entries: EntrySelector,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
     /// Describes the latest failure of a connection.
@@ -117,7 +123,13 @@ pub struct Tracker<S> {
 impl<S: ResultSender> Tracker<S> {
     /// Returns a tracker without connections or requests.
     pub fn new(quorums: Quorums, now: Instant) -> Self {
+        Self::with_secret(quorums, Digest(rand::random()), now)
+    }
+
+    /// Does the same with the `secret` that determines the reply address and the first entry replica.
+    pub fn with_secret(quorums: Quorums, secret: Digest, now: Instant) -> Self {
         Self {
+            entries: EntrySelector::new(quorums, secret),
             quorums,
             clock: ClusterClock::new(quorums, now),
             unsigned: BTreeMap::new(),
@@ -235,7 +247,8 @@ impl<S: ResultSender> Tracker<S> {
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
         let mut added_flow = None;
         let is_deferred = !request.was_sent() && self.try_defer_attempt(&attempt);
-        let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
+        let (digest, mut is_due) = (attempt.digest, false);
+        self.pending.entry(digest).or_insert_with(|| {
             let poll_due_at = now + MIN_SILENCE_DELAY;
             let mut pending = Box::new(Pending::new(
                 request,
@@ -250,12 +263,14 @@ impl<S: ResultSender> Tracker<S> {
             pending.outbox_offset = self.outbox.get_offset();
             match is_deferred {
                 true => pending.refusing = self.quorums.all(),
-                false => {
-                    self.outbox.push_frame(self.connected, pending.encode_submission(now), now)
-                }
+                false => is_due = true,
             }
             pending
         });
+        if is_due {
+            self.send_first_submission(digest, now);
+        }
+        let pending = self.pending.get_mut(&digest).expect("the request is pending");
         pending.last_timeout_at = pending.last_timeout_at.max(waiter.ends_at);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
         if is_extended {
@@ -276,6 +291,7 @@ impl<S: ResultSender> Tracker<S> {
         self.connected.insert(replica);
         self.clock.record_first_request(replica, now);
         let recipient = ReplicaSet::single(replica);
+        self.entries.send_subscriptions(recipient, &mut self.outbox);
         self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
         let mut requests: Vec<_> = self.pending.values().collect();
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
@@ -292,23 +308,39 @@ impl<S: ResultSender> Tracker<S> {
     pub fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
         self.connected.remove(replica);
         self.clock.remove_replica(replica);
+        self.entries.remove_replica(replica);
         self.connection_error = format!(" (replica {replica}: {cause})");
     }
 
     /// Discards what the previous holder of the slot has said.
     pub fn handle_replaced(&mut self, replica: ReplicaId) {
         self.pending.values_mut().for_each(|pending| pending.remove_replica(replica));
+        self.entries.replace_secret();
+        self.entries.send_subscriptions(self.connected, &mut self.outbox);
     }
 
     /// Handles any message but the response to a query.
     pub fn handle_message(&mut self, replica: ReplicaId, message: ServerMessage, now: Instant) {
+        self.entries.record_message(replica, now);
         if let ServerMessage::Reply { request_digest, .. }
         | ServerMessage::Refusal { request_digest, .. } = message
             && let Some(offset) = parse_marker(request_digest)
         {
-            return self.outbox.record_marker_response(replica, offset, now);
+            let entry = self.entries.get_entry();
+            return self.outbox.record_marker_response(replica, entry, offset, now);
         }
         match message {
+            ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}
+            ServerMessage::Reply { request_digest, .. }
+            | ServerMessage::NotForwarded { request_digest }
+            | ServerMessage::Refusal { request_digest, .. } => {
+                self.bypass_entry(replica, request_digest, now)
+            }
+            _ => {}
+        }
+        match message {
+            ServerMessage::Subscribed => self.entries.record_subscription(replica),
+            ServerMessage::NotForwarded { .. } => {}
             ServerMessage::Reply { request_digest, answer: Answer::Expired { deadline } } => {
                 self.handle_expiry(replica, request_digest, deadline, now);
             }

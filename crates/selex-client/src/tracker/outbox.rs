@@ -159,14 +159,23 @@ impl Outbox {
         self.frames.push((self.quorums.all(), encode(&marker)));
     }
 
-    /// Handles any reply or refusal for the marker with `offset`.
-    pub fn record_marker_response(&mut self, replica: ReplicaId, offset: u64, now: Instant) {
+    /// Handles any reply or refusal for the marker with `offset`. Most bytes go to `entry`, so its
+    /// response is necessary.
+    pub fn record_marker_response(
+        &mut self,
+        replica: ReplicaId,
+        entry: Option<ReplicaId>,
+        offset: u64,
+        now: Instant,
+    ) {
         let Ok(index) = self.markers.binary_search_by_key(&offset, |marker| marker.offset) else {
             return;
         };
         let marker = &mut self.markers[index];
         marker.responders.insert(replica);
-        if marker.responders.len() < self.quorums.weak() {
+        if marker.responders.len() < self.quorums.weak()
+            || entry.is_some_and(|entry| !marker.responders.contains(entry))
+        {
             return;
         }
         let (queued_bytes, round_trip) = (marker.queued_bytes, now - marker.sent_at);

@@ -51,8 +51,9 @@ impl Fixture {
                 _ => None,
             };
             match offset {
-                Some(offset) => (recipients.iter())
-                    .for_each(|replica| outbox.record_marker_response(replica, offset, self.now)),
+                Some(offset) => (recipients.iter()).for_each(|replica| {
+                    outbox.record_marker_response(replica, None, offset, self.now)
+                }),
                 None => outbox.frames.push((recipients, frame)),
             }
         }
@@ -525,6 +526,8 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
     fixture.handle_timeouts();
     let frames = Vec::from_iter(fixture.tracker.drain_frames().map(|(_, frame)| frame));
+    let is_subscription = |frame: &Bytes| matches!(decode(frame), Ok(ClientMessage::Subscribe(_)));
+    let frames = Vec::from_iter(frames.into_iter().filter(|frame| !is_subscription(frame)));
     assert_eq!(frames, [encode(&ClientMessage::GetTime)]);
     // The block clocks have slewed back, and the last block is dated 40 ms ahead of them.
     let block_clock = Timestamp(3_920_000);

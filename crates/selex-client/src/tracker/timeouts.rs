@@ -17,6 +17,7 @@ impl<S: ResultSender> Tracker<S> {
     pub fn handle_timeouts(&mut self, now: Instant) {
         if self.clock.start_refresh(now) {
             self.outbox.push_frame(self.connected, encode(&ClientMessage::GetTime), now);
+            self.entries.send_subscriptions(self.connected, &mut self.outbox);
             // Light traffic sends no markers, so an estimate that lengthens attempts would never fall.
             if self.outbox.round_trip.get_estimate() > MAX_FAST_ROUND_TRIP {
                 self.outbox.request_measurement();
@@ -75,6 +76,7 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
+        self.send_due_fallback(pending, now);
         if pending.renewal_due_at.take_if(|due_at| *due_at <= now).is_some()
             && pending.first_answer_at.is_none()
         {

@@ -113,6 +113,8 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
             ClientMessage::Submit(request, _) => (request.compute_digest(), 0),
             ClientMessage::Poll { request_digest, .. } => (*request_digest, 0),
             ClientMessage::Query { query_id, .. } => (Digest::ZERO, *query_id),
+            // Without a confirmation, the client sends each request to every replica.
+            ClientMessage::Subscribe(_) => continue,
             ClientMessage::GetTime => {
                 let time = get_cluster_time();
                 send(ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 });

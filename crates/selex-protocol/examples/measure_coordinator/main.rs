@@ -174,7 +174,7 @@ impl<'a> Replica<'a> {
         match step % STEPS_PER_BLOCK {
             0 if self.id == LEADER => {
                 let height = ordering.get_position().height.next();
-                let payload = ordering.propose(now, now.block, &[]);
+                let payload = ordering.propose(now, now.block, &[]).bytes;
                 let block = Block { height, time: now.block, digest: Digest::ZERO, payload };
                 *self.network.latest_block.lock().unwrap() = Some(block);
             }

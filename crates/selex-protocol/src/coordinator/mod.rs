@@ -60,7 +60,7 @@ use selex_types::{AbortVoteState, Height, Now, StableCheckpoint, StoredHistory};
 use admission::PlannedRequest;
 pub use admission::{
     DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL, UnverifiedRequest,
-    VerifiedRequest, are_requests_signed, verify_requests,
+    VerifiedRequest, are_requests_signed, decode_batch, verify_requests,
 };
 use announcer::Announcer;
 pub use announcer::HEARTBEAT_INTERVAL;

@@ -83,6 +83,7 @@ pub(super) fn create_planned_request(
         full_node: None,
         received_at: None,
         call_progress: Default::default(),
+        route: None,
         estimated_input_bytes: 0,
         required_logic_version: LogicVersion::INITIAL,
     }

@@ -8,14 +8,16 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{
     Agreement, Application, Config, Handle, LogScrubber, Status, Timeouts, Verdict,
 };
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
-use selex_types::{Block, Height, LocalTime, Membership, Now, Position, Timestamp, WallTime};
+use selex_types::{
+    Block, Height, LocalTime, Membership, Now, Position, ProposedPayload, RequestBatch, Timestamp,
+    WallTime,
+};
 use tokio::sync::oneshot;
 
 use super::events::{AgreementEvent, EventSender};
@@ -144,6 +146,11 @@ impl AgreementLink {
         Ok(())
     }
 
+    pub fn forward_batch(&self, batch: RequestBatch) {
+        self.peers.send_batch(&batch);
+        self.slot.get().inspect(|handle| handle.add_batch(batch));
+    }
+
     /// Asks for a proposal if this replica leads. On a follower, unverified requests must not count
     /// as work, because agreement suspects a leader that leaves work waiting.
     pub fn notify_unverified_work(&self) {
@@ -180,7 +187,7 @@ impl Application for DriverApplication {
         _height: Height,
         time: Timestamp,
         ancestors: Vec<Block>,
-    ) -> BoxFuture<'static, Bytes> {
+    ) -> BoxFuture<'static, ProposedPayload> {
         let (payload, receiver) = oneshot::channel();
         self.0.send_agreement_event(AgreementEvent::Propose { time, ancestors, payload });
         receiver.map(Result::unwrap_or_default).boxed()

@@ -78,6 +78,8 @@ struct Inbox {
     connections: Vec<Connection>,
     replies: Replies,
     released_charges: Vec<Charges>,
+    /// They wake no one, and leave with the next round's batch.
+    closed_connections: Vec<ConnectionId>,
     /// Otherwise a released charge need not wake the shard.
     is_waiting_for_budget: bool,
 }
@@ -118,6 +120,15 @@ impl Drop for ClientPermit {
     }
 }
 
+/// Ends a connection's subscription when the connection's state is dropped.
+struct SubscriptionGuard(Arc<ShardHandle>, ConnectionId);
+
+impl Drop for SubscriptionGuard {
+    fn drop(&mut self) {
+        self.0.inbox.lock().closed_connections.push(self.1);
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct ShardConfig {
     pub endpoint: Endpoint,
@@ -133,6 +144,7 @@ struct ClientState {
     limiter: RateLimiter<Instant>,
     /// The cost of the replies since the last turn.
     reply_cost: Duration,
+    subscription: Option<SubscriptionGuard>,
 }
 
 /// What a connection has sent in one turn.
@@ -199,10 +211,10 @@ impl ClientShard {
     fn poll_round(&mut self, context: &mut Context) -> Poll<std::io::Result<()>> {
         let now = Instant::now();
         self.handle.waker.register(context.waker());
-        self.handle_inbox(now);
+        let closed_connections = self.handle_inbox(now);
         self.connections.poll_events(context, now)?;
         let write_count = self.connections.write_frames(now);
-        count_socket_operations(write_count + self.read_batch(now));
+        count_socket_operations(write_count + self.read_batch(closed_connections, now));
         if now >= self.unsent_check_at {
             self.unsent_check_at = now + UNSENT_CHECK_INTERVAL;
             self.connections.enforce_unsent_limit(TOTAL_UNSENT_BYTES / self.config.shard_count);
@@ -227,7 +239,8 @@ impl ClientShard {
         self.unhandled_bytes < TOTAL_BUDGET_BYTES / self.config.shard_count
     }
 
-    fn handle_inbox(&mut self, now: Instant) {
+    /// Returns the subscribed connections that have ended.
+    fn handle_inbox(&mut self, now: Instant) -> Vec<ConnectionId> {
         let empty = Inbox { replies: take(&mut self.replies), ..Inbox::default() };
         let mut inbox = std::mem::replace(&mut *self.handle.inbox.lock(), empty);
         inbox.connections.into_iter().for_each(|connection| self.insert_connection(connection));
@@ -246,6 +259,7 @@ impl ClientShard {
             self.queue_reply(ConnectionKey(connection.0 % (1 << KEY_BITS)), &message);
         }
         self.replies = inbox.replies;
+        inbox.closed_connections
     }
 
     fn insert_connection(&mut self, connection: Connection) {
@@ -254,6 +268,7 @@ impl ClientShard {
             unhandled_bytes: 0,
             limiter: RateLimiter::new(BURST_COST),
             reply_cost: Duration::ZERO,
+            subscription: None,
         };
         if let Err(error) = self.connections.insert_connection(connection, client) {
             tracing::warn!(%error, "cannot poll a client's socket");
@@ -273,8 +288,9 @@ impl ClientShard {
     }
 
     /// Returns the number of turns.
-    fn read_batch(&mut self, now: Instant) -> usize {
-        let (mut batch, mut charges) = (ClientBatch::default(), Charges::new());
+    fn read_batch(&mut self, closed_connections: Vec<ConnectionId>, now: Instant) -> usize {
+        let mut batch = ClientBatch { closed_connections, ..ClientBatch::default() };
+        let mut charges = Charges::new();
         let (end_bytes, mut turn_count) = (self.unhandled_bytes + ROUND_BYTES, 0);
         while turn_count < MAX_ROUND_TURN_COUNT
             && self.unhandled_bytes < end_bytes
@@ -300,7 +316,7 @@ impl ClientShard {
                 turn_count += 1;
             }
         }
-        if !charges.is_empty() {
+        if !charges.is_empty() || !batch.closed_connections.is_empty() {
             let permit = ClientPermit { shard: self.handle.clone(), charges };
             self.config.events.send_client_batch(batch, permit);
         }
@@ -335,6 +351,13 @@ impl ClientShard {
                 false => ControlFlow::Break(()),
             }
         });
+        if batch.subscriptions.last().is_some_and(|(subscriber, _)| *subscriber == connection) {
+            let create_guard = || SubscriptionGuard(self.handle.clone(), connection);
+            match self.connections.get_state(key) {
+                Some(client) => _ = client.subscription.get_or_insert_with(create_guard),
+                None => drop(create_guard()),
+            }
+        }
         match (result, malformed) {
             (_, Some((digest, error))) => self.reject_frame(key, digest, &error),
             (Err(error @ TransportError::FrameTooLarge { .. }), _) => {

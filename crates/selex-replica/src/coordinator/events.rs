@@ -5,20 +5,20 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use selex_protocol::coordinator::{
     BlockVerdict, ConnectionId, DecodedBlock, Input, InvalidRequest, OrderingEvents, OrderingInput,
     Requester, TrackingEvents, UnverifiedRequest,
 };
 use selex_service::Service;
 use selex_types::{
-    Block, ClientMessage, Digest, PublicKey, Query, RequestId, Timestamp, WorkerEvent, WorkerId,
-    WorkerInfo,
+    AddressProof, Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, RequestId,
+    Timestamp, WorkerEvent, WorkerId, WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::client_shard::ClientPermit;
+use super::forwarding::BatchPermit;
 use super::workers::CommandSender;
 use crate::monitoring::Report;
 
@@ -33,7 +33,7 @@ pub(super) enum AgreementEvent {
     Propose {
         time: Timestamp,
         ancestors: Vec<Block>,
-        payload: oneshot::Sender<Bytes>,
+        payload: oneshot::Sender<ProposedPayload>,
     },
     CheckBlock {
         block: Arc<DecodedBlock>,
@@ -60,6 +60,10 @@ pub(super) struct ClientBatch {
     pub invalid_requests: Vec<(ConnectionId, InvalidRequest)>,
     pub polls: Vec<(ConnectionId, RequestId, Digest, Timestamp)>,
     pub time_requests: Vec<ConnectionId>,
+    /// These precede the requests.
+    pub subscriptions: Vec<(ConnectionId, AddressProof)>,
+    /// The connections that had subscribed in an earlier batch, and have ended.
+    pub closed_connections: Vec<ConnectionId>,
     pub queries: Vec<(Requester, Query)>,
 }
 
@@ -85,6 +89,7 @@ impl ClientBatch {
             }
             ClientMessage::GetTime if self.time_requests.last() == Some(&connection) => {}
             ClientMessage::GetTime => self.time_requests.push(connection),
+            ClientMessage::Subscribe(proof) => self.subscriptions.push((connection, proof)),
             ClientMessage::Query { query_id, query } => {
                 self.queries.push((Requester { connection, query_id, key }, query))
             }
@@ -92,8 +97,14 @@ impl ClientBatch {
     }
 
     pub fn count_messages(&self) -> usize {
-        let Self { requests, invalid_requests, polls, time_requests, queries } = self;
-        requests.len() + invalid_requests.len() + polls.len() + time_requests.len() + queries.len()
+        let Self { requests, invalid_requests, polls, time_requests, queries, .. } = self;
+        requests.len()
+            + invalid_requests.len()
+            + polls.len()
+            + time_requests.len()
+            + queries.len()
+            + self.subscriptions.len()
+            + self.closed_connections.len()
     }
 }
 
@@ -126,6 +137,7 @@ pub(super) struct OrderingMessage {
 pub(super) struct EventSender {
     agreement: UnboundedSender<AgreementEvent>,
     clients: UnboundedSender<(ClientBatch, ClientPermit)>,
+    forwarded: UnboundedSender<(Vec<UnverifiedRequest>, BatchPermit)>,
     control: UnboundedSender<ControlEvent>,
     ordering: UnboundedSender<OrderingMessage>,
     peers: UnboundedSender<PeerEvent>,
@@ -135,6 +147,7 @@ pub(super) struct EventSender {
 pub(super) struct OrderingInbox {
     pub agreement: UnboundedReceiver<AgreementEvent>,
     pub clients: UnboundedReceiver<(ClientBatch, ClientPermit)>,
+    pub forwarded: UnboundedReceiver<(Vec<UnverifiedRequest>, BatchPermit)>,
     /// It wakes no one: its events matter only for the next call, request or tick.
     pub tracking: std::sync::mpsc::Receiver<TrackingEvents>,
 }
@@ -152,8 +165,10 @@ pub(super) fn create_queues(
     let (agreement, clients) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (control, ordering) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (peers, workers) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let forwarded = mpsc::unbounded_channel();
     (
         EventSender {
+            forwarded: forwarded.0,
             agreement: agreement.0,
             clients: clients.0,
             control: control.0,
@@ -161,7 +176,12 @@ pub(super) fn create_queues(
             peers: peers.0,
             workers: workers.0,
         },
-        OrderingInbox { agreement: agreement.1, clients: clients.1, tracking },
+        OrderingInbox {
+            agreement: agreement.1,
+            clients: clients.1,
+            forwarded: forwarded.1,
+            tracking,
+        },
         TrackingInbox {
             control: control.1,
             ordering: ordering.1,
@@ -190,6 +210,10 @@ impl EventSender {
 
     pub fn send_client_batch(&self, batch: ClientBatch, permit: ClientPermit) {
         drop(self.clients.send((batch, permit)));
+    }
+
+    pub fn send_forwarded_requests(&self, requests: Vec<UnverifiedRequest>, permit: BatchPermit) {
+        drop(self.forwarded.send((requests, permit)));
     }
 
     pub fn send_worker_event(&self, link: WorkerLinkId, event: WorkerLinkEvent) {

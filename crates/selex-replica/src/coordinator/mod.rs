@@ -11,6 +11,7 @@ mod client_shard;
 mod client_table;
 mod clients;
 mod events;
+mod forwarding;
 mod ingress;
 mod ordering;
 mod outputs;
@@ -140,7 +141,7 @@ async fn start_drivers(
     if let Some(position) = position {
         agreement.start_agreement(position, ordering.list_memberships())?;
     }
-    peers.start_receiving(mesh_receiver, agreement.slot.clone(), &events, &mut tasks);
+    peers.start_receiving(mesh_receiver, agreement.slot.clone(), &service, &events, &mut tasks);
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(acceptor.clone().poll_configured_workers());

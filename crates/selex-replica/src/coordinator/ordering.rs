@@ -8,7 +8,9 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use futures::StreamExt;
-use selex_protocol::coordinator::{OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL};
+use selex_protocol::coordinator::{
+    AgreementCommand, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
+};
 use selex_types::Now;
 use tokio::time::Interval;
 
@@ -16,8 +18,9 @@ use super::agreement::AgreementLink;
 use super::client_shard::ClientPermit;
 use super::client_table::ClientTable;
 use super::events::{AgreementEvent, ClientBatch, EventSender, OrderingInbox, OrderingMessage};
+use super::forwarding::EntryQueue;
 use super::rounds::Driver;
-use super::verifier::{VerifiedBatch, Verifier};
+use super::verifier::{Origin, VerifiedBatch, Verifier};
 use crate::coalescing::count_request;
 use crate::worker_link::create_timer;
 
@@ -27,6 +30,7 @@ pub(super) struct OrderingDriver {
     half: OrderingHalf,
     inbox: OrderingInbox,
     verifier: Verifier,
+    entry_queue: EntryQueue,
     agreement: AgreementLink,
     clients: ClientTable,
     events: EventSender,
@@ -51,6 +55,7 @@ impl Driver for OrderingDriver {
         let started_at = Instant::now();
         event_count += self.poll_agreement(context)?;
         event_count += self.serve_clients(context, Instant::now() + started_at.elapsed())?;
+        event_count += self.poll_entry_queue(context);
         if self.timer.poll_tick(context).is_ready() {
             self.handle_tick();
             event_count += 1;
@@ -66,7 +71,9 @@ impl Driver for OrderingDriver {
     }
 
     fn has_queued_events(&self) -> bool {
-        !(self.inbox.agreement.is_empty() && self.inbox.clients.is_empty())
+        !(self.inbox.agreement.is_empty()
+            && self.inbox.clients.is_empty()
+            && self.inbox.forwarded.is_empty())
     }
 }
 
@@ -87,6 +94,7 @@ impl OrderingDriver {
             agreement,
             clients,
             events,
+            entry_queue: EntryQueue::new(),
             query_permits: Vec::new(),
             timer: create_timer(TICK_INTERVAL),
             is_voting: false,
@@ -99,7 +107,13 @@ impl OrderingDriver {
                 OrderingAction::SendToClient { connection, message } => {
                     self.clients.send_message(connection, message)
                 }
-                OrderingAction::Agreement(command) => self.agreement.perform_command(command)?,
+                OrderingAction::Forward(batch) => self.agreement.forward_batch(batch),
+                OrderingAction::Agreement(command) => {
+                    if let AgreementCommand::SetBlockInterval(interval) = command {
+                        self.entry_queue.set_block_interval(interval);
+                    }
+                    self.agreement.perform_command(command)?
+                }
                 OrderingAction::SendToTracking(events) => {
                     let _permits = std::mem::take(&mut self.query_permits);
                     self.events.send_to_tracking(OrderingMessage { events, _permits });
@@ -135,6 +149,14 @@ impl OrderingDriver {
             return Ok(0);
         };
         self.now = self.agreement.slot.read_clocks();
+        if !matches!(event, AgreementEvent::Input(_)) {
+            // The block's requests would otherwise be planned and verified twice.
+            self.poll_forwarded_requests(context, usize::MAX);
+            let batch = self.verifier.verify_waiting_requests();
+            self.handle_verified_batch(batch);
+            // A batch must precede the proposal that refers to it.
+            self.perform_actions()?;
+        }
         self.handle_agreement_event(event);
         self.perform_actions().map(|()| 1)
     }
@@ -143,7 +165,9 @@ impl OrderingDriver {
     fn serve_clients(&mut self, context: &mut Context, deadline: Instant) -> anyhow::Result<usize> {
         let mut event_count = 0;
         loop {
-            let added_count = self.poll_verifier(context)? + self.poll_clients(context);
+            let added_count = self.poll_verifier(context)?
+                + self.poll_clients(context)
+                + self.poll_forwarded_requests(context, MAX_CLIENT_MESSAGE_COUNT);
             event_count += added_count;
             if added_count == 0 || Instant::now() >= deadline {
                 return Ok(event_count);
@@ -152,10 +176,6 @@ impl OrderingDriver {
     }
 
     fn handle_agreement_event(&mut self, event: AgreementEvent) {
-        if !matches!(event, AgreementEvent::Input(_)) {
-            let batch = self.verifier.verify_before_block();
-            self.handle_verified_batch(batch);
-        }
         match event {
             AgreementEvent::Propose { time, ancestors, payload } if !payload.is_closed() => {
                 drop(payload.send(self.half.propose(self.now, time, &ancestors)));
@@ -188,19 +208,66 @@ impl OrderingDriver {
             message_count += batch.count_messages();
             self.handle_client_batch(batch, Arc::new(permit));
         }
-        if message_count > 0 && self.verifier.is_waiting_for_block() {
-            self.agreement.notify_unverified_work();
-        }
+        self.notify_unverified_work(message_count);
         message_count
     }
 
+    fn poll_forwarded_requests(&mut self, context: &mut Context, max_count: usize) -> usize {
+        let mut message_count = 0;
+        while message_count < max_count
+            && !self.verifier.is_saturated()
+            && let Poll::Ready(Some((requests, permit))) = self.inbox.forwarded.poll_recv(context)
+        {
+            message_count += requests.len().max(1);
+            let permit = Arc::new(permit);
+            for request in self.half.filter_forwarded_requests(self.now, requests) {
+                count_request();
+                self.verifier.add_request(request, Origin::Entry(permit.clone()));
+            }
+        }
+        self.notify_unverified_work(message_count);
+        message_count
+    }
+
+    fn notify_unverified_work(&self, message_count: usize) {
+        if message_count > 0 && self.verifier.is_waiting_for_block() {
+            self.agreement.notify_unverified_work();
+        }
+    }
+
+    /// Verifies the requests of this replica's next batch, once it is due.
+    fn poll_entry_queue(&mut self, context: &mut Context) -> usize {
+        let requests = self.entry_queue.take_due_requests(context);
+        let request_count = requests.len();
+        if request_count > 0 {
+            for (request, origin) in requests {
+                self.verifier.add_request(request, origin);
+            }
+            let batch = self.verifier.verify_waiting_requests();
+            self.handle_verified_batch(batch);
+        }
+        request_count
+    }
+
     fn handle_client_batch(&mut self, batch: ClientBatch, permit: Arc<ClientPermit>) {
-        for turn in batch.requests.chunk_by(|first, second| first.0 == second.0) {
-            let connection = turn[0].0;
-            let requests = turn.iter().map(|(_, request)| request.clone()).collect();
+        for (connection, proof) in batch.subscriptions {
+            self.handle_input(OrderingInput::Subscribe(connection, proof));
+        }
+        for connection in batch.closed_connections {
+            self.handle_input(OrderingInput::ConnectionClosed(connection));
+        }
+        // A clone would make the screening copy each request.
+        let mut submitted = batch.requests.into_iter().peekable();
+        while let Some(&(connection, _)) = submitted.peek() {
+            let turn = std::iter::from_fn(|| submitted.next_if(|next| next.0 == connection));
+            let requests = turn.map(|(_, request)| request).collect();
             for request in self.half.filter_new_requests(self.now, connection, requests) {
                 count_request();
-                self.verifier.add_request(request, (connection, permit.clone()));
+                let origin = Origin::Client { connection, _permit: permit.clone() };
+                match request.needs_forwarding() {
+                    true => self.entry_queue.push_request(request, origin),
+                    false => self.verifier.add_request(request, origin),
+                }
             }
         }
         for (connection, invalid) in batch.invalid_requests {
@@ -219,13 +286,20 @@ impl OrderingDriver {
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
-        let mut submissions = Vec::with_capacity(batch.len());
-        for ((connection, _permit), result) in batch {
-            match result {
-                Ok(request) => submissions.push((connection, request)),
-                Err(invalid) => self.clients.send_message(connection, invalid.into_reply()),
+        let (mut submissions, mut forwarded) = (Vec::new(), Vec::with_capacity(batch.len()));
+        for (origin, result) in batch {
+            match (origin, result) {
+                (Origin::Client { connection, .. }, Ok(request)) => {
+                    submissions.push((connection, request))
+                }
+                (Origin::Client { connection, .. }, Err(invalid)) => {
+                    self.clients.send_message(connection, invalid.into_reply())
+                }
+                (Origin::Entry(_), Ok(request)) => forwarded.push(request),
+                (Origin::Entry(permit), Err(invalid)) => permit.ban_entry(&invalid),
             }
         }
+        self.handle_input(OrderingInput::SubmitForwarded(forwarded));
         self.handle_input(OrderingInput::Submit(submissions));
     }
 }

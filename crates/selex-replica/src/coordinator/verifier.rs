@@ -2,7 +2,7 @@
 //!
 //! A coordinator with threads to spare starts a batch whenever none is running, so batches grow with
 //! the rate and no request waits for a timer. One that shares its cores with execution collects the
-//! requests until a batch is long, or until the next proposal or vote.
+//! requests until a batch is long, or until the next proposal, vote or forwarded batch.
 //! The pool of threads is apart from the runtime, so that
 //! agreement and the links never queue behind signature checks.
 
@@ -21,10 +21,11 @@ use selex_types::{ClusterId, Request};
 use tokio::sync::oneshot;
 
 use super::client_shard::ClientPermit;
+use super::forwarding::BatchPermit;
 use crate::threads;
 
 /// A larger batch is hardly cheaper per signature.
-const BATCH_LENGTH: usize = 256;
+pub(super) const BATCH_LENGTH: usize = 256;
 /// A shorter batch waits for a running one, or for the next block.
 const MIN_PARALLEL_BATCH_LENGTH: usize = 64;
 /// A block's unpooled requests are checked without a wake-up of the pool, up to this many.
@@ -51,8 +52,11 @@ pub(super) struct Verifier {
 /// The correctly signed requests of a batch, once its check has finished.
 type SignedRequests = Arc<OnceLock<Vec<Request>>>;
 
-/// A request's connection, and the permit for its bytes.
-type Origin = (ConnectionId, Arc<ClientPermit>);
+/// Where a request came from, with the permit for its bytes.
+pub(super) enum Origin {
+    Client { connection: ConnectionId, _permit: Arc<ClientPermit> },
+    Entry(Arc<BatchPermit>),
+}
 
 pub(super) type VerifiedBatch = Vec<(Origin, Result<VerifiedRequest, InvalidRequest>)>;
 
@@ -85,7 +89,7 @@ impl Verifier {
         SignatureChecker { earlier_results, ..self.checker.clone() }
     }
 
-    /// Returns whether requests wait for [`Self::verify_before_block`].
+    /// Returns whether requests wait for [`Self::verify_waiting_requests`].
     pub fn is_waiting_for_block(&self) -> bool {
         !self.is_continuous && !self.requests.is_empty()
     }
@@ -118,9 +122,10 @@ impl Verifier {
         }
     }
 
-    /// Checks the requests that wait for a proposal or a vote, on the calling thread.
-    pub fn verify_before_block(&mut self) -> VerifiedBatch {
+    /// Checks the waiting requests on the calling thread, or starts their batch on a spare one.
+    pub fn verify_waiting_requests(&mut self) -> VerifiedBatch {
         if self.is_continuous {
+            self.start_batch();
             Vec::new()
         } else {
             self.take_batch().map_or_else(Vec::new, |check| check())

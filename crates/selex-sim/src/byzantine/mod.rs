@@ -1,6 +1,7 @@
 //! Byzantine behaviors. Each wraps the outputs of a replica that runs the unchanged protocol code.
 
 mod empty_claims;
+mod entry;
 mod false_claims;
 mod false_heights;
 mod false_reports;
@@ -19,11 +20,12 @@ use rand::rngs::SmallRng;
 use selex_faults::Delivery;
 use selex_protocol::coordinator::ConnectionId;
 use selex_types::{
-    Block, FetchMessage, PeerMessage, Placement, Receipt, ReceiptContent, ReplicaId, SecretKey,
-    ServerMessage, Signable, Signed, Timestamp,
+    Block, FetchMessage, ForwardedRequest, PeerMessage, Placement, Receipt, ReceiptContent,
+    ReplicaId, SecretKey, ServerMessage, Signable, Signed, Timestamp,
 };
 
 pub use self::empty_claims::EmptyClaims;
+pub use self::entry::FaultyEntry;
 pub use self::false_claims::FalseClaims;
 pub use self::false_heights::FalseHeights;
 pub use self::false_reports::FalseReports;
@@ -98,6 +100,15 @@ pub trait Behavior: std::fmt::Debug {
         message: FetchMessage,
     ) -> Rewritten<FetchMessage> {
         send_at_once(message)
+    }
+
+    fn rewrite_batch(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        batch: Vec<ForwardedRequest>,
+    ) -> Rewritten<Vec<ForwardedRequest>> {
+        send_at_once(batch)
     }
 
     fn rewrite_proposal(&self, _: &mut Sender, payload: Bytes) -> Bytes {

@@ -116,7 +116,11 @@ impl Cluster {
     /// No call may be open.
     pub fn restart_client_tracker(&mut self, handshake_delay: Duration) {
         let quorums = self.placement.quorums();
-        self.clients.tracker = selex_client::Tracker::new(quorums, self.get_instant());
+        self.clients.tracker = selex_client::Tracker::with_secret(
+            quorums,
+            Digest::of_value("secret", &self.now()),
+            self.get_instant(),
+        );
         self.clients.links.peers = Links::new(quorums).peers;
         self.clients.links.connect_at = self.now() + handshake_delay;
     }
@@ -129,6 +133,11 @@ impl Cluster {
     /// Adds `delay` to what the clients send, and so to their round trip.
     pub fn set_client_link_delay(&mut self, delay: Duration) {
         self.clients.links.outbound_delay = delay;
+    }
+
+    /// Returns the replica to which the clients send new requests.
+    pub fn get_entry_replica(&self) -> Option<ReplicaId> {
+        self.clients.tracker.get_entry_replica()
     }
 
     pub(crate) fn check_client_time(&self) -> Result<(), String> {
@@ -148,11 +157,15 @@ impl Cluster {
 
     /// Does what a replica's driver does with a submission.
     pub(crate) fn handle_submitted(&mut self, node: NodeId, submitted: Submitted) {
+        let needs_forwarding = submitted.unverified.needs_forwarding();
         let new_requests = self.call_ordering(node, |ordering, now| {
             ordering.filter_new_requests(now, CONNECTION, vec![submitted.unverified])
         });
         match submitted.verified {
             _ if new_requests.is_none_or(|requests| requests.is_empty()) => {}
+            Ok(request) if needs_forwarding => {
+                self.queue_entry_request(node, (CONNECTION, request))
+            }
             Ok(request) => {
                 self.handle_ordering_input(node, OrderingInput::Submit(vec![(CONNECTION, request)]))
             }
@@ -240,6 +253,9 @@ impl Cluster {
                             deadline,
                         })
                     }
+                    (ClientMessage::Subscribe(proof), _) => NodeEvent::OrderingInput(
+                        OrderingInput::Subscribe(CONNECTION, proof.clone()),
+                    ),
                     _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
                 };
                 self.schedule_on_node(node, link_delay + delay, event);

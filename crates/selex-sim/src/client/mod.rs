@@ -126,10 +126,10 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new(quorums: Quorums) -> Self {
+    pub fn new(quorums: Quorums, seed: u64) -> Self {
         let (epoch, (result_sender, results)) = (Instant::now(), mpsc::channel());
         Self {
-            tracker: Tracker::new(quorums, epoch),
+            tracker: Tracker::with_secret(quorums, Digest::of_value("secret", &seed), epoch),
             epoch,
             links: links::Links::new(quorums),
             identities: BTreeMap::new(),

@@ -57,6 +57,7 @@ impl Cluster {
             workers: BTreeMap::new(),
             paused_events: None,
             is_saving: false,
+            entry_queue: Vec::new(),
             speculated_tasks: Default::default(),
             link_times: BTreeMap::new(),
         });
@@ -125,6 +126,7 @@ impl Cluster {
                 OrderingAction::SendToClient { connection, message } => {
                     self.perform_action(node, Action::SendToClient { connection, message })
                 }
+                OrderingAction::Forward(batch) => self.forward_batch(node, batch),
                 OrderingAction::Agreement(command) => {
                     if self.has_simplex() {
                         self.command_simplex(node, command.clone());

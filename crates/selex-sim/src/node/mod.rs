@@ -10,7 +10,9 @@ mod worker;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_protocol::coordinator::{Input, Job, OrderingHalf, OrderingInput, TrackingHalf};
+use selex_protocol::coordinator::{
+    ConnectionId, Input, Job, OrderingHalf, OrderingInput, TrackingHalf, VerifiedRequest,
+};
 use selex_types::{
     AbortVoteState, HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey,
     ReplicaId, ReplicaSet, ReplicaStatus, SecretKey, Sequence, StableCheckpoint, Task, Timestamp,
@@ -43,6 +45,8 @@ pub(crate) enum NodeEvent {
     Input(Input),
     OrderingInput(OrderingInput),
     Submitted(crate::client::Submitted),
+    Batch(crate::forwarding::CheckedBatch),
+    FlushEntryQueue,
     DeliverBlocks,
     Simplex(SimplexEvent),
     FinishJob(Job),
@@ -104,6 +108,8 @@ pub(crate) struct Process {
     /// The events that wait for the end of a pause.
     pub paused_events: Option<Vec<NodeEvent>>,
     is_saving: bool,
+    /// The requests for this replica's next batch.
+    pub entry_queue: Vec<(ConnectionId, VerifiedRequest)>,
     /// When the latest message on the link between the coordinator and each worker arrives.
     pub link_times: BTreeMap<WorkerId, Timestamp>,
     /// The latest unconfirmed speculation at each sequence.
@@ -264,6 +270,8 @@ impl Cluster {
             NodeEvent::Input(input) => self.handle_input(node, input),
             NodeEvent::OrderingInput(input) => self.handle_ordering_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
+            NodeEvent::Batch(batch) => self.handle_batch(node, batch),
+            NodeEvent::FlushEntryQueue => self.flush_entry_queue(node),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::Simplex(event) => self.handle_simplex_event(node, event),
             NodeEvent::FinishJob(job) => self.handle_input(node, Input::JobFinished(job.run())),
@@ -292,6 +300,7 @@ impl NodeEvent {
             Self::Input(Input::Peer { .. })
                 | Self::OrderingInput(OrderingInput::Poll { .. })
                 | Self::Submitted(_)
+                | Self::Batch(_)
                 | Self::Simplex(SimplexEvent::Frame(..))
                 | Self::Worker { step: WorkerStep::Arrival(..), .. }
         )

@@ -82,15 +82,25 @@ fn start_with_slow_agreement(min_speculation_cost: Duration) -> Cluster {
 
 #[test]
 fn speculation_saves_the_time_of_an_execution_and_adds_none() {
+    // One call's wait for a proposal varies by more than the saving.
+    const CALL_COUNT: u32 = 40;
     let [with, without] = [Duration::ZERO, Duration::MAX].map(|min_cost| {
         let mut cluster = start_with_slow_agreement(min_cost);
         let operation = Operation { cost_us: 4000, ..Operation::write(OBJECT) };
         cluster.call_operation(CLIENT, operation.clone()).unwrap();
         cluster.run_for(100 * MILLISECOND);
-        let request = cluster.submit_operation(CLIENT, operation);
-        let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-        assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 2 * 4);
-        latency
+        let mut latency_sum = Duration::ZERO;
+        for _ in 0..CALL_COUNT {
+            let request = cluster.submit_operation(CLIENT, operation.clone());
+            latency_sum += cluster.wait_for_answer(request).get_latency().unwrap();
+            cluster.run_for(100 * MILLISECOND);
+        }
+        // Without speculation, a late execution is sometimes hedged.
+        if min_cost.is_zero() {
+            let execution_count = cluster.sum_statuses(|status| status.counters.execution_count);
+            assert_eq!(execution_count, u64::from(1 + CALL_COUNT) * 4);
+        }
+        latency_sum / CALL_COUNT
     });
     assert!(with + 4 * MILLISECOND < without, "{with:?} with speculation, {without:?} without");
 }

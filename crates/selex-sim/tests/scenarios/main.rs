@@ -10,6 +10,7 @@ mod checkpoints;
 mod deadlines;
 mod demotion;
 mod distant_clients;
+mod entry_replicas;
 mod escalation;
 mod execution;
 mod health;

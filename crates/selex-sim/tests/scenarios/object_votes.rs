@@ -385,7 +385,7 @@ fn request_with_votes_for_different_inputs_keeps_its_outcome_after_a_return() {
 
 /// Known issue: journal/rejections-2-backlog-on-a-lost-object.md.
 #[test]
-#[should_panic(expected = "the last write has no answer")]
+#[should_panic(expected = "a write has no answer")]
 fn backlog_on_a_lost_object_is_rejected_although_a_replica_fails_meanwhile() {
     let (mut cluster, table) = start_cluster_with_key_table();
     cluster.lose_object(table);
@@ -396,8 +396,8 @@ fn backlog_on_a_lost_object_is_rejected_although_a_replica_fails_meanwhile() {
     cluster.crash_replica(ReplicaId(3), DataLoss::None);
     cluster.run_for(30 * SECOND);
     assert!(
-        cluster.get_submission(requests[99]).get_answer().is_some(),
-        "the last write has no answer"
+        requests.iter().all(|&request| cluster.get_submission(request).get_answer().is_some()),
+        "a write has no answer"
     );
 }
 

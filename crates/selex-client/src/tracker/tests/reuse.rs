@@ -161,7 +161,7 @@ fn list_attempts_of_repeats(
                 if let ClientMessage::Poll { request_digest, .. } = message
                     && let Some(offset) = parse_marker(request_digest)
                 {
-                    tracker.outbox.record_marker_response(replica, offset, now);
+                    tracker.outbox.record_marker_response(replica, None, offset, now);
                 } else if message == ClientMessage::GetTime {
                     tracker.handle_time(replica, time, time, now);
                 }

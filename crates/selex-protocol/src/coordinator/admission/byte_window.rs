@@ -33,6 +33,7 @@ const MAX_LINK_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const RECOVERY_STEP_BYTES: usize = 256;
 /// How far each round trip can raise the base round trip.
 const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
+const FORWARDING_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub(super) struct ByteWindow {
@@ -106,6 +107,12 @@ impl ByteWindow {
         let open_link_bytes =
             limit_bytes.min(self.get_least_bytes()).saturating_sub(unacknowledged_bytes);
         limit_bytes.saturating_sub(unapplied_bytes).max(open_link_bytes)
+    }
+
+    /// Returns the limit on the pooled requests that this replica has forwarded. Their batches share the
+    /// links with blocks and votes, so it is a part of the limit on blocks, and 0 after a link had a queue.
+    pub fn get_forwarding_bytes(&self, now: LocalTime) -> usize {
+        if self.reduction_bytes > 0 { 0 } else { self.get_limit_bytes(now) / FORWARDING_DIVISOR }
     }
 
     fn get_limit_bytes(&self, now: LocalTime) -> usize {

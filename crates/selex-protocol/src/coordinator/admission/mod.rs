@@ -5,6 +5,7 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
+//! | Pass requests between replicas | `forwarding` |
 //! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
@@ -13,6 +14,7 @@ mod byte_window;
 mod chains;
 mod cost;
 mod fairness;
+mod forwarding;
 mod lanes;
 mod pacing;
 mod planning;
@@ -39,6 +41,7 @@ use super::exchange::{ExecutionCost, Progress};
 use super::ordering::{Context, Outbox};
 use super::state::{OrderedRequest, session};
 use crate::PeerError;
+pub use forwarding::decode_batch;
 pub use pacing::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
 pub use planning::DecodedBlock;
 pub(super) use planning::PlannedBlock;
@@ -51,6 +54,7 @@ const NEAR_WAIT_LIMIT_TTL: Duration = Duration::from_secs(1);
 pub(super) struct Admission {
     service: Arc<dyn Service>,
     pool: pool::Pool,
+    forwarder: forwarding::Forwarder,
     recent_reads: recent_reads::RecentReads,
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
@@ -71,6 +75,7 @@ impl Admission {
         Self {
             service,
             pool: Default::default(),
+            forwarder: Default::default(),
             recent_reads: Default::default(),
             forbidden_request_limits: Default::default(),
             costs: Default::default(),

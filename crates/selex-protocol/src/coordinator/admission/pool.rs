@@ -11,7 +11,8 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use selex_types::{
-    Digest, LocalTime, Now, ObjectId, Plan, Request, RequestId, RequestNumber, Timestamp, prefetch,
+    Digest, ForwardedRequest, LocalTime, Now, ObjectId, Plan, Request, RequestId, RequestNumber,
+    Timestamp, prefetch,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -58,6 +59,8 @@ pub(super) struct PooledRequest {
     state: State,
     /// One of its attempts arrived before the block clock passed its deadline.
     is_timely: bool,
+    /// Its size in a batch if this replica has forwarded it, or 0.
+    forwarded_bytes: u32,
 }
 
 impl PooledRequest {
@@ -97,6 +100,7 @@ pub(super) struct Pool {
     unranked_bits: Vec<u64>,
     unranked_count: usize,
     timely_count: usize,
+    forwarded_bytes: usize,
     timely_normal_time_ns: u64,
     lanes: Lanes,
     timers: Timers,
@@ -120,6 +124,19 @@ impl Pool {
     /// Returns the sum of [`Demand::get_normal_time_ns`] over the requests that arrived in time.
     pub fn get_timely_normal_time_ns(&self) -> u64 {
         self.timely_normal_time_ns
+    }
+
+    pub fn get_forwarded_bytes(&self) -> usize {
+        self.forwarded_bytes
+    }
+
+    /// Counts a pooled request as forwarded by this replica, and returns its size in a batch.
+    pub fn mark_forwarded(&mut self, digest: Digest) -> usize {
+        let pooled = self.get_mut(digest).expect("a forwarded request is pooled");
+        let byte_count = pooled.request.byte_count + size_of::<ForwardedRequest<()>>();
+        pooled.forwarded_bytes = byte_count as u32;
+        self.forwarded_bytes += byte_count;
+        byte_count
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
@@ -212,6 +229,7 @@ impl Pool {
             timer: deadline,
             state: State::Unranked,
             is_timely: false,
+            forwarded_bytes: 0,
         });
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
@@ -258,6 +276,7 @@ impl Pool {
         self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
         self.timers.remove(pooled.timer, index as usize);
+        self.forwarded_bytes -= pooled.forwarded_bytes as usize;
         if pooled.is_timely {
             self.timely_count -= 1;
             self.timely_normal_time_ns -= pooled.demand.get_normal_time_ns();

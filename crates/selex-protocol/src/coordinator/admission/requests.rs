@@ -27,6 +27,18 @@ impl Admission {
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
+        self.retain_requests(context, requests, |this, request| {
+            this.screen_request(context, outbox, connection, request)
+        })
+    }
+
+    /// Returns the requests for which `is_new` holds, with their time of arrival.
+    pub(super) fn retain_requests(
+        &mut self,
+        context: &Context,
+        requests: Vec<UnverifiedRequest>,
+        mut is_new: impl FnMut(&mut Self, &PlannedRequest) -> bool,
+    ) -> Vec<UnverifiedRequest> {
         let mut new_requests = Vec::with_capacity(requests.len());
         handle_in_groups(
             self,
@@ -35,7 +47,7 @@ impl Admission {
                 _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
             },
             |this, mut request| {
-                if this.screen_request(context, outbox, connection, &request.0) {
+                if is_new(this, &request.0) {
                     Arc::make_mut(&mut request.0).received_at = Some(context.now);
                     new_requests.push(request);
                 }
@@ -83,16 +95,18 @@ impl Admission {
                 _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
             },
             |this, (connection, request)| {
-                this.handle_submission(context, outbox, connection, request.0)
+                this.handle_submission(context, outbox, Some(connection), request.0)
             },
         );
+        self.send_batch(context, outbox);
     }
 
-    fn handle_submission(
+    /// `connection` is `None` if the request was forwarded, and its client is not subscribed here.
+    pub(super) fn handle_submission(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        connection: ConnectionId,
+        connection: Option<ConnectionId>,
         mut request: Arc<PlannedRequest>,
     ) {
         if request.received_at.is_none() {
@@ -106,8 +120,13 @@ impl Admission {
             Err(_) => self.pool.get_mut(digest),
         };
         if let Some(pooled) = pooled {
-            return pooled.subscribers.add(connection, false);
+            connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+            return;
         }
+        // The others were screened before their signature check.
+        let refusal = (client.as_ref().ok().filter(|_| request.route.is_some()))
+            .and_then(|record| self.find_refusal(context, record, &request));
+        let client = refusal.map_or(client, |refusal| Err(Disposition::Refused(refusal)));
         let disposition = match client {
             Ok(record) => {
                 let demand = self.compute_demand(context, record, &request);
@@ -118,15 +137,23 @@ impl Admission {
                 {
                     Disposition::Refused(Refusal::Throttled)
                 } else {
+                    let needs_forwarding = request.needs_forwarding();
                     let pooled = self.pool.insert(request, demand, context.get_now());
-                    pooled.subscribers.add(connection, false);
+                    if let Some(connection) = connection {
+                        pooled.subscribers.add(connection, false);
+                        if needs_forwarding {
+                            self.forward_request(context, outbox, connection, digest);
+                        }
+                    }
                     return outbox.notify_work();
                 }
             }
             Err(disposition) => disposition,
         };
         count_refusal(outbox, &request, &disposition);
-        self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
+        if let Some(connection) = connection {
+            self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
+        }
     }
 
     pub fn handle_poll(
@@ -271,7 +298,7 @@ impl Admission {
         self.answer_connection(outbox, connection, has_polled, digest, disposition);
     }
 
-    fn answer_connection(
+    pub(super) fn answer_connection(
         &mut self,
         outbox: &mut Outbox,
         connection: ConnectionId,

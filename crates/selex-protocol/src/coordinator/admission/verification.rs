@@ -34,6 +34,8 @@ pub(crate) struct PlannedRequest {
     /// When it reached this coordinator from a client. It then waits for its signature check.
     pub received_at: Option<LocalTime>,
     pub call_progress: CallProgress,
+    /// Present if the attempt is in an entry replica's batch.
+    pub route: Option<super::forwarding::Route>,
     /// The size of its objects in this replica's stable checkpoint, or 0 if it was not submitted.
     pub estimated_input_bytes: u64,
 }
@@ -105,6 +107,7 @@ impl PlannedRequest {
                 required_logic_version,
                 received_at: None,
                 call_progress: CallProgress::default(),
+                route: None,
                 estimated_input_bytes: 0,
             }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
@@ -121,6 +124,10 @@ impl PlannedRequest {
         let (own, other) = (&self.request.body, &request.body);
         (own.terms, own.acknowledged) == (other.terms, other.acknowledged)
             && self.request.signature == request.signature
+    }
+
+    pub fn needs_forwarding(&self) -> bool {
+        self.call_progress.needs_forwarding && self.route.is_none()
     }
 
     /// Returns whether this attempt was signed after `other`, another attempt of the request.
@@ -172,6 +179,11 @@ impl UnverifiedRequest {
 
     pub fn request(&self) -> &Request {
         &self.0.request
+    }
+
+    /// Returns whether its client asks this replica to forward it.
+    pub fn needs_forwarding(&self) -> bool {
+        self.0.needs_forwarding()
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Timestamp};
+use selex_types::{
+    Block, ClientTable, Membership, Now, ProposedPayload, ReplicaSet, Snapshot, Timestamp,
+};
 
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
 use crate::coordinator::admission::{PendingCall, PlannedBlock};
@@ -18,15 +19,15 @@ const MAX_HEIGHT_LAG: u64 = 32;
 
 impl OrderingHalf {
     /// Returns the payload of a block at `time` that follows `ancestors`, the blocks not yet applied.
-    pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> Bytes {
+    pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> ProposedPayload {
         self.advance_clock(now);
         let contents = &mut self.proposal_contents;
         let Some(block) = self.admission.propose(&self.context, contents, time, ancestors) else {
-            return Bytes::new();
+            return ProposedPayload::default();
         };
         self.speculator.set_proposal(block.clone(), None);
         self.admission.update_block_interval(&self.context, &mut self.outbox);
-        block.payload.clone()
+        block.to_proposed_payload()
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use selex_types::{Block, Digest, Query, RequestId, ServerMessage, Timestamp};
+use selex_types::{
+    AddressProof, Block, Digest, Query, RequestBatch, RequestId, ServerMessage, Timestamp,
+};
 
 use crate::coordinator::{
     AgreementCommand, ConnectionId, OrderingEvents, Requester, TrackingEvents, UnverifiedRequest,
@@ -14,6 +16,11 @@ pub enum OrderingInput {
     Tick,
     /// A longer batch takes less time per request.
     Submit(Vec<(ConnectionId, VerifiedRequest)>),
+    /// The same for requests of other replicas' batches.
+    SubmitForwarded(Vec<VerifiedRequest>),
+    Subscribe(ConnectionId, AddressProof),
+    /// A connection that has sent [`Self::Subscribe`] has ended.
+    ConnectionClosed(ConnectionId),
     Poll {
         connection: ConnectionId,
         id: RequestId,
@@ -44,6 +51,8 @@ pub enum OrderingAction {
         connection: ConnectionId,
         message: ServerMessage,
     },
+    /// Send the batch to all peers, and give it to agreement.
+    Forward(RequestBatch),
     Agreement(AgreementCommand),
     SendToTracking(OrderingEvents),
     /// This build cannot apply a final block. Stop the process with this message.

@@ -78,6 +78,15 @@ impl OrderingHalf {
             OrderingInput::Submit(submissions) => {
                 admission.handle_submissions(context, outbox, submissions)
             }
+            OrderingInput::SubmitForwarded(requests) => {
+                admission.handle_forwarded_requests(context, outbox, requests)
+            }
+            OrderingInput::Subscribe(connection, proof) => {
+                admission.handle_subscription(context, outbox, connection, &proof)
+            }
+            OrderingInput::ConnectionClosed(connection) => {
+                admission.handle_closed_connection(connection)
+            }
             OrderingInput::Poll { connection, id, request_digest, deadline } => {
                 admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
             }
@@ -120,6 +129,16 @@ impl OrderingHalf {
         self.advance_clock(now);
         let Self { context, outbox, admission, .. } = self;
         admission.filter_new_requests(context, outbox, connection, requests)
+    }
+
+    /// Does the same for the result of [`super::decode_batch`].
+    pub fn filter_forwarded_requests(
+        &mut self,
+        now: Now,
+        requests: Vec<UnverifiedRequest>,
+    ) -> Vec<UnverifiedRequest> {
+        self.advance_clock(now);
+        self.admission.filter_forwarded_requests(&self.context, &mut self.outbox, requests)
     }
 
     /// Starts this replica's executions of the latest proposal. That only saves latency, so call it

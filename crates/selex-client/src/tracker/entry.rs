@@ -1,0 +1,211 @@
+//! Which replicas are sent a new request.
+//!
+//! It goes to one entry replica, which forwards it to the others. Their replies come directly, to the
+//! reply address that this client has subscribed to. A request without an answer goes to f further
+//! entry replicas, one at a time, and the poll after silence finally reaches all.
+
+use std::time::{Duration, Instant};
+
+use selex_types::{AddressProof, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, encode};
+
+use super::outbox::Outbox;
+use super::{Tracker, update_timer};
+use crate::ResultSender;
+use crate::pending::Pending;
+
+/// A request goes to the next entry replica after twice the typical latency, within these bounds and
+/// the link's round trip. The second limits what a slow entry replica can add without being replaced.
+const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
+const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(150);
+/// In a slower cluster, a further hop makes calls miss their timeouts, so requests go to all replicas.
+const MAX_ORDERING_DELAY: Duration = Duration::from_millis(400);
+
+pub(super) struct EntrySelector {
+    quorums: Quorums,
+    /// It determines the reply address.
+    secret: Digest,
+    /// The connected replicas that have confirmed the subscription.
+    subscribed: ReplicaSet,
+    /// The entry replica is the first subscribed one from this slot on.
+    first_slot: ReplicaId,
+    /// When each replica last sent a message.
+    heard_at: Vec<Option<Instant>>,
+}
+
+/// The state of a request that some replicas have only through an entry replica, if at all.
+#[derive(Clone, Copy)]
+pub(crate) struct Forwarding {
+    /// The replicas that were sent the request.
+    recipients: ReplicaSet,
+    entries: ReplicaSet,
+    delay: Duration,
+    pub fallback_at: Option<Instant>,
+}
+
+impl EntrySelector {
+    pub fn new(quorums: Quorums, secret: Digest) -> Self {
+        let draw = Digest::of_value("selex entry replica", &secret).0[0];
+        let first_slot = ReplicaId(draw % quorums.replica_count as u8);
+        Self {
+            quorums,
+            secret,
+            subscribed: ReplicaSet::EMPTY,
+            first_slot,
+            heard_at: vec![None; quorums.replica_count],
+        }
+    }
+
+    pub fn get_entry(&self) -> Option<ReplicaId> {
+        find_next_replica(self.subscribed, self.first_slot)
+    }
+
+    pub fn record_message(&mut self, replica: ReplicaId, now: Instant) {
+        self.heard_at[replica.index()] = Some(now);
+    }
+
+    pub fn record_subscription(&mut self, replica: ReplicaId) {
+        self.subscribed.insert(replica);
+    }
+
+    pub fn remove_replica(&mut self, replica: ReplicaId) {
+        self.subscribed.remove(replica);
+    }
+
+    /// Changes the address, since a former member could claim it at its successor.
+    pub fn replace_secret(&mut self) {
+        self.secret = Digest::of_value("selex next reply secret", &self.secret);
+        self.subscribed = ReplicaSet::EMPTY;
+    }
+
+    /// Subscribes at those of `replicas` that have not confirmed it.
+    pub fn send_subscriptions(&self, replicas: ReplicaSet, outbox: &mut Outbox) {
+        for replica in replicas.difference(self.subscribed).iter() {
+            let proof = AddressProof::new(self.secret, self.quorums, replica);
+            let frame = encode(&ClientMessage::Subscribe(proof));
+            outbox.push_without_marker(ReplicaSet::single(replica), frame);
+        }
+    }
+
+    /// Moves on to the next entry replica if the present one is among `failed`, and returns that one.
+    fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
+        let entry = self.get_entry().filter(|&entry| failed.contains(entry))?;
+        let next_slot = ReplicaId(entry.0 + 1);
+        self.first_slot =
+            find_next_replica(self.list_active().without(entry), next_slot).unwrap_or(next_slot);
+        Some(entry)
+    }
+
+    /// Returns the subscribed replicas, without those that were silent while f + 1 others were not.
+    fn list_active(&self) -> ReplicaSet {
+        let mut times = self.heard_at.clone();
+        times.sort_unstable();
+        let quorum_heard_at = times[times.len() - self.quorums.weak()];
+        let is_active = |replica: &ReplicaId| {
+            self.heard_at[replica.index()].map(|time| time + MIN_FALLBACK_DELAY) >= quorum_heard_at
+        };
+        self.subscribed.iter().filter(is_active).collect()
+    }
+}
+
+fn find_next_replica(replicas: ReplicaSet, first: ReplicaId) -> Option<ReplicaId> {
+    replicas.iter().find(|&replica| replica >= first).or(replicas.iter().next())
+}
+
+impl<S: ResultSender> Tracker<S> {
+    /// Returns the replica that forwards new requests, once one has confirmed the subscription.
+    pub fn get_entry_replica(&self) -> Option<ReplicaId> {
+        self.entries.get_entry()
+    }
+
+    /// Sends a request that has just become pending. One that was sent before goes to all, since an
+    /// entry replica does not forward what it already has.
+    pub(super) fn send_first_submission(&mut self, digest: Digest, now: Instant) {
+        let delay = self.get_fallback_delay();
+        let is_hop_short = self.clock.get_ordering_delay() < MAX_ORDERING_DELAY;
+        let pending = self.pending.get_mut(&digest).expect("the request is pending");
+        let entry =
+            self.entries.get_entry().filter(|_| is_hop_short && !pending.request.was_sent());
+        let mut recipients = self.connected;
+        if let Some(entry) = entry {
+            let entries = ReplicaSet::single(entry);
+            self.outbox.push_frame(
+                entries,
+                pending.encode_routed_submission(true, false, now),
+                now,
+            );
+            // A replica without the subscription could not reply.
+            recipients = recipients.difference(self.entries.subscribed);
+            let delay = delay.min(pending.expires_at.saturating_duration_since(now) / 4);
+            let delay = delay + self.outbox.get_base_round_trip();
+            let fallback_at = Some(now + delay);
+            pending.forwarding = Some(Forwarding {
+                recipients: recipients.union(entries),
+                entries,
+                delay,
+                fallback_at,
+            });
+        }
+        if !recipients.is_empty() {
+            let frame = match entry {
+                Some(_) => pending.encode_routed_submission(false, false, now),
+                None => pending.encode_submission(now),
+            };
+            self.outbox.push_frame(recipients, frame, now);
+        }
+    }
+
+    fn get_fallback_delay(&self) -> Duration {
+        (2 * self.typical_latency).clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)
+    }
+
+    /// Sends an unanswered request to a further entry replica, if that is due.
+    pub(super) fn send_due_fallback(&mut self, pending: &mut Pending<S>, now: Instant) {
+        let Some(mut forwarding) = pending.forwarding else { return };
+        if forwarding.fallback_at.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        let candidates = self.entries.subscribed.difference(forwarding.recipients);
+        // One of f + 1 entry replicas is correct. Fewer answers than that may all be from faulty replicas.
+        if forwarding.entries.len() < self.quorums.weak() {
+            if let Some(failed) = self.entries.replace_entry(forwarding.entries) {
+                self.advance_fallbacks(failed, now);
+            }
+            let active = candidates.intersection(self.entries.list_active());
+            let find_entry = |replicas| find_next_replica(replicas, self.entries.first_slot);
+            if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
+                let frame = pending.encode_routed_submission(true, true, now);
+                self.outbox.push_frame(ReplicaSet::single(entry), frame, now);
+                forwarding.entries.insert(entry);
+                forwarding.recipients.insert(entry);
+                forwarding.fallback_at = Some(now + forwarding.delay);
+            }
+        }
+        pending.forwarding = Some(forwarding);
+    }
+
+    /// Ends the wait of the other requests that depend on `failed`.
+    fn advance_fallbacks(&mut self, failed: ReplicaId, now: Instant) {
+        for pending in self.pending.values_mut() {
+            if let Some(Forwarding { entries, fallback_at: Some(time), .. }) =
+                &mut pending.forwarding
+                && entries.contains(failed)
+                && pending.first_answer_at.is_none()
+            {
+                *time = now;
+                update_timer(&mut self.timers, pending, self.quorums);
+            }
+        }
+    }
+
+    /// Sends a request to all other replicas if `replica` is its entry replica, which has not forwarded it.
+    pub(super) fn bypass_entry(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
+        let Some(pending) = self.pending.get_mut(&digest) else { return };
+        let is_entry = |forwarding: &mut Forwarding| forwarding.entries.contains(replica);
+        if let Some(Forwarding { recipients, entries, .. }) = pending.forwarding.take_if(is_entry) {
+            self.entries.replace_entry(ReplicaSet::single(replica));
+            let recipients = self.connected.difference(recipients);
+            let frame = pending.encode_routed_submission(false, entries.len() > 1, now);
+            self.outbox.push_frame(recipients, frame, now);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Forwards the requests for which this replica is the entry replica, and pools those of the others.
+//!
+//! A faulty entry replica can alter an attempt without changing its digest. So a forwarded request is
+//! refused only after its signature check, and is never answered as invalid.
+
+use std::borrow::Borrow;
+use std::sync::Arc;
+
+use selex_service::Service;
+use selex_types::{
+    AddressProof, BatchOffset, BlockPayload, DecodeError, Digest, ForwardedRequest,
+    ProposedPayload, ReplyAddress, Request, RequestBatch, ServerMessage, decode, encode,
+    get_encoded_length,
+};
+
+use super::cost::estimate_input_sizes;
+use super::requests::find_new_request_client;
+use super::{Admission, PlannedBlock, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use crate::RandomHashMap;
+use crate::coordinator::ConnectionId;
+use crate::coordinator::ordering::{Context, OrderingAction, Outbox};
+use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::state::session::Disposition;
+
+/// The encoded length of a vector without its elements.
+const VECTOR_HEADER_BYTES: usize = size_of::<u32>();
+
+/// How a forwarded request reached this replica.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Route {
+    pub source: BatchOffset,
+    pub reply_address: ReplyAddress,
+}
+
+#[derive(Default)]
+pub(super) struct Forwarder {
+    connections: RandomHashMap<ReplyAddress, ConnectionId>,
+    addresses: RandomHashMap<ConnectionId, ReplyAddress>,
+    /// The pooled requests for the next batch.
+    queue: Vec<(Digest, ReplyAddress)>,
+    queued_bytes: usize,
+}
+
+impl Forwarder {
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(address) = self.addresses.remove(&connection) {
+            self.connections.remove(&address);
+        }
+    }
+
+    fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
+        self.connections.get(&request.route?.reply_address).copied()
+    }
+}
+
+/// Decodes, hashes and plans a batch. It skips the requests that this build of the service cannot plan.
+pub fn decode_batch(
+    service: &dyn Service,
+    batch: &RequestBatch,
+) -> Result<Vec<UnverifiedRequest>, DecodeError> {
+    let forwarded: Vec<ForwardedRequest> = decode(batch.get_bytes())?;
+    let routes = list_routes(batch, &forwarded);
+    let plan_request = |(forwarded, route): (ForwardedRequest, _)| {
+        let ForwardedRequest { call_progress, request, .. } = forwarded;
+        let planned = PlannedRequest::new(service, request).ok()?;
+        let route = Some(route);
+        Some(UnverifiedRequest(Arc::new(PlannedRequest { call_progress, route, ..planned })))
+    };
+    Ok(forwarded.into_iter().zip(routes).filter_map(plan_request).collect())
+}
+
+/// `forwarded` are the contents of `batch`.
+fn list_routes<R: Borrow<Request>>(
+    batch: &RequestBatch,
+    forwarded: &[ForwardedRequest<R>],
+) -> Vec<Route> {
+    let mut end = VECTOR_HEADER_BYTES;
+    let create_route =
+        |&ForwardedRequest { reply_address, call_progress, ref request }: &ForwardedRequest<R>| {
+            let offset = end + get_encoded_length(&(reply_address, call_progress));
+            end = offset + get_encoded_length::<Request>(request.borrow());
+            Route {
+                source: BatchOffset { batch: batch.get_id(), offset: offset as u32 },
+                reply_address,
+            }
+        };
+    forwarded.iter().map(create_route).collect()
+}
+
+impl PlannedBlock {
+    /// Returns the payload, with the location in a batch of each request that has one.
+    pub fn to_proposed_payload(&self) -> ProposedPayload {
+        let mut end = BlockPayload::compute_request_offset(&self.reports);
+        let copies = self.requests.iter().filter_map(|request| {
+            end += request.byte_count;
+            Some((end - request.byte_count..end, request.route?.source))
+        });
+        ProposedPayload { bytes: self.payload.clone(), copies: copies.collect() }
+    }
+}
+
+impl Admission {
+    /// Sends the replies for an address to `connection`, in place of the address's earlier one.
+    pub fn handle_subscription(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        proof: &AddressProof,
+    ) {
+        let Some(address) = proof.verify_address(context.quorums, context.config.replica) else {
+            return;
+        };
+        self.forwarder.remove_connection(connection);
+        if let Some(earlier) = self.forwarder.connections.insert(address, connection) {
+            self.forwarder.addresses.remove(&earlier);
+        }
+        self.forwarder.addresses.insert(connection, address);
+        outbox.send_to_client(connection, ServerMessage::Subscribed);
+    }
+
+    pub fn handle_closed_connection(&mut self, connection: ConnectionId) {
+        self.forwarder.remove_connection(connection);
+    }
+
+    /// Adds a request that was just pooled to the next batch.
+    pub(super) fn forward_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        request_digest: Digest,
+    ) {
+        let has_capacity =
+            self.pool.get_forwarded_bytes() < self.byte_window.get_forwarding_bytes(context.now);
+        let Some(&address) = self.forwarder.addresses.get(&connection).filter(|_| has_capacity)
+        else {
+            let message = ServerMessage::NotForwarded { request_digest };
+            return outbox.send_to_client(connection, message);
+        };
+        self.forwarder.queue.push((request_digest, address));
+        self.forwarder.queued_bytes += self.pool.mark_forwarded(request_digest);
+        if self.forwarder.queued_bytes >= RequestBatch::TARGET_BYTES {
+            self.send_batch(context, outbox);
+        }
+    }
+
+    /// Call it before any queued request can leave the pool.
+    pub(super) fn send_batch(&mut self, context: &Context, outbox: &mut Outbox) {
+        let Self { forwarder, pool, .. } = self;
+        if forwarder.queue.is_empty() {
+            return;
+        }
+        let create_forwarded = |&(digest, reply_address)| {
+            let planned = &pool.get(digest).expect("a queued request is pooled").request;
+            let (call_progress, request) = (planned.call_progress, &planned.request);
+            ForwardedRequest { reply_address, call_progress, request }
+        };
+        let forwarded: Vec<_> = forwarder.queue.iter().map(create_forwarded).collect();
+        let batch = RequestBatch::new(context.config.replica, encode(&forwarded));
+        let routes = list_routes(&batch, &forwarded);
+        for ((digest, _), route) in forwarder.queue.drain(..).zip(routes) {
+            let pooled = pool.get_mut(digest).expect("a queued request is pooled");
+            Arc::make_mut(&mut pooled.request).route = Some(route);
+        }
+        forwarder.queued_bytes = 0;
+        outbox.push(OrderingAction::Forward(batch));
+    }
+
+    /// Returns the requests of a batch whose signatures must be checked.
+    pub fn filter_forwarded_requests(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        requests: Vec<UnverifiedRequest>,
+    ) -> Vec<UnverifiedRequest> {
+        self.retain_requests(context, requests, |this, request| {
+            let connection = this.forwarder.find_connection(request);
+            if let Some(pooled) = this.pool.get_mut(request.digest) {
+                connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+                if !request.supersedes(&pooled.request) {
+                    return false;
+                }
+            }
+            match (find_new_request_client(context, &this.recent_reads, request), connection) {
+                (Ok(_), _) => return true,
+                (Err(ordered @ Disposition::Duplicate(..)), Some(connection)) => {
+                    this.answer_connection(outbox, connection, false, request.digest, &ordered);
+                }
+                (Err(_), _) => {}
+            }
+            false
+        })
+    }
+
+    pub fn handle_forwarded_requests(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        mut requests: Vec<VerifiedRequest>,
+    ) {
+        estimate_input_sizes(context, requests.iter_mut().map(|request| &mut request.0));
+        handle_in_groups(
+            self,
+            requests,
+            |this, group| {
+                _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
+            },
+            |this, VerifiedRequest(request)| {
+                let connection = this.forwarder.find_connection(&request);
+                this.handle_submission(context, outbox, connection, request);
+            },
+        );
+    }
+}

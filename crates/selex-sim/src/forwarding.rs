@@ -1,0 +1,87 @@
+//! Carries the batches of entry replicas, and does with them what a replica's driver does.
+
+use std::time::Duration;
+
+use selex_faults::Delivery;
+use selex_protocol::coordinator::{
+    ConnectionId, OrderingInput, UnverifiedRequest, VerifiedRequest, decode_batch, verify_requests,
+};
+use selex_types::{ForwardedRequest, RequestBatch, decode, encode};
+
+use crate::Cluster;
+use crate::genesis::CLUSTER;
+use crate::node::{NodeEvent, NodeId};
+use crate::service::DigestService;
+
+/// The longest time for which an entry replica collects requests.
+const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
+
+/// A batch on its way. Its signatures are checked once for all recipients.
+#[derive(Clone, Debug)]
+pub(crate) struct CheckedBatch {
+    batch: RequestBatch,
+    requests: Vec<UnverifiedRequest>,
+    verified: Vec<VerifiedRequest>,
+}
+
+impl CheckedBatch {
+    fn new(batch: RequestBatch) -> Self {
+        let requests = decode_batch(&DigestService, &batch).expect("the batch is well-formed");
+        let verified = verify_requests(CLUSTER, requests.clone()).into_iter().flatten().collect();
+        Self { batch, requests, verified }
+    }
+}
+
+impl Cluster {
+    pub(crate) fn queue_entry_request(
+        &mut self,
+        node: NodeId,
+        submission: (ConnectionId, VerifiedRequest),
+    ) {
+        let queue = &mut self.get_process(node).entry_queue;
+        queue.push(submission);
+        if queue.len() == 1 {
+            let delay = self.draw_delay(MAX_BATCH_DELAY);
+            self.schedule_on_node(node, delay, NodeEvent::FlushEntryQueue);
+        }
+    }
+
+    pub(crate) fn flush_entry_queue(&mut self, node: NodeId) {
+        let submissions = std::mem::take(&mut self.get_process(node).entry_queue);
+        self.handle_ordering_input(node, OrderingInput::Submit(submissions));
+    }
+
+    pub(crate) fn forward_batch(&mut self, node: NodeId, batch: RequestBatch) {
+        self.add_simplex_batch(node, &batch);
+        let entry = self.nodes[node].replica;
+        let requests: Vec<ForwardedRequest> = decode(batch.get_bytes()).expect("it is well-formed");
+        let original = CheckedBatch::new(batch);
+        for recipient in self.get_replicas().without(entry).iter() {
+            let delivery =
+                self.apply_behaviors(node, requests.clone(), |behavior, sender, batch| {
+                    behavior.rewrite_batch(sender, recipient, batch)
+                });
+            let Some(Delivery { message, delay }) = delivery else { continue };
+            let checked = match message == requests {
+                true => original.clone(),
+                false => CheckedBatch::new(RequestBatch::new(entry, encode(&message))),
+            };
+            let byte_count = checked.batch.get_bytes().len();
+            self.send_peer_event(node, recipient, byte_count, delay, || {
+                NodeEvent::Batch(checked.clone())
+            });
+        }
+    }
+
+    pub(crate) fn handle_batch(&mut self, node: NodeId, checked: CheckedBatch) {
+        let CheckedBatch { batch, requests, mut verified } = checked;
+        self.add_simplex_batch(node, &batch);
+        let new_requests = self
+            .call_ordering(node, |ordering, now| ordering.filter_forwarded_requests(now, requests));
+        let Some(new_requests) = new_requests else { return };
+        let signatures: std::collections::HashSet<_> =
+            new_requests.iter().map(|new| new.request().signature).collect();
+        verified.retain(|request| signatures.contains(&request.request().signature));
+        self.handle_ordering_input(node, OrderingInput::SubmitForwarded(verified));
+    }
+}

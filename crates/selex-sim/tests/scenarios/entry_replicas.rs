@@ -1,0 +1,109 @@
+//! Entry replicas that censor, withhold, equivocate, forge or divert, with both kinds of agreement.
+
+use selex_sim::byzantine::FaultyEntry;
+use selex_sim::{AgreementKind, Operation};
+
+use crate::*;
+
+const AGREEMENTS: [AgreementKind; 2] = [AgreementKind::Model, AgreementKind::Simplex];
+
+fn start_settled_cluster(max_faults: usize, agreement: AgreementKind) -> (Cluster, ReplicaId) {
+    // With the real agreement, a Byzantine replica in an odd slot also equivocates as a leader.
+    let start = |seed| {
+        let mut cluster = Cluster::start(Options { seed, agreement, ..Options::new(max_faults) });
+        cluster.run_for(SECOND);
+        let entry = cluster.get_entry_replica().unwrap();
+        (cluster, entry)
+    };
+    (0..).map(start).find(|(_, entry)| entry.0 % 2 == 0).unwrap()
+}
+
+/// Sends a write every 2 ms, checks that each is accepted, and returns the longest latency.
+fn measure_writes(cluster: &mut Cluster, write_count: u64) -> Duration {
+    let first = cluster.get_submissions().len();
+    for index in 0..write_count {
+        cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % 40)));
+        cluster.run_for(2 * MILLISECOND);
+    }
+    cluster.wait_for_all_answers();
+    let writes = &cluster.get_submissions()[first..];
+    assert!(writes.iter().all(|write| write.get_result().is_ok()));
+    writes.iter().filter_map(Submission::get_latency).max().unwrap()
+}
+
+#[test]
+fn correct_entry_replica_serves_all_requests_without_polls() {
+    for agreement in AGREEMENTS {
+        let (mut cluster, entry) = start_settled_cluster(3, agreement);
+        let latency = measure_writes(&mut cluster, 100);
+        assert!(latency < 50 * MILLISECOND, "{agreement:?}: {latency:?}");
+        assert_eq!(cluster.get_entry_replica(), Some(entry));
+    }
+}
+
+#[test]
+fn faulty_entry_replica_costs_only_a_short_delay() {
+    let everyone = ReplicaSet::all(10);
+    let faults = [
+        FaultyEntry::Withhold(everyone),
+        FaultyEntry::Withhold(everyone.without(ReplicaId(1)).without(ReplicaId(5))),
+        FaultyEntry::Equivocate,
+        FaultyEntry::Forge,
+        FaultyEntry::Divert,
+    ];
+    for (agreement, fault) in
+        AGREEMENTS.into_iter().flat_map(|kind| faults.map(|fault| (kind, fault)))
+    {
+        let (mut cluster, entry) = start_settled_cluster(3, agreement);
+        cluster.add_behavior(entry, fault);
+        let latency = measure_writes(&mut cluster, 100);
+        assert!(latency < 450 * MILLISECOND, "{agreement:?}, {fault:?}: {latency:?}");
+        // An equivocated request reaches some leader in time, and polls fetch the missing replies.
+        let is_replaced = cluster.get_entry_replica() != Some(entry);
+        assert!(
+            is_replaced || matches!(fault, FaultyEntry::Equivocate),
+            "{agreement:?}, {fault:?}"
+        );
+        // No correct replica answers a forged attempt, as overloaded or otherwise.
+        assert!(cluster.get_submissions().iter().all(|write| write.refusals.is_empty()));
+        let latency = measure_writes(&mut cluster, 50);
+        assert!(
+            latency < 60 * MILLISECOND || !is_replaced,
+            "after {agreement:?}, {fault:?}: {latency:?}"
+        );
+    }
+}
+
+#[test]
+fn request_passes_f_censoring_entry_replicas_in_a_row() {
+    let (mut cluster, entry) = start_settled_cluster(3, AgreementKind::Model);
+    for step in 0..3 {
+        let censor = FaultyEntry::Withhold(cluster.get_replicas());
+        cluster.add_behavior(ReplicaId((entry.0 + step) % 10), censor);
+    }
+    let latency = measure_writes(&mut cluster, 100);
+    assert!(latency < 250 * MILLISECOND, "{latency:?}");
+}
+
+#[test]
+fn proposals_omit_forwarded_requests_unless_a_voter_lacks_their_batches() {
+    let measure_cluster = |is_withholding: bool| {
+        let (mut cluster, entry) = start_settled_cluster(1, AgreementKind::Simplex);
+        let [missing_voter, stopped] = [1, 2].map(|step| ReplicaId((entry.0 + step) % 4));
+        // Every block needs the vote of the replica that lacks the batches.
+        cluster.crash_replica(stopped, DataLoss::UnsyncedWrites);
+        cluster.run_for(3 * SECOND);
+        if is_withholding {
+            cluster.add_behavior(entry, FaultyEntry::Withhold(ReplicaSet::single(missing_voter)));
+        }
+        let before = cluster.sum_agreement_counters();
+        measure_writes(&mut cluster, 500);
+        let after = cluster.sum_agreement_counters();
+        assert_eq!(after.timeout_count, before.timeout_count);
+        (after.expanded_count - before.expanded_count, after.missed_count - before.missed_count)
+    };
+    let (expanded_count, missed_count) = measure_cluster(false);
+    assert!(expanded_count > 100 && missed_count <= 3, "{expanded_count}, {missed_count}");
+    let (_, missed_count) = measure_cluster(true);
+    assert!((1..=5).contains(&missed_count), "{missed_count} proposals waited for a fetch");
+}

@@ -37,6 +37,18 @@ fn idle_replica_exits_when_one_of_its_stores_is_removed() {
 }
 
 #[test]
+fn replica_keeps_its_log_in_the_agreement_directory_and_does_not_start_without_it() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let device = workspace.get_path("device");
+    let command = format!("replica --replica 0 --agreement-directory {}", device.display());
+    let process = workspace.start_process(&command);
+    wait_until("the log's first file", || device.join("agreement/segment-0").exists());
+    drop(process);
+    fs::rename(&device, workspace.get_path("unmounted")).unwrap();
+    assert_exit(&workspace, workspace.start_process(&command), "mount its device");
+}
+
+#[test]
 fn replica_starts_with_an_old_history_and_no_checkpoint() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let data = workspace.get_path("cluster/replica-0/data");

@@ -153,7 +153,8 @@ fn standbys_save_bytes_and_keep_checkpoints_recent_while_a_replica_is_down() {
         });
         cluster.run_for(5 * SECOND);
         crash_until_demoted(&mut cluster, ReplicaId(1));
-        cluster.run_load(&Load::new(400), 10 * SECOND)
+        // Without standbys, the writes come in one burst per 7 to 9 s.
+        cluster.run_load(&Load::new(400), 30 * SECOND)
     });
     assert!(
         2.0 * with.fetched_bytes_per_second < without.fetched_bytes_per_second

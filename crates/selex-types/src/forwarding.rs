@@ -101,3 +101,23 @@ impl From<Bytes> for ProposedPayload {
         Self { bytes, copies: Vec::new() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_cannot_claim_an_address_at_another() {
+        let quorums = Quorums { replica_count: 4 };
+        let create_proof =
+            |secret, replica| AddressProof::new(Digest([secret; 32]), quorums, replica);
+        let [first, second] = [0, 1].map(ReplicaId);
+        let address = create_proof(1, first).verify_address(quorums, first).unwrap();
+        assert_eq!(create_proof(1, second).verify_address(quorums, second), Some(address));
+        assert_ne!(create_proof(2, second).verify_address(quorums, second), Some(address));
+        let mut stolen = create_proof(1, first);
+        assert_eq!(stolen.verify_address(quorums, second), None);
+        stolen.commitments.swap(0, 1);
+        assert_ne!(stolen.verify_address(quorums, second), Some(address));
+    }
+}

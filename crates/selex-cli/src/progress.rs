@@ -19,6 +19,14 @@ impl Progress {
         self.0.suspend(write_output)
     }
 
+    /// Starts a new estimate of the time if `unit` differs from the present one.
+    pub fn set_unit(&self, unit: &'static str) {
+        if self.0.message() != unit {
+            self.0.set_message(unit);
+            self.0.reset();
+        }
+    }
+
     pub fn set_counts(&self, done_count: u64, total_count: u64) {
         self.0.set_length(total_count);
         self.0.set_position(done_count);

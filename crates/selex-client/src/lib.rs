@@ -22,6 +22,7 @@
 
 mod client;
 mod clock;
+mod datasets;
 mod directory;
 mod driver;
 mod error;
@@ -36,6 +37,7 @@ mod tracker;
 mod waiter;
 
 pub use client::{Accepted, Client, ClientOptions};
+pub use datasets::{ActiveDataset, DatasetCallError, UploadStep};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use feed::{ChangeFeed, WatchError};
 pub use identity::{CallGuard, Identity, PreparedRequest};

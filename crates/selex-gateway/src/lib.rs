@@ -10,6 +10,7 @@ mod batch;
 mod body;
 mod changes;
 mod dashboard;
+mod datasets;
 mod documentation;
 mod error;
 mod gateway;

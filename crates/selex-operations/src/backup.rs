@@ -1,6 +1,6 @@
-//! A backup: one stable checkpoint, with its certificate and all its objects, in a directory.
+//! A backup: one stable checkpoint, with its certificate, objects and active datasets, in a directory.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::{ClusterConfig, SourceCluster};
+use selex_dataset::CHUNK_BYTES;
 use selex_replica::StagingDirectory;
 use selex_types::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_types::{
@@ -17,6 +18,7 @@ use selex_types::{
     StableCheckpoint, TrustError,
 };
 
+use crate::datasets::verify_dataset;
 use crate::error::{OperationError, Result};
 use crate::file::{ValueReader, ValueWriter};
 use crate::trust::{TrustAnchor, create_cluster_config, select_trusted_cluster};
@@ -39,7 +41,8 @@ pub struct CreatedBackup {
 }
 
 /// Writes a recent checkpoint that covers `min_sequence` to `directory`, which appears only once it
-/// is complete and durable. `report_progress` receives the objects written and their total.
+/// is complete and durable. `report_progress` receives the objects written and their total, in which
+/// each MiB of a dataset counts as one.
 ///
 /// If objects may be lost, but not all replicas can confirm that, it saves the others beside
 /// `directory` and fails with [`OperationError::PartialBackup`].
@@ -58,7 +61,10 @@ pub async fn create_backup(
     let path = staging.directory().path();
 
     let mut file = ValueWriter::create(&path.join(OBJECT_FILE_NAME), OBJECT_FORMATS[0])?;
-    let total_count = checkpoint.snapshot.iter_objects().count() as u64;
+    let datasets = &checkpoint.snapshot.control().rules.datasets;
+    let contents = BTreeSet::from_iter(datasets.iter_active_versions().map(|it| it.content));
+    let chunk_counts = contents.iter().map(|it| it.byte_count.div_ceil(CHUNK_BYTES as u64));
+    let total_count = checkpoint.snapshot.iter_objects().count() as u64 + chunk_counts.sum::<u64>();
     let mut objects = pin!(reader.read_objects(checkpoint.snapshot.iter_objects()));
     let (mut written_count, mut lost_objects) = (0, Vec::new());
     let mut first_unavailable = None;
@@ -83,6 +89,13 @@ pub async fn create_backup(
         report_progress(written_count, total_count);
     }
     file.finish()?;
+    for content in contents {
+        let count_chunk = || {
+            written_count += 1;
+            report_progress(written_count, total_count);
+        };
+        cluster.download_dataset(path, content, count_chunk).await?;
+    }
 
     let mut file = ValueWriter::create(&path.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
     file.write_value(&(&header, checkpoint.snapshot.partitions()))?;
@@ -173,6 +186,16 @@ impl Backup {
             handle_object(entry, verify_object(&path, entry, bytes?)?)
         })?;
         file.check_end().map(|()| lost_objects)
+    }
+
+    /// Iterates over the datasets that the backup has.
+    pub(crate) fn iter_datasets(&self) -> impl Iterator<Item = selex_types::DatasetContent> {
+        let datasets = &self.checkpoint.snapshot.control().rules.datasets;
+        datasets.iter_active_versions().map(|version| version.content)
+    }
+
+    pub fn verify_datasets(&self) -> Result<()> {
+        self.iter_datasets().try_for_each(|content| verify_dataset(&self.directory, content))
     }
 
     /// Finds where each object is, without reading it.

@@ -62,6 +62,11 @@ pub enum OperationError {
          the archive's last, have signed"
     )]
     CertificateUnavailable { after: Sequence, epoch: u64 },
+    #[error(
+        "no replica delivered the dataset with the digest {} in {timeout:?}; check that the \
+         replicas run, or upload it again", content.digest
+    )]
+    DatasetUnavailable { content: selex_types::DatasetContent, timeout: Duration },
     #[error("{path} is locked by another archiver; stop that one or use another directory")]
     ArchiveLocked { path: PathBuf },
     #[error("GAP IN THE ARCHIVE: requests {first} to {last} are missing before {path}")]
@@ -91,6 +96,8 @@ pub enum OperationError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Dataset(#[from] selex_dataset::DatasetError),
     /// A cluster's or a backup's directory could not be created.
     #[error(transparent)]
     Creation(#[from] anyhow::Error),

@@ -19,7 +19,8 @@ use selex_service::{
 };
 use selex_store::{Loaded, ObjectStore};
 use selex_types::{
-    Digest, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Outcome, Sequence,
+    Dataset, Digest, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Outcome, Sequence,
+    create_absent_input,
 };
 
 use crate::backup::ObjectIndex;
@@ -80,6 +81,8 @@ pub(crate) struct Losses {
 
 pub(crate) struct Executor {
     pub service: Arc<dyn Service>,
+    /// The versions that are active during the batch.
+    pub datasets: Vec<Arc<Dataset>>,
     backup: ObjectIndex,
     pub versions: VersionStore,
     pub losses: RwLock<Losses>,
@@ -90,6 +93,7 @@ impl Executor {
         let digests = backup.iter_lost_entries().map(|entry| (entry.key(), entry.digest)).collect();
         Self {
             service,
+            datasets: Vec::new(),
             backup,
             versions,
             losses: RwLock::new(Losses { digests, ..Losses::default() }),
@@ -134,7 +138,9 @@ impl Executor {
             lost_inputs.extend(lost_digest.map(|digest| (access.object, digest)));
             // A replica also passes a lost input as empty.
             let input = key.filter(|_| lost_digest.is_none()).map(|key| self.load_input(key));
-            inputs.push(input.transpose()?.unwrap_or_default());
+            let input = input.transpose()?;
+            let input = input.or_else(|| create_absent_input(access.object, &self.datasets));
+            inputs.push(input.expect("a batch has the active datasets"));
         }
         let find_lost_digest = |object| {
             lost_inputs.iter().find_map(|&(lost, digest)| (lost == object).then_some(digest))

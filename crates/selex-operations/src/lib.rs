@@ -6,6 +6,7 @@
 mod archive;
 mod backup;
 mod clients;
+mod datasets;
 mod error;
 mod executor;
 mod file;

@@ -1,12 +1,14 @@
 //! Executes an archive's requests again from a backup, and compares the outcomes. An audit stops
 //! there, and a restore goes on to copy the resulting state.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use selex_dataset::load_dataset;
 use selex_protocol::coordinator::RecordReplayer;
 use selex_service::ServiceFactory;
-use selex_types::{HistoryPosition, Sequence};
+use selex_types::{DatasetContent, HistoryPosition, Sequence};
 
+use crate::datasets::{find_activated_content, get_dataset_path};
 use crate::error::{OperationError, Result};
 use crate::executor::{Executor, Losses, VersionStore};
 use crate::{Archive, Backup};
@@ -30,6 +32,7 @@ pub struct RecoveredState {
     /// `None` if no request was applied.
     pub(crate) versions: Option<VersionStore>,
     pub(crate) losses: Losses,
+    archive_directory: Option<PathBuf>,
     executed_count: u64,
 }
 
@@ -45,7 +48,14 @@ impl RecoveredState {
         let replayer = RecordReplayer::new(backup.checkpoint().snapshot.clone());
         let replayer =
             replayer.map_err(|error| OperationError::invalid_file(backup.path(), error))?;
-        Ok(Self { backup, replayer, versions: None, losses: Losses::default(), executed_count: 0 })
+        Ok(Self {
+            backup,
+            replayer,
+            versions: None,
+            losses: Losses::default(),
+            archive_directory: None,
+            executed_count: 0,
+        })
     }
 
     /// Applies the archived requests after `backup`, and fails unless each has its recorded outcome.
@@ -62,8 +72,10 @@ impl RecoveredState {
         let service =
             service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
         let versions = VersionStore::create(options.scratch_directory, snapshot.bucket_count())?;
-        let executor = Executor::new(service, backup.index_objects()?, versions);
+        let mut executor = Executor::new(service, backup.index_objects()?, versions);
         let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
+        state.archive_directory = Some(options.archive.path().into());
+        state.load_datasets(&mut executor)?;
         options.archive.read_records(start.sequence, last, |position, record| {
             if record.sequence == start.sequence.next() && position != start {
                 let cause = "the archive has another history before it";
@@ -76,11 +88,15 @@ impl RecoveredState {
             if task.is_err() {
                 executor.execute_batch(&batch)?;
             }
+            let is_activation = find_activated_content(&record).is_some();
             batch.extend(task?.map(|task| (task, record)));
-            if batch.len() == BATCH_RECORD_COUNT || sequence == last {
+            if batch.len() == BATCH_RECORD_COUNT || sequence == last || is_activation {
                 executor.execute_batch(&batch)?;
                 state.executed_count += std::mem::take(&mut batch).len() as u64;
                 report_progress(sequence.0 - start.sequence.0, last.0 - start.sequence.0);
+            }
+            if is_activation {
+                state.load_datasets(&mut executor)?;
             }
             Ok(())
         })?;
@@ -89,6 +105,24 @@ impl RecoveredState {
         state.versions = Some(executor.versions);
         state.losses = executor.losses.into_inner();
         Ok(state)
+    }
+
+    /// Gives `executor` the active datasets.
+    fn load_datasets(&self, executor: &mut Executor) -> Result<()> {
+        let mut missing = Vec::from_iter(self.replayer.get_rules().datasets.iter_active_versions());
+        executor.datasets.retain(|dataset| missing.contains(&dataset.version));
+        missing.retain(|&version| executor.datasets.iter().all(|it| it.version != version));
+        for version in missing {
+            executor.datasets.push(load_dataset(self.get_dataset_path(version.content), version)?);
+        }
+        Ok(())
+    }
+
+    /// Returns the file of an active dataset.
+    pub(crate) fn get_dataset_path(&self, content: DatasetContent) -> PathBuf {
+        let is_archived = self.backup.iter_datasets().all(|other| other != content);
+        let archive_directory = self.archive_directory.as_deref().filter(|_| is_archived);
+        get_dataset_path(archive_directory.unwrap_or(self.backup.path()), content)
     }
 
     /// The backup that the state starts from.

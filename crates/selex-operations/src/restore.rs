@@ -129,6 +129,9 @@ fn add_objects(
     if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
         return Err(OperationError::IncompleteBackup { objects: lost_objects });
     }
+    for version in replayer.get_rules().datasets.iter_active_versions() {
+        loader.add_dataset(version, state.get_dataset_path(version.content))?;
+    }
     let omitted_ids = add_orphaned_tables(state, lost_objects);
     let omitted_objects = find_parents(state, omitted_ids.iter().copied().collect());
     // A companion has its service's own format, so the root of its parent's table takes the mark.

@@ -22,6 +22,11 @@ impl Inputs<'_> {
         let create_view = |access, object: Option<&Object>| {
             ObjectView::new(access, object.cloned().unwrap_or_default())
         };
+        if access.object.is_dataset() {
+            let mut versions = self.plan.accesses.iter().map(|other| other.object);
+            let version = versions.find(|other| other.with_dataset_number(None) == access.object);
+            return create_view(access, version.and_then(|version| self.find_object(version)));
+        }
         if !access.object.is_table_node() {
             return create_view(access, self.find_object(access.object));
         }

@@ -29,8 +29,8 @@ pub use run::{
 use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
-    Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Revision,
-    Sequence, Timestamp,
+    Access, AccessMode, Caller, ClientId, Dataset, DatasetContent, DatasetVersion, Digest,
+    LogicVersion, Object, ObjectId, Plan, Revision, Sequence, Timestamp,
 };
 pub use table_loss::TableLoss;
 pub use view::ObjectView;

@@ -49,6 +49,11 @@ pub fn plan_request_for_revision(
         } else if object.is_key_table() {
             return Err(format!("object {object} belongs to the engine"));
         }
+        if object.is_dataset()
+            && (plan.accesses[index].is_write() || object.get_dataset_number().is_some())
+        {
+            return Err(format!("the request writes dataset {object}, or chooses its version"));
+        }
         if object.is_companion()
             && !plan.accesses.iter().any(|parent| object.is_companion_of(parent.object))
         {
@@ -89,6 +94,10 @@ pub(crate) fn run_request_with(
     inputs: &[Object],
     call: impl FnOnce(&mut [ObjectView]) -> Result<Vec<u8>, String>,
 ) -> (Outcome, Vec<Object>) {
+    for (access, input) in plan.accesses.iter().zip(inputs) {
+        let number = input.dataset().map(|dataset| dataset.version.number);
+        assert_eq!(number, access.object.get_dataset_number(), "dataset of {}", access.object);
+    }
     let inputs = Inputs { plan, objects: inputs };
     let service_plan = recover_service_plan(service, context, payload, plan);
     let execute = || {
@@ -203,14 +212,15 @@ pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(C
     changes
 }
 
-/// Returns `plan` as it was before the engine added, replaced or removed accesses for its tables.
+/// Returns `plan` as it was before the engine added, replaced or removed accesses for tables and datasets.
 pub(crate) fn recover_service_plan<'a>(
     service: &dyn Service,
     context: &Context,
     payload: &[u8],
     plan: &'a Plan,
 ) -> Cow<'a, Plan> {
-    if !plan.accesses.iter().any(|access| access.object.is_key_table()) {
+    let is_resolved = |object: ObjectId| object.is_key_table() || object.is_dataset();
+    if !plan.accesses.iter().any(|access| is_resolved(access.object)) {
         return Cow::Borrowed(plan);
     }
     let plan = service.plan_for_revision(payload, context.revision);

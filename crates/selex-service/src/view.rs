@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{Access, Digest, Object, ObjectId, Page};
+use selex_types::{Access, Dataset, Digest, Object, ObjectId, Page};
 
 use crate::early_execution::TableCall;
 
@@ -44,6 +44,12 @@ impl ObjectView {
     /// Returns the object's identifier.
     pub fn id(&self) -> ObjectId {
         self.access.object
+    }
+
+    /// For an [`ObjectId::dataset`], returns the version that is active at the request's position in
+    /// the order, if there is one. The other methods see no bytes.
+    pub fn dataset(&self) -> Option<&Dataset> {
+        self.input.dataset()
     }
 
     /// Returns the digest of the object as it was before this execution.

@@ -590,7 +590,7 @@ fn key_of_revision_2_has_no_effect_on_another_object() {
 fn write_applies_once_across_an_upgrade_without_sessions() {
     for object in [ObjectId(1), ObjectId::shared(1)] {
         let mut server = Server::new(object, 1);
-        let rules = Rules { revision: Revision::R1, ..Rules::UNVERSIONED };
+        let rules = Rules { revision: Revision::R1, ..Rules::UNVERSIONED.clone() };
         server.context.revision = rules.revision;
         server.call(create_key(1), b"A").unwrap();
         let block_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;

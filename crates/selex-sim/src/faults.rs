@@ -268,7 +268,7 @@ impl Cluster {
         match backup {
             Some(backup) => *node.disks.get_store(worker) = backup.clone(),
             None => {
-                node.disks.get_store(worker).versions.clear();
+                node.disks.get_store(worker).erase_all();
                 node.attempts.erase_records(worker);
             }
         }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_service::{Context, ObjectView, RetentionTable, Service};
+use selex_service::{
+    Context, Dataset, DatasetContent, DatasetVersion, ObjectView, RetentionTable, Service,
+};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{
     Access, AccessMode, Caller, Digest, ObjectId, Plan, Revision, Task, decode, encode,
@@ -59,6 +61,12 @@ impl Operation {
     pub fn write(object: ObjectId) -> Self {
         Self::new(AccessMode::Write, [object])
     }
+}
+
+/// Returns the version `number`, whose content follows from that number.
+pub(crate) fn create_dataset(number: u32) -> std::sync::Arc<Dataset> {
+    let content = DatasetContent { digest: Digest::of_value("dataset", &number), byte_count: 1 };
+    Dataset { version: DatasetVersion { number, content }, bytes: Default::default() }.into()
 }
 
 pub(crate) fn decode_operation(payload: &[u8]) -> Result<Operation, String> {

@@ -1,9 +1,12 @@
 //! The replicated state that is neither an object nor a client.
 
+mod dataset;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use dataset::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -37,6 +37,13 @@ pub const MIN_SCRUB_BYTES: u64 = 16 << 10;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
+pub const MAX_DATASET_BYTES: u64 = 2 << 30;
+/// Names of datasets. Each has at most one active and one staged version.
+pub const MAX_DATASET_COUNT: usize = 16;
+pub const MAX_DATASET_NAME_BYTES: usize = 64;
+/// A dataset's bytes start at a multiple of this address.
+pub const DATASET_ALIGNMENT: usize = 4096;
+
 /// Largest message that a client may send.
 pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 /// Largest message that a replica or worker may send, except a response to a fetch.

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use crate::{Digest, Page};
+use crate::{Dataset, Digest, Page};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ObjectError {
@@ -27,6 +27,7 @@ pub enum ObjectError {
 pub struct Object {
     pages: Arc<[Page]>,
     digest: Digest,
+    dataset: Option<Arc<Dataset>>,
 }
 
 /// An object as the pages that differ from a base. `None` is the base's page at the same index.
@@ -57,13 +58,26 @@ impl Object {
             return Err(ObjectError::TooLarge { byte_count });
         }
         let page_digests: Vec<Digest> = pages.iter().map(Page::digest).collect();
-        Ok(Self { pages: pages.into(), digest: compute_object_digest(&page_digests) })
+        Ok(Self {
+            pages: pages.into(),
+            digest: compute_object_digest(&page_digests),
+            dataset: None,
+        })
     }
 
     /// Splits `bytes` into pages without copying them.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, ObjectError> {
         let pages = bytes.chunks(PAGE_BYTES).map(|chunk| bytes.slice_ref(chunk));
         Self::from_pages(Page::hash_all(pages.collect()))
+    }
+
+    /// Returns the input that gives a task `dataset`. It has no pages, and is never stored or sent.
+    pub fn from_dataset(dataset: Arc<Dataset>) -> Self {
+        Self { digest: dataset.version.content.digest, dataset: Some(dataset), ..Self::default() }
+    }
+
+    pub fn dataset(&self) -> Option<&Dataset> {
+        self.dataset.as_deref()
     }
 
     pub fn digest(&self) -> Digest {

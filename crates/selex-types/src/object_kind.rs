@@ -3,7 +3,8 @@
 //! | Top bits | Kind | Other bits |
 //! |---|---|---|
 //! | `0` | ordinary | chosen by the service |
-//! | `1000` | shared | its index |
+//! | `10000` | shared | its index |
+//! | `10001` | dataset | 27 bits of its name's hash, then the number of a version or 0 |
 //! | `1001` | table of the idempotency keys of shared writes | the client and the shard |
 //! | `1010` | table of the other idempotency keys of [`crate::Revision::R1`] | the client and the shard |
 //! | `1011` | node of a growing table | 35 bits of its parent's hash, then `1` and its path |
@@ -17,6 +18,7 @@ use crate::limits::{
 use crate::{ClientId, Digest, ObjectId};
 
 const SHARED_PREFIX: u64 = 0b1000 << 60;
+const DATASET_PREFIX: u64 = 0b10001 << 59;
 const SHARED_KEY_TABLE_PREFIX: u64 = 0b1001 << 60;
 const KEY_TABLE_PREFIX: u64 = 0b1010 << 60;
 const TABLE_NODE_PREFIX: u64 = 0b1011 << 60;
@@ -47,6 +49,32 @@ impl ObjectId {
     /// Returns the identifier of shared object number `index`.
     pub const fn shared(index: u32) -> Self {
         Self(SHARED_PREFIX | index as u64)
+    }
+
+    /// Returns what a plan names to read the dataset `name`. The order replaces it by the active version.
+    pub const fn dataset(name: &str) -> Self {
+        let (mut hash, mut bytes) = (0, name.as_bytes());
+        while let [byte, remainder @ ..] = bytes {
+            hash = (hash ^ hash >> 32 ^ *byte as u64).wrapping_mul(HASH_MULTIPLIER);
+            bytes = remainder;
+        }
+        Self(DATASET_PREFIX | hash >> 5).with_dataset_number(None)
+    }
+
+    /// Returns whether this is a [`Self::dataset`], or a version of one.
+    pub const fn is_dataset(self) -> bool {
+        self.0 >> 59 == DATASET_PREFIX >> 59
+    }
+
+    /// Returns the [`crate::DatasetVersion::number`], if this is a version of a dataset.
+    pub fn get_dataset_number(self) -> Option<u32> {
+        Some(self.0 as u32).filter(|&number| self.is_dataset() && number > 0)
+    }
+
+    /// Returns the version `number` of this dataset, or with `None` what a plan names.
+    pub const fn with_dataset_number(self, number: Option<u32>) -> Self {
+        let number = if let Some(number) = number { number } else { 0 };
+        Self(self.0 >> 32 << 32 | number as u64)
     }
 
     /// Returns the identifier of companion number `index` of the ordinary object `parent`.
@@ -220,7 +248,7 @@ impl ObjectId {
 
     /// Returns whether the object counts as empty, and not as absent, before its first write.
     pub const fn exists_implicitly(self) -> bool {
-        self.is_key_table() || self.is_companion()
+        self.is_key_table() || self.is_companion() || self.is_dataset()
     }
 
     /// Returns whether checkpoints record the object's [`crate::SizeClass`].

@@ -266,6 +266,22 @@ pub enum AdminCommand {
     /// Ends [`crate::Rules::has_unresolved_earlier_calls`]. The sender declares that no caller will repeat
     /// a keyed call of a release before 0.4 whose outcome it does not know.
     ResolveEarlierCalls,
+    /// Lets the workers accept `content` as the next version of the dataset `name`, in place of any
+    /// other staged version. Content that is already staged or active keeps its number.
+    StageDataset {
+        name: String,
+        content: crate::DatasetContent,
+    },
+    /// Makes all later requests read the staged `version`. The sender has seen 2f + 1 replicas report
+    /// it as stored since it was staged. Requests that read it wait until their workers have it.
+    ActivateDataset {
+        name: String,
+        version: crate::DatasetVersion,
+    },
+    /// Removes the active and the staged version of the dataset `name`.
+    RemoveDataset {
+        name: String,
+    },
 }
 
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.

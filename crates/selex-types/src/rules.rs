@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::IDEMPOTENCY_KEY_RETENTION;
-use crate::{ClientRecord, LogicVersion, Revision, Sequence, Timestamp};
+use crate::{ClientRecord, DatasetTable, LogicVersion, Revision, Sequence, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
 pub const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
@@ -42,6 +42,7 @@ pub struct Rules {
     pub has_unchecked_owners: bool,
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
+    pub datasets: DatasetTable,
     /// A checkpoint is cut early after this many bytes of blocks.
     pub checkpoint_interval_bytes: u64,
     /// Each bucket has this many standbys, or f if that is less.
@@ -139,7 +140,7 @@ impl SessionRules {
 impl Rules {
     /// The rules of a state of version 2, which does not store them. Those that affect outcomes
     /// never change.
-    pub const UNVERSIONED: Self = Self {
+    pub const UNVERSIONED: &Self = &Self {
         revision: Revision::R0,
         running_time: Timestamp(0),
         legacy_key_expiry: Timestamp(0),
@@ -149,6 +150,7 @@ impl Rules {
         key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
         has_unchecked_owners: false,
         logic_version: LogicVersion::UNVERSIONED,
+        datasets: DatasetTable::EMPTY,
         checkpoint_interval_bytes: 32 << 20,
         max_standby_count: u8::MAX,
         sessions: SessionRules {
@@ -258,6 +260,7 @@ impl Rules {
         if self.revision >= Revision::R4 {
             self.has_unchecked_owners.serialize(writer)?;
             self.are_earlier_calls_resolved.serialize(writer)?;
+            Some(&self.datasets).filter(|table| table.last_number > 0).serialize(writer)?;
             self.key_horizon.serialize(writer)?;
         }
         Ok(())
@@ -265,7 +268,7 @@ impl Rules {
 
     /// Reads what [`Self::write_fields`] wrote under `revision`.
     pub(crate) fn read_fields(revision: Revision, reader: &mut impl io::Read) -> io::Result<Self> {
-        let mut rules = Self { revision, ..Self::UNVERSIONED };
+        let mut rules = Self { revision, ..Self::UNVERSIONED.clone() };
         if revision >= Revision::R1 {
             (rules.logic_version, rules.checkpoint_interval_bytes) =
                 BorshDeserialize::deserialize_reader(reader)?;
@@ -295,6 +298,12 @@ impl Rules {
         if revision >= Revision::R4 {
             rules.has_unchecked_owners = bool::deserialize_reader(reader)?;
             rules.are_earlier_calls_resolved = bool::deserialize_reader(reader)?;
+            rules.datasets = match Option::<DatasetTable>::deserialize_reader(reader)? {
+                Some(DatasetTable { last_number: 0, .. }) => {
+                    return Err(io::Error::other("the state has datasets without a version"));
+                }
+                table => table.unwrap_or_default(),
+            };
             rules.key_horizon = KeyHorizon::deserialize_reader(reader)?;
         }
         Ok(rules)
@@ -307,7 +316,7 @@ impl Default for Rules {
         Self {
             revision: Revision::CURRENT,
             logic_version: LogicVersion::INITIAL,
-            ..Self::UNVERSIONED
+            ..Self::UNVERSIONED.clone()
         }
     }
 }

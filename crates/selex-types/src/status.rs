@@ -24,6 +24,9 @@ pub struct ReplicaStatus {
     pub max_logic_version: LogicVersion,
     /// See [`crate::Rules::has_unresolved_earlier_calls`].
     pub has_unresolved_earlier_calls: bool,
+    pub datasets: Vec<crate::DatasetEntry>,
+    /// For each version in `datasets`, the progress of the worker that has the least.
+    pub dataset_progress: Vec<crate::DatasetProgress>,
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,

@@ -157,6 +157,8 @@ pub enum WorkerCommand {
     Scrub {
         request_number: u64,
     },
+    /// Get and keep these versions of datasets. The driver does that, and reports [`WorkerEvent::Datasets`].
+    Datasets(crate::DatasetAssignment),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -186,7 +188,7 @@ pub struct SpeculationId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TaskInput {
-    /// The request creates the object, which starts empty.
+    /// The request creates the object, which starts empty. Or it is a dataset, which has no [`Location`].
     Absent,
     /// Without a `location`, the version comes from this worker's own execution of the request
     /// `version`, past or future, or after a [`WorkerCommand::Resolve`], whichever is first.
@@ -340,6 +342,8 @@ pub enum WorkerEvent {
     },
     /// A requested scrub has made progress.
     ScrubAdvanced,
+    /// All versions of datasets that the worker keeps. It is sent at each change.
+    Datasets(Vec<crate::DatasetProgress>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

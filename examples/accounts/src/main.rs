@@ -30,7 +30,7 @@ impl Api for Accounts {
     }
 
     fn decode_reply(_payload: &[u8], reply: &[u8]) -> Result<Reply, String> {
-        decode_value(reply)
+        Reply::decode(reply)
     }
 }
 

@@ -12,6 +12,10 @@ use crate::interest::{compound_continuously, compound_daily};
 /// The role bit of a client that may deposit and pay interest into any account.
 pub const ROLE_BANK: u32 = 1;
 
+/// Annual rates in basis points, as little-endian 16-bit integers. Account `n` has rate `n` modulo
+/// their count.
+const RATES: ObjectId = ObjectId::dataset("rates");
+
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema, clap::Subcommand)]
 #[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
 #[command(rename_all = "snake_case")]
@@ -28,6 +32,8 @@ pub enum Operation {
     PayInterest { account: u32, rate_bp: u16, day_count: u16 },
     /// Compute the balance of one of the caller's accounts after continuous compounding
     ForecastBalance { account: u32, rate_bp: u16, day_count: u16 },
+    /// Add daily compounded interest, at the account's rate in the dataset `rates` (the bank only)
+    PayPublishedInterest { account: u32, day_count: u16 },
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, ToSchema)]
@@ -36,6 +42,18 @@ pub struct Reply {
     balance: u64,
     /// The time of the request's block, in microseconds since the Unix epoch
     time: u64,
+    /// The version of the dataset `rates` that the operation used
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rates_version: Option<u32>,
+}
+
+impl Reply {
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, String> {
+        let reply = <Self as BorshDeserialize>::deserialize(&mut bytes);
+        let rates_version = (!bytes.is_empty()).then(|| decode_value(bytes)).transpose()?;
+        Ok(Self { rates_version, ..reply.map_err(|error| format!("malformed reply: {error}"))? })
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,6 +99,23 @@ fn debit_account(object: &mut ObjectView, client: ClientId, amount: u64) -> Resu
     Ok(Account { owner, balance }.store(object))
 }
 
+/// Returns the account's published rate, and the version that has it.
+fn find_rate(rates: &ObjectView, account: u32) -> Result<(u16, u32), String> {
+    let dataset = rates.dataset().ok_or("no rates are published; upload the dataset `rates`")?;
+    let (rates, []) = dataset.bytes.as_chunks() else {
+        return Err(format!(
+            "the rates have {} bytes; expected an even count",
+            dataset.bytes.len()
+        ));
+    };
+    Ok((u16::from_le_bytes(rates[account as usize % rates.len()]), dataset.version.number))
+}
+
+fn pay_interest(object: &mut ObjectView, rate_bp: u16, day_count: u16) -> Result<u64, String> {
+    let Account { owner, balance } = Account::load(object)?;
+    Ok(Account { owner, balance: compound_daily(balance, rate_bp, day_count)? }.store(object))
+}
+
 pub fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding to memory cannot fail")
 }
@@ -109,6 +144,11 @@ impl Service for AccountService {
             Operation::GetBalance { account } | Operation::ForecastBalance { account, .. } => {
                 (vec![account], AccessMode::Read)
             }
+            Operation::PayPublishedInterest { account, .. } => {
+                let account = Access { object: ObjectId(account.into()), mode: AccessMode::Write };
+                let accesses = vec![account, Access { object: RATES, mode: AccessMode::Read }];
+                return Ok(Plan { accesses, cost_us: 10, max_reply_bytes: 20 });
+            }
         };
         let accesses = accounts.into_iter().map(|id| Access { object: ObjectId(id.into()), mode });
         Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 16 })
@@ -121,12 +161,15 @@ impl Service for AccountService {
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String> {
         let client = context.caller.client;
+        let mut rates_version = None;
         let balance = match decode_value(payload)? {
             Operation::Open { account } if !objects[0].is_empty() => {
                 return Err(format!("account {account} is already open"));
             }
             Operation::Open { .. } => Account { owner: client, balance: 0 }.store(&mut objects[0]),
-            Operation::Deposit { .. } | Operation::PayInterest { .. }
+            Operation::Deposit { .. }
+            | Operation::PayInterest { .. }
+            | Operation::PayPublishedInterest { .. }
                 if context.caller.roles & ROLE_BANK == 0 =>
             {
                 return Err(format!("client {client} is not the bank, so it cannot add money"));
@@ -140,15 +183,21 @@ impl Service for AccountService {
             }
             Operation::GetBalance { .. } => Account::load_as_owner(&objects[0], client)?.balance,
             Operation::PayInterest { rate_bp, day_count, .. } => {
-                let Account { owner, balance } = Account::load(&objects[0])?;
-                let balance = compound_daily(balance, rate_bp, day_count)?;
-                Account { owner, balance }.store(&mut objects[0])
+                pay_interest(&mut objects[0], rate_bp, day_count)?
+            }
+            Operation::PayPublishedInterest { account, day_count } => {
+                let (rate_bp, version) = find_rate(&objects[1], account)?;
+                rates_version = Some(version);
+                pay_interest(&mut objects[0], rate_bp, day_count)?
             }
             Operation::ForecastBalance { rate_bp, day_count, .. } => {
                 let balance = Account::load_as_owner(&objects[0], client)?.balance;
                 compound_continuously(balance, rate_bp, day_count)?
             }
         };
-        Ok(encode_value(&Reply { balance, time: context.time.0 }))
+        let mut reply = encode_value(&Reply { balance, time: context.time.0, rates_version });
+        // The replies of the other operations keep their encoding.
+        reply.extend(rates_version.iter().flat_map(encode_value));
+        Ok(reply)
     }
 }

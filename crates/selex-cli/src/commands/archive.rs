@@ -114,6 +114,7 @@ async fn follow_history(
             Ok(false) => {}
             Err(
                 error @ (OperationError::HistoryUnavailable { .. }
+                | OperationError::DatasetUnavailable { .. }
                 | OperationError::CertificateUnavailable { .. }),
             ) => {
                 queue_warning(format_args!("{error}; trying again"));

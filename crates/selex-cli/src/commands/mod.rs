@@ -11,6 +11,7 @@ mod check;
 mod client;
 mod codec;
 mod dashboard;
+mod dataset;
 mod demo;
 mod finish_upgrade;
 mod gateway;
@@ -62,6 +63,8 @@ pub enum Command<A: Application> {
     Load(load::Arguments<A>),
     /// List, add, update, revoke or re-key clients
     Client(client::Arguments),
+    /// Upload, list or remove datasets. Calls as `administrator` by default
+    Dataset(dataset::Arguments),
     /// Give a replica's slot to a new machine with a new key
     Replace(replace::Arguments),
     /// Show or change the version of the service's logic that is in force
@@ -127,6 +130,7 @@ impl<A: Application> Command<A> {
             Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
+            Self::Dataset(arguments) => dataset::run_command(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),
             Self::Restore(arguments) => restore::run_command::<A>(arguments),

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 
-use crate::{Api, StartError, batch, changes, gateway};
+use crate::{Api, StartError, batch, changes, datasets, gateway};
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +43,14 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
 
 #[derive(OpenApi)]
 #[openapi(
-    paths(gateway::call_operation, batch::call_batch, changes::get_changes),
+    paths(
+        gateway::call_operation,
+        batch::call_batch,
+        changes::get_changes,
+        datasets::list_datasets,
+        datasets::upload_dataset,
+        datasets::remove_dataset,
+    ),
     security(("token" = []))
 )]
 struct Document;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
 use selex_filesystem::{lock_directory, sync_open_directory};
-use selex_types::{ArchivedRange, CheckpointHeader, HistoryPosition, Sequence};
+use selex_types::{ArchivedRange, CheckpointHeader, DatasetTable, HistoryPosition, Sequence};
 use tempfile::TempPath;
 
 use super::Attachment;
@@ -13,6 +13,7 @@ use super::history_file::{
     FORMAT, HistoryHeader, HistoryReader, get_file_path, list_history_files,
 };
 use crate::RemoteCluster;
+use crate::datasets::find_activated_content;
 use crate::error::{OperationError, Result};
 use crate::file::{ValueWriter, list_files};
 use crate::remote::{HistoryDownloader, NextCheckpoints, RecordSink};
@@ -27,6 +28,12 @@ const MAX_CERTIFICATE_ATTEMPT_COUNT: u32 = 20;
 struct PartialFile {
     path: TempPath,
     writer: ValueWriter,
+}
+
+impl PartialFile {
+    fn finish(self) -> Result<TempPath> {
+        self.writer.finish().map(|()| self.path)
+    }
 }
 
 impl RecordSink for PartialFile {
@@ -44,6 +51,8 @@ pub struct Archiver {
     /// The last request before the first file.
     base_sequence: Sequence,
     position: HistoryPosition,
+    /// Those at `position`.
+    datasets: DatasetTable,
     attachment: Attachment,
     certificate_attempt_count: u32,
     /// That of the last file. The cluster file may have a much later membership.
@@ -77,6 +86,7 @@ impl Archiver {
             handle,
             base_sequence,
             position,
+            datasets: checkpoint.manifest.control.rules.datasets,
             attachment: Attachment::Unconfirmed,
             certificate_attempt_count: 0,
             anchor,
@@ -102,8 +112,8 @@ impl Archiver {
     /// Archives the requests up to a later certified checkpoint, and returns whether there was one.
     /// It may be cancelled at any point.
     ///
-    /// After [`OperationError::HistoryUnavailable`] or [`OperationError::CertificateUnavailable`] a
-    /// later call may succeed.
+    /// After [`OperationError::HistoryUnavailable`], [`OperationError::CertificateUnavailable`] or
+    /// [`OperationError::DatasetUnavailable`] a later call may succeed.
     /// [`OperationError::HistoryDiscarded`] is a permanent gap.
     pub async fn archive_records(&mut self) -> Result<bool> {
         let base = self.position;
@@ -136,10 +146,27 @@ impl Archiver {
             let cause = format!("the cluster has another history up to request {}", base.sequence);
             return Err(OperationError::invalid_file(&self.directory, cause));
         }
-        publish_file(file, &header, &self.directory, &self.handle)?;
+        let (path, datasets) = (file.finish()?, &header.checkpoint.manifest.control.rules.datasets);
+        // Each activation changes the table for good.
+        if *datasets != self.datasets {
+            self.archive_datasets(&path).await?;
+        }
+        publish_file(path, &header, &self.directory, &self.handle)?;
+        self.datasets.clone_from(datasets);
         self.position = header.get_end();
         self.anchor = TrustAnchor::from_checkpoint(self.cluster.id(), &header.checkpoint);
         Ok(true)
+    }
+
+    /// Downloads the datasets that the records in the file at `path` have activated.
+    async fn archive_datasets(&self, path: &Path) -> Result<()> {
+        let mut reader = HistoryReader::open_unpublished(path)?;
+        while let Some(records) = reader.read_link()? {
+            for content in Vec::from_iter(records.iter().filter_map(find_activated_content)) {
+                self.cluster.download_dataset(&self.directory, content, || {}).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the checkpoint of the next file, or `None` if the archive is up to date.
@@ -173,7 +200,7 @@ async fn start_archive(
     own.save_cluster(&config)?;
     let base = HistoryPosition::from_manifest(&checkpoint.manifest);
     let header = HistoryHeader { base, checkpoint };
-    publish_file(create_file(directory, &header)?, &header, directory, handle)?;
+    publish_file(create_file(directory, &header)?.finish()?, &header, directory, handle)?;
     Ok(header.checkpoint)
 }
 
@@ -201,14 +228,12 @@ fn create_file(directory: &Path, header: &HistoryHeader) -> Result<PartialFile> 
 
 /// Durably gives a complete file its name.
 fn publish_file(
-    file: PartialFile,
+    file: TempPath,
     header: &HistoryHeader,
     directory: &Path,
     handle: &File,
 ) -> Result<()> {
-    file.writer.finish()?;
     let path = get_file_path(directory, header.get_end().sequence);
-    let result =
-        file.path.persist(&path).map_err(Into::into).and_then(|()| sync_open_directory(handle));
+    let result = file.persist(&path).map_err(Into::into).and_then(|()| sync_open_directory(handle));
     result.map_err(OperationError::from_io("create", &path))
 }

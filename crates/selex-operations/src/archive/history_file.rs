@@ -58,12 +58,20 @@ pub(super) struct HistoryReader {
 
 impl HistoryReader {
     pub fn open(path: &Path) -> Result<Self> {
+        let reader = Self::open_unpublished(path)?;
+        let last = reader.header.get_end().sequence;
+        if get_last_sequence(path)? != last {
+            return Err(reader
+                .file
+                .reject_file(format!("it ends at request {last}, unlike its name")));
+        }
+        Ok(reader)
+    }
+
+    /// Opens a complete file that has a temporary name.
+    pub fn open_unpublished(path: &Path) -> Result<Self> {
         let mut file = ValueReader::open(path, &[FORMAT, EARLIER_FORMAT])?;
         let header: HistoryHeader = file.read_value()?;
-        let last = header.get_end().sequence;
-        if get_last_sequence(path)? != last {
-            return Err(file.reject_file(format!("it ends at request {last}, unlike its name")));
-        }
         Ok(Self { position: header.base, header, file })
     }
 

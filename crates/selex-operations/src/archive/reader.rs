@@ -1,6 +1,6 @@
 //! Reads and verifies an archive without the cluster.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterConfig;
@@ -11,6 +11,7 @@ use selex_types::{
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
 use crate::Backup;
+use crate::datasets::{find_activated_content, verify_dataset};
 use crate::error::{OperationError, Result};
 use crate::trust::{TrustAnchor, select_trusted_cluster};
 
@@ -20,6 +21,7 @@ use crate::trust::{TrustAnchor, select_trusted_cluster};
 /// file is *authentic* if the trusted membership or that of an earlier authentic file has signed it,
 /// or if the running hash links it to a later file for which that holds.
 pub struct Archive {
+    directory: PathBuf,
     /// The trusted cluster file, or else the archive's own.
     config: ClusterConfig,
     is_config_trusted: bool,
@@ -66,7 +68,13 @@ impl Archive {
         };
         let base_sequence = HistoryReader::open(first_path)?.header.base.sequence;
         let config = select_trusted_cluster(directory, trusted)?;
-        Ok(Self { config, is_config_trusted: trusted.is_some(), files, base_sequence })
+        Ok(Self {
+            directory: directory.into(),
+            config,
+            is_config_trusted: trusted.is_some(),
+            files,
+            base_sequence,
+        })
     }
 
     /// Like [`Backup::open`], but it also trusts the memberships to which the archive leads.
@@ -78,6 +86,10 @@ impl Archive {
             let index = self.find_file_after(header.sequence());
             self.find_anchor(header, index + 1)
         })
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.directory
     }
 
     /// The cluster that wrote the archive.
@@ -100,19 +112,21 @@ impl Archive {
         self.files.last().map_or(self.base_sequence, |&(last, _)| last)
     }
 
-    /// Verifies every certificate and record, and that each file continues the one before it.
+    /// Verifies every certificate, record and dataset, and that each file continues the one before it.
     /// `report_progress` receives the files done and their total.
     pub fn audit_files(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<AuditSummary> {
         let anchor = TrustAnchor::from_config(&self.config);
         let mut cursor = Cursor { anchor, position: None, next_index: 0 };
-        let mut imposed_failures = Vec::new();
+        let (mut imposed_failures, mut datasets) = (Vec::new(), BTreeSet::new());
         while cursor.next_index < self.files.len() {
             self.authenticate_files(&mut cursor, |record| {
+                datasets.extend(find_activated_content(&record));
                 let failure = record.outcome.result.err().filter(Failure::is_imposed);
                 imposed_failures.extend(failure.map(|failure| (record.sequence, failure)));
             })?;
             report_progress(cursor.next_index as u64, self.files.len() as u64);
         }
+        datasets.into_iter().try_for_each(|content| verify_dataset(&self.directory, content))?;
         let end = cursor.position.expect("an archive has a file");
         Ok(AuditSummary {
             cluster: self.config.id,

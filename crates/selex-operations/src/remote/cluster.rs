@@ -25,8 +25,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct RemoteCluster {
     id: ClusterId,
     pub(crate) restored_from: Vec<SourceCluster>,
-    pub(super) endpoint: Endpoint,
-    pub(super) timeout: Duration,
+    pub(crate) endpoint: Endpoint,
+    pub(crate) timeout: Duration,
     coordinators: Arc<RwLock<Coordinators>>,
 }
 

@@ -78,6 +78,7 @@ impl TrackingHalf {
             self.replicator.is_redundancy_confirmed(start_height)
                 && self.context.workers.list_unreachable().is_empty()
                 && self.history.is_complete()
+                && self.replicator.datasets.is_complete(&self.context)
                 && position.sequence <= self.history.get_synced_sequence()
         });
         RecoveryStatus { start_height, complete_height: complete.map(|position| position.height) }
@@ -100,6 +101,10 @@ impl TrackingHalf {
             logic_version: rules.logic_version,
             max_logic_version: self.context.find_common_logic_version(),
             has_unresolved_earlier_calls: rules.has_unresolved_earlier_calls(),
+            datasets: rules.datasets.entries.clone(),
+            dataset_progress: (rules.datasets.iter_versions())
+                .map(|version| self.replicator.datasets.get_progress(&self.context, version))
+                .collect(),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),

@@ -37,6 +37,8 @@ pub enum Peer {
     Connection(u64),
 }
 
+pub type LoadedDatasets = std::sync::Arc<[std::sync::Arc<selex_types::Dataset>]>;
+
 #[derive(Debug)]
 pub enum Input {
     Command(WorkerCommand),
@@ -62,6 +64,8 @@ pub enum Input {
     Stored(StoreResult),
     /// The scrubber has removed a damaged version of this object.
     Damaged(ObjectId),
+    /// The versions of datasets that the driver now has in memory.
+    Datasets(LoadedDatasets),
 }
 
 #[derive(Debug)]

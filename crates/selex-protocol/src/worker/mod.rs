@@ -93,6 +93,7 @@ struct Context {
     outbox: Outbox,
     /// The versions that no replica has.
     lost: BTreeSet<ObjectVersion>,
+    datasets: LoadedDatasets,
 }
 
 impl Worker {
@@ -115,6 +116,7 @@ impl Worker {
                 memory,
                 outbox: Outbox::default(),
                 lost: BTreeSet::new(),
+                datasets: LoadedDatasets::default(),
             },
         }
     }
@@ -135,6 +137,10 @@ impl Worker {
             Input::Loaded { id, result } => self.handle_load(id, result),
             Input::Stored(result) => self.persister.handle_store_result(context, result),
             Input::Damaged(object) => context.outbox.report_damage(object),
+            Input::Datasets(datasets) => {
+                context.datasets = datasets;
+                self.scheduler.supply_datasets();
+            }
         }
         self.handle_progress();
     }
@@ -241,6 +247,7 @@ impl Worker {
             }
             WorkerCommand::Predict(_)
             | WorkerCommand::Scrub { .. }
+            | WorkerCommand::Datasets(_)
             | WorkerCommand::Interrupt(_)
             | WorkerCommand::QueryAttempts(_) => {}
             WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),

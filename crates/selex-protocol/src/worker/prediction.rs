@@ -223,7 +223,8 @@ impl Predictor {
         if !steps.is_empty() {
             self.is_predicting = true;
             self.job_count += 1;
-            let job = TentativeJob::for_predictions(self.job_count, steps);
+            let job =
+                TentativeJob::for_predictions(self.job_count, steps, context.datasets.clone());
             context.outbox.push(Action::RunTentative(job));
         }
     }
@@ -256,7 +257,8 @@ impl Predictor {
                 let request = self.requests.get_mut(&sequence).expect("the request has a step");
                 request.early_state = EarlyState::Running(self.job_count);
                 context.outbox.counters.early_execution_count += 1;
-                let job = TentativeJob::for_execution(self.job_count, step);
+                let job =
+                    TentativeJob::for_execution(self.job_count, step, context.datasets.clone());
                 context.outbox.push(Action::RunTentative(job));
                 return true;
             }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use selex_service::EarlyExecution;
 use selex_types::{
     Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
-    TaskInput,
+    TaskInput, create_absent_input,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -151,6 +151,8 @@ pub struct Scheduler {
     backlog: BTreeSet<Rank>,
     /// Includes the ready tasks.
     admitted: BTreeSet<Rank>,
+    /// The tasks that have left the backlog, and return to it when the next dataset is loaded.
+    waiting_for_dataset: BTreeSet<Rank>,
     ready: BTreeSet<Rank>,
     /// The chained tasks that have all inputs. They need a thread only without a valid early execution.
     ready_chained: BTreeSet<Sequence>,
@@ -214,6 +216,11 @@ impl Scheduler {
     pub fn request_inputs_again(&mut self, object: ObjectId) {
         self.inputs_to_request
             .extend(self.missing_inputs.iter().filter(|(key, _)| key.object == object));
+    }
+
+    /// Makes the tasks that wait for a dataset look for it again.
+    pub fn supply_datasets(&mut self) {
+        self.backlog.append(&mut self.waiting_for_dataset);
     }
 
     pub fn cancel_task(&mut self, sequence: Sequence) {
@@ -403,9 +410,16 @@ impl Scheduler {
         mut pending: PendingTask,
     ) {
         let task = &pending.task;
+        let mut datasets = task.plan.accesses.iter().filter(|access| access.object.is_dataset());
+        if datasets.any(|access| create_absent_input(access.object, &context.datasets).is_none()) {
+            self.missing_inputs.extend(iter_input_keys(task).map(|key| (key, task.sequence)));
+            self.waiting_for_dataset.insert(pending.rank);
+            self.tasks.insert(task.sequence, pending);
+            return;
+        }
         let find_input = |(access, input): (&Access, &TaskInput)| {
             let TaskInput::Version { version, location } = input else {
-                return Some(Object::default());
+                return create_absent_input(access.object, &context.datasets);
             };
             let key = ObjectVersion { object: access.object, version: *version };
             let digest = location.as_ref().map(|location| location.digest);
@@ -512,6 +526,7 @@ impl Scheduler {
         let pending = self.tasks.remove(&sequence)?;
         self.prefetch_bytes -= pending.count_prefetch_bytes();
         self.backlog.remove(&pending.rank);
+        self.waiting_for_dataset.remove(&pending.rank);
         self.admitted.remove(&pending.rank);
         self.ready.remove(&Rank::of_task(&pending.task));
         self.ready_chained.remove(&sequence);

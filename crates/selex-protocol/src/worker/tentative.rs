@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use selex_service::{Context, EarlyExecution, Service, predict_outputs};
-use selex_types::{Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput};
+use selex_types::{
+    Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput, create_absent_input,
+};
 
+use super::LoadedDatasets;
 use super::Rank;
 
 /// A request with those of its inputs that are known or predicted.
@@ -23,6 +26,7 @@ pub struct TentativeJob {
     /// In the order of their sequences.
     steps: Vec<Step>,
     is_prediction: bool,
+    datasets: LoadedDatasets,
 }
 
 /// What [`TentativeJob::run`] produced.
@@ -40,12 +44,12 @@ pub(super) enum TentativeResult {
 }
 
 impl TentativeJob {
-    pub(super) fn for_predictions(number: u64, steps: Vec<Step>) -> Self {
-        Self { number, steps, is_prediction: true }
+    pub(super) fn for_predictions(number: u64, steps: Vec<Step>, datasets: LoadedDatasets) -> Self {
+        Self { number, steps, datasets, is_prediction: true }
     }
 
-    pub(super) fn for_execution(number: u64, step: Step) -> Self {
-        Self { number, steps: vec![step], is_prediction: false }
+    pub(super) fn for_execution(number: u64, step: Step, datasets: LoadedDatasets) -> Self {
+        Self { number, datasets, steps: vec![step], is_prediction: false }
     }
 
     /// Returns a number that no other job of this worker has.
@@ -64,10 +68,10 @@ impl TentativeJob {
 
     pub fn run(self, service: &dyn Service) -> TentativeOutput {
         let result = if self.is_prediction {
-            TentativeResult::Predictions(predict_chain(service, self.steps))
+            TentativeResult::Predictions(predict_chain(service, self.steps, &self.datasets))
         } else {
             let step @ Step { task, .. } = &self.steps[0];
-            let execution = step.list_inputs().and_then(|inputs| {
+            let execution = step.list_inputs(&self.datasets).and_then(|inputs| {
                 let context = Context::from_task(task);
                 EarlyExecution::run(service, &context, &task.payload, &task.plan, &inputs)
             });
@@ -78,7 +82,11 @@ impl TentativeJob {
 }
 
 /// Predicts each of `steps`, whose missing inputs are outputs of the earlier ones.
-fn predict_chain(service: &dyn Service, steps: Vec<Step>) -> Vec<(Step, Vec<(ObjectId, Object)>)> {
+fn predict_chain(
+    service: &dyn Service,
+    steps: Vec<Step>,
+    datasets: &LoadedDatasets,
+) -> Vec<(Step, Vec<(ObjectId, Object)>)> {
     let mut predicted = BTreeMap::<ObjectVersion, Object>::new();
     let predict_step = |mut step: Step| {
         let task = &step.task;
@@ -87,7 +95,7 @@ fn predict_chain(service: &dyn Service, steps: Vec<Step>) -> Vec<(Step, Vec<(Obj
                 step.inputs.entry(key).or_insert_with(|| object.clone());
             }
         }
-        let outputs = step.list_inputs().and_then(|inputs| {
+        let outputs = step.list_inputs(datasets).and_then(|inputs| {
             predict_outputs(service, &Context::from_task(task), &task.payload, &task.plan, &inputs)
         });
         for (object, output) in outputs.iter().flatten().cloned() {
@@ -100,9 +108,10 @@ fn predict_chain(service: &dyn Service, steps: Vec<Step>) -> Vec<(Step, Vec<(Obj
 
 impl Step {
     /// Returns one object per access, with empty tables, unless an input is missing.
-    fn list_inputs(&self) -> Option<Vec<Object>> {
-        let empty = Object::default();
-        let mut objects = vec![empty; self.task.inputs.len()];
+    fn list_inputs(&self, datasets: &LoadedDatasets) -> Option<Vec<Object>> {
+        let accesses = self.task.plan.accesses.iter();
+        let objects = accesses.map(|access| create_absent_input(access.object, datasets));
+        let mut objects = objects.collect::<Option<Vec<_>>>()?;
         for (key, _) in iter_object_inputs(&self.task) {
             let index = self.task.plan.accesses.iter().position(|it| it.object == key.object)?;
             objects[index] = self.inputs.get(&key)?.clone();

@@ -9,21 +9,24 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
 use selex_store::{BulkLoader, CheckpointStore, HistoryStore, LoadMarker};
 use selex_types::{
-    BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
-    Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint, WorkerAddress,
-    WorkerInfo, find_bucket_owner, get_bucket,
+    BucketId, ClientId, ClientRecord, ControlState, DatasetVersion, Digest, Object, ObjectEntry,
+    ObjectId, Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint,
+    WorkerAddress, WorkerInfo, find_bucket_owner, get_bucket,
 };
 
 use super::staging::is_absent_or_empty;
 use crate::layout::{
-    AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY, OBJECT_DIRECTORY,
+    AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, DATASET_DIRECTORY, HISTORY_DIRECTORY,
+    OBJECT_DIRECTORY,
 };
+use crate::worker::datasets::get_dataset_path;
 
 /// Loads the initial state of some processes of a cluster. A store that has state is never
 /// overwritten, unless its load did not finish and no process has started on it.
 pub struct StateLoader {
     control: ControlState,
     object_stores: Vec<BulkLoader>,
+    dataset_directories: Vec<PathBuf>,
     /// For each bucket, the indexes of its owners in `object_stores`.
     bucket_stores: Vec<Vec<usize>>,
     checkpoint_stores: Vec<CheckpointStore>,
@@ -62,6 +65,7 @@ impl StateLoader {
         let placement = control.create_placement();
         let (mut object_stores, mut checkpoint_stores) = (Vec::new(), Vec::new());
         let (mut store_indexes, mut markers) = (BTreeMap::new(), Vec::new());
+        let mut dataset_directories = Vec::new();
         for &process in processes {
             let [coordinator_path, worker_path] =
                 find_data_directories(directory, process, data_directory)?;
@@ -75,6 +79,7 @@ impl StateLoader {
                 let worker = process.worker.unwrap_or(EMBEDDED_WORKER);
                 let address = WorkerAddress { replica: process.replica, worker };
                 store_indexes.insert(address, object_stores.len());
+                dataset_directories.push(path.join(DATASET_DIRECTORY));
                 let store =
                     BulkLoader::create(&path.join(OBJECT_DIRECTORY), placement.bucket_count())?;
                 markers.push(store.begin_load(cluster.id)?);
@@ -88,6 +93,7 @@ impl StateLoader {
         Ok(Self {
             control,
             object_stores,
+            dataset_directories,
             bucket_stores,
             checkpoint_stores,
             markers,
@@ -152,6 +158,12 @@ impl StateLoader {
         }
         self.entries.lock().expect("no holder of the lock panics").push(entry);
         Ok(())
+    }
+
+    /// Verifies the file of `version` at `source`, and copies it to each worker.
+    pub fn add_dataset(&self, version: DatasetVersion, source: PathBuf) -> anyhow::Result<()> {
+        let paths = self.dataset_directories.iter().map(|path| get_dataset_path(path, version));
+        Ok(selex_dataset::DatasetFile::new(source, version.content).copy_to(paths)?)
     }
 
     /// Generates those of `ids` that are needed, on all cores, and adds them at version 0.

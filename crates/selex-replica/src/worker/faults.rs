@@ -1,8 +1,11 @@
 //! Applies injected faults to fetch traffic. Without faults, messages pass unchanged.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use selex_faults::{Delivery, FaultContext, FaultSwitch};
 use selex_transport::{FrameSender, Priority};
-use selex_types::{FetchMessage, ReplicaId, WallTime, encode};
+use selex_types::{FetchMessage, ObjectDelta, ReplicaId, WallTime, encode};
 
 #[derive(Clone)]
 pub struct FaultInjector {
@@ -18,6 +21,20 @@ impl FaultInjector {
     /// Whether messages from `sender` (`None` for an administrator) are dropped.
     pub fn is_partitioned_from(&self, sender: Option<ReplicaId>) -> bool {
         self.switch.get_faults().get_link_delay(sender).is_none()
+    }
+
+    /// Treats a chunk of a dataset like a page of an object. Returns it with its delay.
+    pub fn rewrite_chunk(&self, recipient: Option<ReplicaId>, chunk: Bytes) -> (Bytes, Duration) {
+        let (faults, delta) = (self.switch.get_faults(), ObjectDelta { pages: vec![Some(chunk)] });
+        let context = FaultContext { faults, sender: self.replica, now: WallTime::now() };
+        let message = FetchMessage::Response { fetch_id: 0, delta: Some(delta) };
+        match context.rewrite_fetch_message(recipient, message) {
+            Some(Delivery {
+                message: FetchMessage::Response { delta: Some(delta), .. },
+                delay,
+            }) => (delta.pages.into_iter().flatten().next().unwrap_or_default(), delay),
+            _ => (Bytes::new(), Duration::MAX),
+        }
     }
 
     /// A closed link loses the message, which the requester's timeout covers.

@@ -22,6 +22,7 @@ use selex_types::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::datasets::DatasetStore;
 use super::faults::FaultInjector;
 
 const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of::<Digest>() + 64;
@@ -150,12 +151,15 @@ impl InboundConnections {
             .retain(|_, connection| requesters.get(&connection.key) == Some(&connection.requester));
     }
 
-    pub fn adopt_connection(&mut self, connection: Connection) {
+    pub fn adopt_connection(&mut self, connection: Connection, datasets: &mut DatasetStore) {
         let find_requester = |key| Some((key, *self.requesters.as_ref()?.get(&key)?));
         let Some((key, requester)) = connection.peer_key().and_then(find_requester) else {
             return connection
                 .refuse("only announced workers and administrators may fetch objects");
         };
+        if connection.purpose() == selex_dataset::CONNECTION_PURPOSE {
+            return datasets.serve_connection(connection, requester);
+        }
         if connection.purpose() != Purpose::Fetch {
             return connection.refuse("this is a worker's port for fetches; check the address");
         }

@@ -6,6 +6,7 @@
 mod coordinator_link;
 mod crash_handlers;
 mod crash_log;
+pub(crate) mod datasets;
 mod disk;
 mod executor;
 mod faults;
@@ -37,10 +38,11 @@ pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
 pub(crate) use crash_handlers::{FATAL_SIGNALS, abort_with_message};
 use crash_log::CrashLog;
 pub(crate) use crash_log::{is_aborted_by_earlier_release, read_crash_entries};
+use datasets::DatasetStore;
 use disk::DiskThreads;
 use session::Session;
 
-use crate::layout::CRASH_LOG_FILE;
+use crate::layout::{CRASH_LOG_FILE, DATASET_DIRECTORY};
 
 pub struct WorkerOptions {
     pub cluster: ClusterConfig,
@@ -63,6 +65,7 @@ pub struct WorkerDriver {
     endpoint: Endpoint,
     listener: Listener,
     disk: DiskThreads,
+    datasets: DatasetStore,
 }
 
 impl WorkerDriver {
@@ -79,6 +82,7 @@ impl WorkerDriver {
         let listener = Listener::bind(&endpoint, &listen_address).await?;
         let bucket_count = cluster.parameters.bucket_count;
         let crash_log_path = store_directory.with_file_name(CRASH_LOG_FILE);
+        let dataset_directory = store_directory.with_file_name(DATASET_DIRECTORY);
         let open_store = move || {
             let store = ObjectStore::open(&store_directory, bucket_count)?;
             store.bind_cluster(cluster.id).map(|()| store)
@@ -92,6 +96,12 @@ impl WorkerDriver {
         let prefault_memory =
             move || prefault::prefault_memory(cache_bytes, stored_bytes, thread_count.into());
         tokio::task::spawn_blocking(prefault_memory).await?;
+        let datasets = DatasetStore::open(
+            dataset_directory,
+            settings.repair_bytes_per_second,
+            endpoint.clone(),
+            faults::FaultInjector::new(faults.clone(), address.replica),
+        );
         Ok(Self {
             info: WorkerInfo::create_signed(
                 cluster.id,
@@ -114,6 +124,7 @@ impl WorkerDriver {
             faults,
             endpoint,
             listener,
+            datasets: datasets.context("cannot open the directory of datasets")?,
             disk: DiskThreads::spawn(store, thread_count.into())
                 .context("cannot start the disk threads")?,
         })

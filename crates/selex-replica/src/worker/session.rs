@@ -10,6 +10,7 @@ use selex_protocol::worker::{Action, Input, Peer, Worker};
 use selex_types::{DurationHistogram, LocalTime, WorkerCommand, WorkerEvent};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
+use super::datasets::DatasetReporter;
 use super::disk::DiskClient;
 use super::executor::{Executor, Work};
 use super::faults::FaultInjector;
@@ -30,6 +31,7 @@ pub struct Session<'a> {
     coordinator: &'a mut dyn CoordinatorLink,
     executor: Executor,
     disk: DiskClient,
+    dataset_reporter: DatasetReporter,
     inbound: InboundConnections,
     outbound: OutboundLinks,
     /// The last [`WorkerEvent::Reachable`].
@@ -68,6 +70,7 @@ impl<'a> Session<'a> {
             coordinator,
             executor: executor.context("cannot start the execution threads")?,
             disk: driver.disk.create_client(driver.faults.clone()),
+            dataset_reporter: DatasetReporter::default(),
             inbound: InboundConnections::new(faults.clone()),
             outbound: OutboundLinks::new(driver.config.address, driver.endpoint.clone(), faults),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
@@ -94,6 +97,7 @@ impl<'a> Session<'a> {
         self.worker.poll_actions(now, &mut self.actions);
         let mut events = self.dispatch_actions(context);
         while self.maintenance_timer.poll_tick(context).is_ready() {
+            self.report_datasets(context, &mut events);
             self.disk.start_scrub_step();
             self.outbound.dial_new_workers(context);
             let is_reachable = self.inbound.is_reachable(self.driver.config.address.replica);
@@ -113,6 +117,19 @@ impl<'a> Session<'a> {
         Poll::Pending
     }
 
+    fn report_datasets(&mut self, context: &mut Context, events: &mut Vec<WorkerEvent>) {
+        let (reporter, datasets) = (&mut self.dataset_reporter, &self.driver.datasets);
+        // The objects' scrub reports the end of both, and so follows any damage to a dataset.
+        if let Some(request_number) = reporter.take_finished_scrub(datasets) {
+            self.disk.request_scrub(request_number);
+        }
+        events.extend(reporter.take_event(datasets));
+        if let Some(input) = reporter.take_input(datasets) {
+            self.inputs.push(input);
+            context.waker().wake_by_ref();
+        }
+    }
+
     /// Returns false once the coordinator is gone.
     fn receive_commands(&mut self, context: &mut Context) -> anyhow::Result<bool> {
         while let Poll::Ready(batch) = self.coordinator.poll_commands(context) {
@@ -120,11 +137,15 @@ impl<'a> Session<'a> {
             for command in batch {
                 match &command {
                     WorkerCommand::Scrub { request_number } => {
-                        self.disk.request_scrub(*request_number)
+                        self.dataset_reporter.start_scrub(&self.driver.datasets, *request_number)
+                    }
+                    WorkerCommand::Datasets(assignment) => {
+                        self.driver.datasets.apply_assignment(assignment)
                     }
                     WorkerCommand::Directory(directory) => {
                         self.inbound.set_directory(directory);
                         self.outbound.set_directory(directory);
+                        self.driver.datasets.set_sources(&directory.workers);
                     }
                     WorkerCommand::Execute(task) => {
                         let max_version = self.driver.service.get_max_logic_version();
@@ -176,7 +197,7 @@ impl<'a> Session<'a> {
             && let Poll::Ready(connection) =
                 std::pin::pin!(self.driver.listener.accept()).poll_unpin(context)
         {
-            self.inbound.adopt_connection(connection);
+            self.inbound.adopt_connection(connection, &mut self.driver.datasets);
         }
         collect_inputs(context, &mut self.inputs, |context| self.outbound.poll_input(context));
         collect_inputs(context, &mut self.inputs, |context| self.inbound.poll_input(context));

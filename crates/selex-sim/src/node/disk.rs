@@ -71,6 +71,7 @@ impl Disks {
                 buckets,
                 uncached,
                 space: DiskSpace::Sufficient,
+                datasets: Default::default(),
             },
         );
         id
@@ -92,7 +93,7 @@ impl Disks {
         self.abort_votes = AbortVoteState::default();
         self.block_heights.clear();
         self.agreement_log = MemoryFiles::default();
-        self.stores.values_mut().for_each(|store| store.versions.clear());
+        self.stores.values_mut().for_each(ObjectStore::erase_all);
     }
 }
 
@@ -110,6 +111,7 @@ pub(crate) struct ObjectStore {
     /// The objects that are not in the page cache.
     uncached: BTreeSet<ObjectId>,
     pub space: DiskSpace,
+    pub datasets: super::worker::datasets::DatasetDisk,
 }
 
 #[derive(Clone)]
@@ -136,6 +138,11 @@ impl StoredVersion {
 }
 
 impl ObjectStore {
+    pub fn erase_all(&mut self) {
+        self.versions.clear();
+        self.datasets.versions.clear();
+    }
+
     pub fn insert_initial_object(
         &mut self,
         id: ObjectId,

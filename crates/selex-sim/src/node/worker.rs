@@ -1,5 +1,7 @@
 //! Drives a worker: its link to the coordinator, its execution threads and its disk.
 
+pub(crate) mod datasets;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +34,7 @@ pub(crate) enum WorkerStep {
     FinishExecution(Job),
     FinishLoad(LoadId, ObjectVersion),
     ContinueStoreOperation,
+    TransferDatasets,
 }
 
 pub(crate) struct WorkerProcess {
@@ -43,6 +46,7 @@ pub(crate) struct WorkerProcess {
     timeout: Option<LocalTime>,
     /// The version that each unanswered fetch request names.
     fetch_keys: BTreeMap<u64, ObjectVersion>,
+    datasets: Option<selex_types::DatasetAssignment>,
 }
 
 impl WorkerProcess {
@@ -68,6 +72,7 @@ impl Cluster {
             machine: Machine::new(thread_count),
             timeout: None,
             fetch_keys: BTreeMap::new(),
+            datasets: None,
         };
         self.get_process(node).workers.insert(worker, process);
         let delay = self.draw_link_delay(node, worker);
@@ -190,6 +195,11 @@ impl Cluster {
         let store = self.nodes[node].disks.get_store(worker);
         Some(match step {
             WorkerStep::Timeout => return None,
+            WorkerStep::TransferDatasets => self.transfer_datasets(node, worker),
+            WorkerStep::Input(Input::Command(WorkerCommand::Datasets(assignment))) => {
+                self.assign_datasets(node, worker, &assignment);
+                return None;
+            }
             WorkerStep::Join => {
                 let input = coordinator::Input::WorkerJoined(store.info.clone());
                 self.get_worker(node, worker).has_joined = true;

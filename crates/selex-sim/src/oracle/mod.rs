@@ -417,6 +417,10 @@ impl Oracle {
         check_agreement(self.sequences.entry(id).or_default(), &sequence, id);
     }
 
+    pub fn find_task(&self, sequence: Sequence) -> Option<&selex_types::Task> {
+        self.records.get(&sequence)?.task.as_ref()
+    }
+
     pub fn record_root(&mut self, height: Height, root: Digest) {
         check_agreement(self.roots.entry(height).or_default(), &root, height);
     }

@@ -12,7 +12,7 @@ use selex_types::{
     Task, TaskInput,
 };
 
-use crate::service::DigestService;
+use crate::service::{DigestService, create_dataset};
 
 pub(crate) struct Model {
     /// Every version of every object, oldest first.
@@ -74,6 +74,13 @@ impl Model {
                 && latest.is_some_and(|(_, object)| object.len() >= node.get_full_node_bytes() / 2)
         };
         resolve_tables(&mut plan, exists, is_full);
+        // The scenarios of datasets check which version the order has chosen.
+        for (access, resolved) in plan.accesses.iter_mut().zip(&task.plan.accesses) {
+            if access.object.is_dataset() {
+                let number = resolved.object.get_dataset_number();
+                access.object = access.object.with_dataset_number(number);
+            }
+        }
         assert_eq!(task.plan, plan, "plan of task {sequence}");
         let mut inputs = Vec::new();
         for (access, input) in plan.accesses.iter().zip(&task.inputs) {
@@ -82,7 +89,8 @@ impl Model {
                 (TaskInput::Absent, None)
                     if access.mode == AccessMode::Create || access.object.exists_implicitly() =>
                 {
-                    Object::default()
+                    let dataset = access.object.get_dataset_number().map(create_dataset);
+                    dataset.map_or_else(Object::default, Object::from_dataset)
                 }
                 (TaskInput::Version { version, .. }, Some(latest)) if *version == latest.0 => {
                     latest.1.clone()

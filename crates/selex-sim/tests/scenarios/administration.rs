@@ -1,5 +1,7 @@
 //! Changes to the registry and the membership, and administrators' queries.
 
+mod datasets;
+
 use selex_faults::Faults;
 use selex_sim::{Operation, create_profile};
 use selex_types::{AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence};

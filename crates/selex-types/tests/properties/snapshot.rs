@@ -113,7 +113,7 @@ fn every_checkpoint_rewrites_a_small_part_of_the_tables() {
 fn root_and_history_digest_change_only_with_the_state_version() {
     let (snapshot, _) = write_objects(&create_populated_snapshot(2000), (0..200).map(|id| 7 * id));
     let mut manifest = snapshot.manifest().clone();
-    manifest.control.rules = Rules::UNVERSIONED;
+    manifest.control.rules = Rules::UNVERSIONED.clone();
     assert_eq!(decode(&encode(&manifest)).as_ref(), Ok(&manifest));
     let digest = extend_history_digest(manifest.compute_root(), b"record");
     let expected = "ca02b620a1f2262c7df31cdab2715966d7dfa454151fc5c7b86d769c4be2a024";

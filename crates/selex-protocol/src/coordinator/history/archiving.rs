@@ -47,6 +47,11 @@ impl History {
         self.has_archiver_reported && self.get_archiver_position().is_none()
     }
 
+    /// Returns the last record of an archiver for which the later ones are protected.
+    pub fn get_archived_sequence(&self) -> Option<Sequence> {
+        self.index.get_archived_sequence()
+    }
+
     /// Returns the archiver's last record, even if this replica has released later ones.
     pub(super) fn get_archiver_position(&self) -> Option<Sequence> {
         self.index.get_archived_sequence().or(self.passed_archived_sequence)

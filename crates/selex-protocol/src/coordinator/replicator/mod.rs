@@ -9,8 +9,10 @@
 //! | `redundancy` | after a start, restores the copies that it may have lost as a substitute |
 //! | `retention` | deletes what no checkpoint or lease needs |
 //! | `scrubbing` | when the stored objects were last verified |
+//! | `datasets` | which versions of datasets the workers keep |
 //! | `inventory` | what is known to be on disk |
 
+mod datasets;
 mod dispatch;
 mod flush;
 mod inventory;
@@ -32,6 +34,7 @@ use inventory::Inventory;
 pub(super) use scrubbing::ScrubTracker;
 
 pub(super) struct Replicator {
+    pub datasets: datasets::DatasetKeeper,
     inventory: Inventory,
     outdated_copies: standby::OutdatedCopies,
     retention: retention::Retention,
@@ -64,6 +67,7 @@ impl Replicator {
             }
         }
         Self {
+            datasets: datasets::DatasetKeeper::default(),
             inventory: Inventory::new(
                 placement.bucket_count(),
                 maintained[context.config.replica.index()].clone(),
@@ -135,6 +139,7 @@ impl Replicator {
         self.inventory.remove_worker(worker);
         self.outdated_copies.remove_worker(worker);
         self.retention.remove_worker(worker);
+        self.datasets.remove_worker(worker);
         self.sent_jobs.retain(|_, sent| sent.owner != worker);
         self.output_percents.remove(&worker);
     }

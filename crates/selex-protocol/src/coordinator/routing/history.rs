@@ -15,6 +15,9 @@ impl TrackingHalf {
     pub(crate) fn advance_history(&mut self) {
         self.history.append_fingerprints(self.tracker.take_fingerprints());
         self.history.handle_tick(&mut self.outbox, self.context.now);
+        let pruned = self.replicator.get_pruned_sequence();
+        let released = self.history.get_archived_sequence().map_or(pruned, |last| last.min(pruned));
+        self.replicator.datasets.assign_versions(&self.context, &mut self.outbox, released);
     }
 
     pub(crate) fn handle_history_written(&mut self, written: HistoryWritten) {

@@ -123,6 +123,7 @@ impl TrackingHalf {
                 Duration::from_micros(duration_us),
                 request_number,
             ),
+            WorkerEvent::Datasets(report) => replicator.datasets.record_report(worker, report),
             WorkerEvent::ScrubAdvanced => self.scrubs.record_progress(),
             WorkerEvent::Damaged(object) => {
                 tracker.record_blocking_object(object);

@@ -111,6 +111,13 @@ pub fn apply_admin_command(
             }
         }
         AdminCommand::ResolveEarlierCalls => control.rules.are_earlier_calls_resolved = true,
+        AdminCommand::StageDataset { ref name, content } => {
+            control.rules.datasets.stage_version(name, content)?
+        }
+        AdminCommand::ActivateDataset { ref name, version } => {
+            control.rules.datasets.activate_version(name, version)?
+        }
+        AdminCommand::RemoveDataset { ref name } => control.rules.datasets.remove_dataset(name)?,
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

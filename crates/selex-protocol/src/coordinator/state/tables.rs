@@ -18,8 +18,8 @@ use selex_types::{
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
 
-/// Returns `request` with the table nodes that it accesses, or `None` if it has no tables.
-/// `key_quota` is that of its client.
+/// Returns `request` with the table nodes and the versions of datasets that it accesses, or `None` if it
+/// has neither. `key_quota` is that of its client.
 pub(super) fn resolve_request(
     request: &PlannedRequest,
     key_quota: u64,
@@ -27,9 +27,11 @@ pub(super) fn resolve_request(
     full_nodes: &[ObjectId],
     find_version: impl Fn(ObjectId) -> Option<Sequence>,
 ) -> Option<Arc<PlannedRequest>> {
-    request.plan.accesses.iter().find(|access| access.object.is_key_table())?;
+    let mut objects = request.plan.accesses.iter().map(|access| access.object);
+    objects.find(|object| object.is_key_table() || object.is_dataset())?;
     let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
     let mut request = request.clone();
+    rules.datasets.resolve_plan(&mut request.plan);
     request.full_node = resolve_tables(
         &mut request.plan,
         |table| (has_legacy_keys || !table.is_legacy_key_table()) && find_version(table).is_some(),

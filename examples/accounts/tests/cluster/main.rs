@@ -1,6 +1,8 @@
 //! Runs the commands against four replica processes.
 
-use std::io::{BufRead, BufReader, Read, Write};
+mod datasets;
+
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -11,7 +13,7 @@ use selex_replica::{LocalCluster, LocalClusterOptions};
 use selex_types::ReplicaId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_accounts");
-const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(PROGRAM);
@@ -28,9 +30,14 @@ fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
 
 fn start_cluster(directory: &Path) -> LocalCluster {
     run_command(directory, "init --replicas 4").unwrap();
-    let options = LocalClusterOptions { program: Some(PROGRAM.into()), ..Default::default() };
-    let directory = ClusterDirectory::new(directory.join("cluster"));
-    let mut cluster = LocalCluster::start(directory, options).unwrap();
+    start_processes(&directory.join("cluster"))
+}
+
+fn start_processes(cluster_directory: &Path) -> LocalCluster {
+    let (program, enable_fault_injection) = (Some(PROGRAM.into()), true);
+    let options = LocalClusterOptions { program, enable_fault_injection, ..Default::default() };
+    let mut cluster =
+        LocalCluster::start(ClusterDirectory::new(cluster_directory), options).unwrap();
     cluster.wait_until_ready(TIMEOUT).unwrap();
     cluster
 }
@@ -51,6 +58,60 @@ impl Drop for ChildGuard {
     fn drop(&mut self) {
         drop((self.0.kill(), self.0.wait()));
     }
+}
+
+struct Gateway {
+    _process: ChildGuard,
+    address: String,
+    token: String,
+}
+
+impl Gateway {
+    fn start(directory: &Path, client: &str) -> Self {
+        let arguments =
+            format!("gateway --key-file cluster/clients/{client}.key --listen 127.0.0.1:0");
+        let (_process, line) = ChildGuard::start(directory, &arguments);
+        let token =
+            std::fs::read_to_string(directory.join(format!("cluster/clients/{client}.token")));
+        let address = line.split('/').nth(2).unwrap().into();
+        Self { _process, address, token: token.unwrap().trim().into() }
+    }
+
+    /// Sends the headers for a body of `byte_count` bytes.
+    fn start_request(&self, target: &str, byte_count: u64) -> TcpStream {
+        let mut socket = TcpStream::connect(&self.address).unwrap();
+        let headers = format!(
+            "{target} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: application/json\r\n\
+             Authorization: Bearer {}\r\nContent-Length: {byte_count}\r\n\r\n",
+            self.token
+        );
+        socket.write_all(headers.as_bytes()).map(|()| socket).unwrap()
+    }
+
+    /// Returns the response with its headers.
+    fn send_request(&self, target: &str, body: &[u8]) -> String {
+        let mut socket = self.start_request(target, body.len() as u64);
+        socket.write_all(body).unwrap();
+        std::io::read_to_string(socket).unwrap()
+    }
+}
+
+#[track_caller]
+fn wait_until(mut check_condition: impl FnMut() -> Result<(), String>) {
+    let deadline = Instant::now() + TIMEOUT;
+    while let Err(cause) = check_condition() {
+        assert!(Instant::now() < deadline, "{cause}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+/// Repeats a command until it succeeds and prints `expected`.
+#[track_caller]
+fn wait_for_output(directory: &Path, arguments: &str, expected: &str) {
+    wait_until(|| {
+        let output = run_command(directory, arguments)?;
+        output.contains(expected).then_some(()).ok_or(output)
+    });
 }
 
 #[test]
@@ -96,36 +157,14 @@ fn request_through_the_gateway_is_archived_and_audited() {
     let (path, _cluster) = (directory.path(), start_cluster(directory.path()));
     let _archiver = ChildGuard::start(path, "archive --output archive");
     run_command(path, "backup --output backup").unwrap();
-    let (_gateway, line) =
-        ChildGuard::start(path, "gateway --key-file cluster/clients/bank.key --listen 127.0.0.1:0");
-    let token = std::fs::read_to_string(path.join("cluster/clients/bank.token")).unwrap();
-    let send_request = |target: &str, body: &str| {
-        let mut socket = TcpStream::connect(line.split('/').nth(2).unwrap()).unwrap();
-        let headers = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
-        write!(
-            socket,
-            "{target} HTTP/1.1\r\n{headers}\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
-            token.trim(),
-            body.len()
-        )
-        .unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).map(|_| response).unwrap()
-    };
+    let gateway = Gateway::start(path, "bank");
+    let send_request = |target, body: &str| gateway.send_request(target, body.as_bytes());
     assert!(send_request("GET /openapi.json", "").contains("forecast_balance"));
     let operation =
         r#"{"operation": "pay_interest", "account": 0, "rate_bp": 500, "day_count": 365}"#;
     assert!(send_request("POST /v1/call", operation).contains(r#""balance":1051267"#));
 
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        let result = run_command(path, "audit --archive archive --backup backup");
-        if result.as_ref().is_ok_and(|output| output.contains("Executed 1 requests")) {
-            return;
-        }
-        assert!(Instant::now() < deadline, "{result:?}");
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    wait_for_output(path, "audit --archive archive --backup backup", "Executed 1 requests");
 }
 
 #[test]

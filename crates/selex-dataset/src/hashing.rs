@@ -1,0 +1,42 @@
+//! A chunk is a subtree of BLAKE3's own tree, so the chunks' digests yield the file's ordinary hash.
+
+use std::ops::Range;
+
+use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+use selex_types::Digest;
+
+/// The unit of transfer and verification. A power of two.
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+pub(crate) fn count_chunks(byte_count: u64) -> usize {
+    (byte_count as usize).div_ceil(CHUNK_BYTES)
+}
+
+/// Returns the offsets of chunk `index` in a dataset of `byte_count` bytes, if it has that chunk.
+pub fn get_chunk_range(byte_count: u64, index: usize) -> Option<Range<usize>> {
+    (index < count_chunks(byte_count))
+        .then(|| index * CHUNK_BYTES..((index + 1) * CHUNK_BYTES).min(byte_count as usize))
+}
+
+/// `chunk` has the length that [`get_chunk_range`] gives.
+pub(crate) fn hash_chunk(byte_count: u64, index: usize, chunk: &[u8]) -> Digest {
+    if count_chunks(byte_count) == 1 {
+        return Digest(blake3::hash(chunk).into());
+    }
+    let offset = (index * CHUNK_BYTES) as u64;
+    Digest(blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root())
+}
+
+/// Returns the digest of a dataset with `chunk_digests`, which is not empty.
+pub(crate) fn compute_root(chunk_digests: &[Digest]) -> Digest {
+    merge_halves(chunk_digests, |left, right, mode| merge_subtrees_root(left, right, mode).into())
+}
+
+fn merge_halves(digests: &[Digest], merge: fn(&[u8; 32], &[u8; 32], Mode) -> [u8; 32]) -> Digest {
+    if let [digest] = digests {
+        return *digest;
+    }
+    let halves: [_; 2] = digests.split_at(digests.len().next_power_of_two() / 2).into();
+    let [left, right] = halves.map(|half| merge_halves(half, merge_subtrees_non_root));
+    Digest(merge(&left.0, &right.0, Mode::Hash))
+}

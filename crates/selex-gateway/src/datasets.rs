@@ -1,0 +1,179 @@
+//! The routes under `/v1/datasets`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, put};
+use axum::{Extension, Router};
+use futures::StreamExt;
+use selex_client::{CallError, Client, DatasetCallError, Identity};
+use selex_types::limits::MAX_DATASET_BYTES;
+use selex_types::{DatasetTable, Digest};
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
+
+use crate::response::{ErrorBody, ErrorCode, JsonResponse};
+use crate::socket::Caller;
+
+/// How long an upload may make no progress, from its caller or to the replicas.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Datasets {
+    client: Client,
+    identity: Identity,
+    timeout: Duration,
+    /// An upload takes a temporary file, so only one runs at a time.
+    upload_permit: Semaphore,
+}
+
+pub(crate) fn create_dataset_routes<S>(
+    client: Client,
+    identity: Identity,
+    timeout: Duration,
+) -> Router<S> {
+    let state = Arc::new(Datasets { client, identity, timeout, upload_permit: Semaphore::new(1) });
+    Router::new()
+        .route("/v1/datasets", get(list_datasets))
+        .route("/v1/datasets/{name}", put(upload_dataset).delete(remove_dataset))
+        .with_state(state)
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UploadParameters {
+    digest: Option<Digest>,
+}
+
+/// Lists the datasets.
+///
+/// Each has its `name`, and its `active` and `staged` versions with `number`, `digest` and `byte_count`.
+#[utoipa::path(
+    get,
+    path = "/v1/datasets",
+    responses(
+        (status = 200, description = "An array of the datasets."),
+        (status = 503, body = ErrorBody, description = "Too few replicas answered."),
+    )
+)]
+async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonResponse, ErrorBody> {
+    let entries = state.client.list_datasets(&state.identity, state.timeout).await?;
+    Ok(JsonResponse::new(StatusCode::OK, &entries))
+}
+
+/// Uploads a dataset, and makes it the version that all later requests read.
+///
+/// The gateway's client must be an administrator. A repeat resumes the transfer to the replicas.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{name}",
+    request_body(content_type = "application/octet-stream", description = "The dataset's bytes, up to 2 GiB."),
+    params(
+        ("name" = String, Path, description = "The name under which the service reads it."),
+        ("digest" = Option<String>, Query, nullable = false, description = "The BLAKE3 hash that the body must have."),
+    ),
+    responses(
+        (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest` and `byte_count`."),
+        (status = 400, body = ErrorBody, description = "The name is invalid, or the body is empty, truncated or has another digest. Nothing changed."),
+        (status = 408, body = ErrorBody, description = "The body stalled for 60 s. Nothing changed."),
+        (status = 413, body = ErrorBody, description = "The body exceeds 2 GiB. Nothing changed."),
+        (status = 422, body = ErrorBody, description = "The cluster rejected it. The active version is unchanged."),
+        (status = 429, body = ErrorBody, description = "Another upload is in progress. Nothing changed."),
+        (status = 503, body = ErrorBody, description = "Too few replicas stored it. Repeat it."),
+        (status = 504, body = ErrorBody, description = "The outcome is unknown. Repeat it."),
+    )
+)]
+async fn upload_dataset(
+    State(state): State<Arc<Datasets>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    parameters: Result<Query<UploadParameters>, axum::extract::rejection::QueryRejection>,
+    body: Body,
+) -> Result<JsonResponse, ErrorBody> {
+    DatasetTable::check_name(&name).map_err(|cause| ErrorCode::Invalid.with_message(cause))?;
+    let Query(UploadParameters { digest }) =
+        parameters.map_err(|rejection| ErrorCode::Invalid.with_message(rejection.body_text()))?;
+    let _permit = (state.upload_permit.try_acquire())
+        .map_err(|_| ErrorCode::Busy.with_message("another upload is in progress"))?;
+    let upload = async {
+        let path = receive_body(body, digest).await?;
+        let Datasets { client, identity, .. } = &*state;
+        let active = client.upload_dataset(identity, &name, &path, IDLE_TIMEOUT, |_, _, _| {});
+        Ok(JsonResponse::new(StatusCode::OK, &active.await?))
+    };
+    caller.run_until_disconnected(upload).await.ok_or_else(ErrorBody::for_disconnect)?
+}
+
+/// Removes a dataset.
+///
+/// The gateway's client must be an administrator.
+#[utoipa::path(
+    delete,
+    path = "/v1/datasets/{name}",
+    params(("name" = String, Path, description = "The dataset's name.")),
+    responses(
+        (status = 200, description = "No request after `sequence` reads it."),
+        (status = 422, body = ErrorBody, description = "The cluster rejected it. Nothing changed."),
+        (status = 504, body = ErrorBody, description = "The outcome is unknown."),
+    )
+)]
+async fn remove_dataset(
+    State(state): State<Arc<Datasets>>,
+    Path(name): Path<String>,
+) -> Result<JsonResponse, ErrorBody> {
+    let sequence = state.client.remove_dataset(&state.identity, &name, state.timeout).await?;
+    Ok(JsonResponse::new(StatusCode::OK, &json!({ "sequence": sequence })))
+}
+
+/// Writes `body` to a temporary file, since its digest is needed before the transfer.
+async fn receive_body(
+    body: Body,
+    expected_digest: Option<Digest>,
+) -> Result<tempfile::TempPath, ErrorBody> {
+    let convert_error =
+        |error| ErrorCode::Internal.with_message(format!("cannot write a temporary file: {error}"));
+    let check_size = |byte_count| match byte_count > MAX_DATASET_BYTES {
+        true => Err(ErrorCode::TooLarge
+            .with_message(format!("the dataset exceeds the limit of {MAX_DATASET_BYTES} bytes"))),
+        false => Ok(()),
+    };
+    check_size(axum::body::HttpBody::size_hint(&body).lower())?;
+    let (file, path) = tempfile::NamedTempFile::new().map_err(convert_error)?.into_parts();
+    let (mut file, mut frames) = (tokio::fs::File::from_std(file), body.into_data_stream());
+    let mut hasher = blake3::Hasher::new();
+    while let Some(frame) =
+        (tokio::time::timeout(IDLE_TIMEOUT, frames.next()).await).map_err(|_| {
+            ErrorCode::BodyTimeout.with_message(format!("the body stalled for {IDLE_TIMEOUT:?}"))
+        })?
+    {
+        let frame = frame.map_err(|error| {
+            ErrorCode::Invalid.with_message(format!("the body is incomplete: {error}"))
+        })?;
+        check_size(hasher.update(&frame).count())?;
+        file.write_all(&frame).await.map_err(convert_error)?;
+    }
+    file.flush().await.map_err(convert_error)?;
+    let digest = Digest(hasher.finalize().into());
+    match expected_digest.filter(|&expected| expected != digest) {
+        Some(expected) => Err(ErrorCode::Invalid
+            .with_message(format!("the body has the digest {digest}; expected {expected}"))),
+        None => Ok(path),
+    }
+}
+
+impl From<DatasetCallError> for ErrorBody {
+    fn from(error: DatasetCallError) -> Self {
+        let code = match &error {
+            DatasetCallError::Invalid(_) => ErrorCode::Invalid,
+            DatasetCallError::Unavailable(_) => ErrorCode::Expired,
+            DatasetCallError::Call(CallError::Rejected(_)) => ErrorCode::Rejected,
+            DatasetCallError::Call(CallError::Unauthorized { .. }) => ErrorCode::Unauthorized,
+            DatasetCallError::Call(CallError::Expired { .. }) => ErrorCode::Expired,
+            DatasetCallError::Call(_) => ErrorCode::OutcomeUnknown,
+        };
+        code.with_message(error)
+    }
+}

@@ -1,0 +1,91 @@
+//! The datasets of a backup or an archive: one file for each digest, with the dataset's bytes.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
+use selex_types::{
+    AdminCommand, Command, DatasetContent, HistoryRecord, Query, QueryResponse, ReplicaId,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::RemoteCluster;
+use crate::error::{OperationError, Result};
+use crate::remote::RETRY_DELAY;
+
+/// Returns the file of `content` in the backup or archive at `directory`.
+pub(crate) fn get_dataset_path(directory: &Path, content: DatasetContent) -> PathBuf {
+    directory.join("datasets").join(content.digest.to_string())
+}
+
+/// Fails unless the backup or archive at `directory` has an intact file of `content`.
+pub(crate) fn verify_dataset(directory: &Path, content: DatasetContent) -> Result<()> {
+    Ok(DatasetFile::new(get_dataset_path(directory, content), content).require_complete()?)
+}
+
+/// Returns the dataset that `record` has made active.
+pub(crate) fn find_activated_content(record: &HistoryRecord) -> Option<DatasetContent> {
+    match (&record.request.body.command, &record.outcome.result) {
+        (Command::Admin(command), Ok(_)) => match **command {
+            AdminCommand::ActivateDataset { version, .. } => Some(version.content),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl RemoteCluster {
+    /// Puts `content` durably into the backup or archive at `directory`, or completes it there.
+    /// `report_progress` is called after each chunk.
+    pub(crate) async fn download_dataset(
+        &self,
+        directory: &Path,
+        content: DatasetContent,
+        mut report_progress: impl FnMut(),
+    ) -> Result<()> {
+        let file = Arc::new(DatasetFile::new(get_dataset_path(directory, content), content));
+        let (replicas, mut progress_at) = (self.get_quorums().all(), Instant::now());
+        for round in 0.. {
+            let target = file.clone();
+            if (round == 0 || file.list_missing_chunks().is_empty())
+                && run_blocking(move || target.verify_file()).await?
+            {
+                return Ok(());
+            }
+            if round > 0 && progress_at.elapsed() > self.timeout {
+                break;
+            }
+            for replica in replicas.iter().take_while(|_| !file.list_missing_chunks().is_empty()) {
+                let record_progress = || {
+                    progress_at = Instant::now();
+                    report_progress();
+                };
+                let download = self.download_from_replica(replica, round, &file, record_progress);
+                if let Ok(Err(error @ DatasetError::Io { .. })) =
+                    timeout(TRANSFER_TIMEOUT, download).await
+                {
+                    return Err(error.into());
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(OperationError::DatasetUnavailable { content, timeout: self.timeout })
+    }
+
+    async fn download_from_replica(
+        &self,
+        replica: ReplicaId,
+        round: usize,
+        file: &Arc<DatasetFile>,
+        report_progress: impl FnMut(),
+    ) -> Result<(), DatasetError> {
+        let Some(QueryResponse::Workers(workers)) = self.send_query(replica, Query::Workers).await
+        else {
+            return Err(DatasetError::NoWorker);
+        };
+        let worker = workers.get(round % workers.len().max(1)).ok_or(DatasetError::NoWorker)?;
+        let connection = DatasetConnection::connect(&self.endpoint, worker).await?;
+        connection.download_file(file, report_progress).await
+    }
+}

@@ -1,0 +1,166 @@
+//! Keeps one version of a dataset complete on disk, and in memory while tasks may read it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
+use selex_types::{Dataset, DatasetProgress, DatasetVersion};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+
+/// The time between two sources, which may have nothing new during an upload.
+const SOURCE_INTERVAL: Duration = Duration::from_millis(100);
+/// The delay after the file could not be read or written.
+const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Tasks read the copy in memory, so only this finds damage to the file.
+const VERIFICATION_INTERVAL: Duration = Duration::from_mins(30);
+
+#[derive(Default)]
+struct State {
+    is_needed_in_memory: bool,
+    dataset: Option<Arc<Dataset>>,
+    is_stored: bool,
+    scrub_request_count: u64,
+    /// `scrub_request_count` at the start of the last finished verification.
+    verified_request_count: u64,
+}
+
+impl State {
+    fn needs_load(&self) -> bool {
+        self.is_needed_in_memory && self.dataset.is_none()
+    }
+
+    fn has_pending_verification(&self) -> bool {
+        self.is_stored && self.verified_request_count < self.scrub_request_count
+    }
+}
+
+pub struct LocalCopy {
+    pub version: DatasetVersion,
+    pub file: Arc<DatasetFile>,
+    state: watch::Sender<State>,
+}
+
+impl LocalCopy {
+    pub fn new(path: PathBuf, version: DatasetVersion, is_needed_in_memory: bool) -> Self {
+        let state = watch::Sender::new(State { is_needed_in_memory, ..State::default() });
+        Self { version, file: DatasetFile::new(path, version.content).into(), state }
+    }
+
+    pub fn set_needed_in_memory(&self, is_needed: bool) {
+        self.state.send_modify(|state| {
+            state.is_needed_in_memory = is_needed;
+            state.dataset.take_if(|_| !is_needed);
+        });
+    }
+
+    pub fn request_verification(&self) {
+        self.state.send_modify(|state| state.scrub_request_count += 1);
+    }
+
+    pub fn has_pending_verification(&self) -> bool {
+        self.state.borrow().has_pending_verification()
+    }
+
+    pub fn get_dataset(&self) -> Option<Arc<Dataset>> {
+        self.state.borrow().dataset.clone()
+    }
+
+    /// Returns the indexes of the chunks that are neither in memory nor in the file.
+    pub fn list_unavailable_chunks(&self) -> Vec<u32> {
+        self.get_dataset().map_or_else(|| self.file.list_missing_chunks(), |_| Vec::new())
+    }
+
+    pub fn get_progress(&self) -> DatasetProgress {
+        let state = self.state.borrow();
+        let is_stored = state.is_stored && !state.needs_load();
+        DatasetProgress {
+            version: self.version,
+            received_bytes: self.file.count_received_bytes(),
+            is_stored,
+        }
+    }
+
+    /// Runs until it is aborted.
+    pub async fn maintain_copy(self: Arc<Self>, shared: Arc<Shared>) {
+        let mut changes = self.state.subscribe();
+        loop {
+            match self.verify_file().await {
+                Ok(true) => {
+                    let is_due =
+                        |state: &State| state.needs_load() || state.has_pending_verification();
+                    drop(timeout(VERIFICATION_INTERVAL, changes.wait_for(is_due)).await);
+                    continue;
+                }
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot verify a dataset");
+                    sleep(DISK_RETRY_DELAY).await;
+                }
+            }
+            self.download_chunks(&shared).await;
+        }
+    }
+
+    /// Loads the file too, if that is needed. Returns whether it is complete.
+    async fn verify_file(&self) -> Result<bool, DatasetError> {
+        let (needs_load, request_count) = {
+            let state = self.state.borrow();
+            (state.needs_load(), state.scrub_request_count)
+        };
+        let (file, version) = (self.file.clone(), self.version);
+        let result = run_blocking(move || match needs_load {
+            true => file.load_bytes().map(|bytes| (bytes.is_some(), bytes)),
+            false => file.verify_file().map(|is_complete| (is_complete, None)),
+        });
+        let result = result.await;
+        let (is_stored, bytes) = result.as_ref().cloned().unwrap_or_default();
+        self.state.send_modify(|state| {
+            if state.is_stored && !is_stored {
+                tracing::warn!(path = ?self.file.path(), "a dataset is damaged; repairing it");
+            }
+            state.is_stored = is_stored;
+            state.verified_request_count = request_count;
+            if let Some(bytes) = bytes.filter(|_| state.is_needed_in_memory) {
+                state.dataset = Some(Arc::new(Dataset { version, bytes }));
+            }
+        });
+        result.map(|_| is_stored)
+    }
+
+    /// Returns when peers or an administrator have supplied all chunks. Each replica gets a turn,
+    /// however many workers it announces. This worker is a source too, for its copy in memory.
+    async fn download_chunks(&self, shared: &Shared) {
+        let mut sources = Vec::new();
+        while !self.file.list_missing_chunks().is_empty() {
+            if sources.is_empty() {
+                let (replicas, random) = (shared.sources.borrow(), &mut rand::rng());
+                let workers = replicas.iter().filter_map(|workers| workers.choose(random));
+                sources.extend(workers.cloned());
+                sources.shuffle(random);
+            }
+            if let Some(source) = sources.pop() {
+                let download = async {
+                    let connection = DatasetConnection::connect(&shared.endpoint, &source).await?;
+                    connection.download_file(&self.file, || {}).await
+                };
+                match timeout(TRANSFER_TIMEOUT, download).await {
+                    Ok(Ok(())) | Err(_) => {}
+                    Ok(Err(error @ DatasetError::Io { .. })) => {
+                        tracing::warn!(%error, "cannot store a dataset");
+                        sleep(DISK_RETRY_DELAY).await;
+                    }
+                    Ok(Err(error @ DatasetError::WrongBytes)) => {
+                        tracing::warn!(%error, source.address, "a download of a dataset failed");
+                    }
+                    Ok(Err(error)) => tracing::debug!(%error, source.address, "no dataset there"),
+                }
+            }
+            sleep(SOURCE_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Datasets: which version a request reads, and how long the workers keep each.
+
+use selex_sim::Operation;
+use selex_types::{
+    Access, AccessMode, AdminCommand, Answer, ArchivedRange, DatasetVersion, Failure, Sequence,
+};
+
+use super::run_command;
+use crate::*;
+
+const NAME: &str = "risk";
+
+fn create_reader(mode: AccessMode, object: ObjectId) -> Operation {
+    let mut operation = Operation::new(mode, [object]);
+    operation.accesses.push(Access { object: ObjectId::dataset(NAME), mode: AccessMode::Read });
+    Operation { cost_us: 3000, ..operation }
+}
+
+/// Stages and uploads the version `number`, and waits until 2f + 1 replicas have it.
+fn upload_version(cluster: &mut Cluster, number: u32) -> DatasetVersion {
+    let version = Cluster::create_dataset_version(number);
+    let command = AdminCommand::StageDataset { name: NAME.into(), content: version.content };
+    run_command(cluster, ADMINISTRATOR, command).unwrap();
+    cluster.upload_dataset(ReplicaId(0), version);
+    cluster.run_for(SECOND);
+    let holder_count = cluster.sum_statuses(|status| {
+        let mut reports = status.dataset_progress.iter();
+        reports.any(|report| report.version == version && report.is_stored).into()
+    });
+    assert!(holder_count as usize >= cluster.get_membership().quorums().strong());
+    version
+}
+
+fn replace_version(cluster: &mut Cluster, number: u32) {
+    let version = upload_version(cluster, number);
+    let command = AdminCommand::ActivateDataset { name: NAME.into(), version };
+    run_command(cluster, ADMINISTRATOR, command).unwrap();
+}
+
+fn get_sequence(submission: &Submission) -> Sequence {
+    match submission.get_answer() {
+        Some(&Answer::Ordered { sequence, result: Ok(_) }) => sequence,
+        answer => panic!("the answer is {answer:?}"),
+    }
+}
+
+#[test]
+fn each_request_reads_the_version_at_its_position_also_across_power_losses() {
+    for (max_faults, has_power_losses) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut cluster = start_cluster(max_faults);
+        let (mut activations, mut requests) = (Vec::new(), Vec::new());
+        for number in 1..=4 {
+            let version = upload_version(&mut cluster, number);
+            for index in 0..60 {
+                // The writes form a chain, which is executed on predicted inputs.
+                let operation = match index % 2 {
+                    0 => create_reader(AccessMode::Write, OBJECT),
+                    _ => create_reader(AccessMode::Read, ObjectId(index % 5)),
+                };
+                requests.push(cluster.submit_operation(CLIENT, operation));
+                if index == 30 {
+                    let command = AdminCommand::ActivateDataset { name: NAME.into(), version };
+                    activations.push(cluster.submit_admin(ADMINISTRATOR, command));
+                }
+                cluster.run_for(MILLISECOND);
+            }
+            if has_power_losses {
+                cut_power(&mut cluster);
+            }
+            cluster.wait_for_all_answers();
+        }
+        let get_sequence = |&handle| get_sequence(cluster.get_submission(handle));
+        let activations = Vec::from_iter(activations.iter().map(get_sequence));
+        for sequence in requests.iter().map(get_sequence) {
+            let count = activations.iter().filter(|&&activation| activation < sequence).count();
+            assert_eq!(cluster.find_read_dataset(sequence).unwrap_or(0), count as u32);
+        }
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn replica_without_the_version_delays_no_other_request_and_is_not_complete() {
+    let mut cluster = start_cluster(1);
+    let lacking = cluster.get_maintainers(OBJECT).without(ReplicaId(0)).iter().next().unwrap();
+    cluster.block_dataset_transfers(lacking, true);
+    replace_version(&mut cluster, 1);
+    for _ in 0..2 {
+        cluster.call_operation(CLIENT, create_reader(AccessMode::Write, OBJECT)).unwrap();
+        assert!(measure_max_latency(&mut cluster, 2 * SECOND) < SECOND);
+        assert!(!cluster.get_status(lacking).recovery.is_complete());
+        cluster.block_dataset_transfers(lacking, false);
+        cluster.wait_until_healthy();
+        cluster.block_dataset_transfers(lacking, true);
+        restart_replicas(&mut cluster, [lacking].into_iter().collect(), DataLoss::Wipe);
+        cluster.run_for(10 * SECOND);
+    }
+}
+
+#[test]
+fn request_waits_until_its_executors_have_the_version() {
+    let mut cluster = start_cluster(1);
+    let version = Cluster::create_dataset_version(1);
+    let stage = AdminCommand::StageDataset { name: NAME.into(), content: version.content };
+    let result = run_command(&mut cluster, CLIENT, stage.clone());
+    assert!(matches!(result, Err(Failure::Admin(_))), "{result:?}");
+    for command in [stage, AdminCommand::ActivateDataset { name: NAME.into(), version }] {
+        run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
+    }
+    let request = cluster.submit_operation(CLIENT, create_reader(AccessMode::Write, OBJECT));
+    cluster.run_for(3 * SECOND);
+    cluster.call_operation(OTHER_CLIENT, Operation::write(ObjectId(1))).unwrap();
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    cluster.upload_dataset(ReplicaId(2), version);
+    let sequence = get_sequence(cluster.wait_for_answer(request));
+    assert_eq!(cluster.find_read_dataset(sequence), Some(1));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
+    let mut cluster = start_cluster(1);
+    let acknowledge_archive = |cluster: &mut Cluster, last| {
+        let query = Query::AcknowledgeArchive(Some(ArchivedRange { base: Sequence(0), last }));
+        for replica in cluster.get_replicas().iter() {
+            query_as_administrator(cluster, replica, query.clone());
+        }
+    };
+    replace_version(&mut cluster, 1);
+    replace_version(&mut cluster, 2);
+    assert_eq!(cluster.list_stored_datasets(), [1, 2]);
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [2]);
+
+    acknowledge_archive(&mut cluster, Sequence(4));
+    replace_version(&mut cluster, 3);
+    replace_version(&mut cluster, 4);
+    for _ in 0..2 {
+        cluster.run_for(70 * SECOND);
+        assert_eq!(cluster.list_stored_datasets(), [2, 3, 4]);
+        cut_power(&mut cluster);
+    }
+    cluster.wait_until_healthy();
+    acknowledge_archive(&mut cluster, Sequence(8));
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [4]);
+}

@@ -1,0 +1,268 @@
+//! Datasets: large immutable files that the replicated state names by digest (docs/datasets.md).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_DATASET_BYTES, MAX_DATASET_COUNT, MAX_DATASET_NAME_BYTES};
+use crate::{Digest, ObjectId, Plan};
+
+/// Identifies the bytes of a dataset.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct DatasetContent {
+    /// The BLAKE3 hash of the bytes, as `b3sum` prints it.
+    pub digest: Digest,
+    pub byte_count: u64,
+}
+
+impl DatasetContent {
+    pub fn check_size(byte_count: u64) -> Result<(), String> {
+        if !(1..=MAX_DATASET_BYTES).contains(&byte_count) {
+            return Err(format!(
+                "the dataset has {byte_count} bytes; expected 1 to {MAX_DATASET_BYTES}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// One upload of a dataset.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct DatasetVersion {
+    /// Counts the cluster's uploads under all names, from 1.
+    pub number: u32,
+    #[serde(flatten)]
+    pub content: DatasetContent,
+}
+
+/// The verified bytes of a version. They start at a multiple of [`crate::limits::DATASET_ALIGNMENT`].
+pub struct Dataset {
+    pub version: DatasetVersion,
+    pub bytes: Bytes,
+}
+
+impl std::fmt::Debug for Dataset {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.version.fmt(formatter)
+    }
+}
+
+/// Returns the input for an access to `object`, which starts empty unless it is a version of a
+/// dataset. Returns `None` if `datasets` lacks that version.
+pub fn create_absent_input(object: ObjectId, datasets: &[Arc<Dataset>]) -> Option<crate::Object> {
+    let Some(number) = object.get_dataset_number() else { return Some(Default::default()) };
+    let dataset = datasets.iter().find(|dataset| dataset.version.number == number)?;
+    Some(crate::Object::from_dataset(dataset.clone()))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DatasetEntry {
+    pub name: String,
+    /// The version that requests read.
+    pub active: Option<DatasetVersion>,
+    /// The version that is being uploaded.
+    pub staged: Option<DatasetVersion>,
+}
+
+impl DatasetEntry {
+    pub fn iter_versions(&self) -> impl Iterator<Item = DatasetVersion> + use<> {
+        self.active.into_iter().chain(self.staged)
+    }
+}
+
+/// The datasets in the replicated state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DatasetTable {
+    pub entries: Vec<DatasetEntry>,
+    /// The highest [`DatasetVersion::number`] so far.
+    pub last_number: u32,
+}
+
+impl DatasetTable {
+    pub const EMPTY: Self = Self { entries: Vec::new(), last_number: 0 };
+
+    pub fn check_name(name: &str) -> Result<(), String> {
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
+        if !(1..=MAX_DATASET_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            return Err(format!(
+                "a dataset's name must have 1 to {MAX_DATASET_NAME_BYTES} of the characters a-z, \
+                 0-9, _ and -"
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn iter_versions(&self) -> impl Iterator<Item = DatasetVersion> {
+        self.entries.iter().flat_map(DatasetEntry::iter_versions)
+    }
+
+    pub fn iter_active_versions(&self) -> impl Iterator<Item = DatasetVersion> {
+        self.entries.iter().filter_map(|entry| entry.active)
+    }
+
+    /// Replaces each dataset in `plan` by its active version, if it has one.
+    pub fn resolve_plan(&self, plan: &mut Plan) {
+        for access in plan.accesses.iter_mut().filter(|access| access.object.is_dataset()) {
+            let active = self.find_entry(access.object).and_then(|entry| entry.active);
+            access.object = access.object.with_dataset_number(active.map(|active| active.number));
+        }
+    }
+
+    fn find_entry(&self, object: ObjectId) -> Option<&DatasetEntry> {
+        let object = object.with_dataset_number(None);
+        self.entries.iter().find(|entry| ObjectId::dataset(&entry.name) == object)
+    }
+
+    fn find_index(&self, name: &str) -> Result<usize, String> {
+        Self::check_name(name)?;
+        let index = self.entries.iter().position(|entry| entry.name == name);
+        index.ok_or_else(|| format!("there is no dataset {name}"))
+    }
+
+    /// See [`crate::AdminCommand::StageDataset`].
+    pub fn stage_version(&mut self, name: &str, content: DatasetContent) -> Result<(), String> {
+        Self::check_name(name)?;
+        DatasetContent::check_size(content.byte_count)?;
+        let number = self.last_number.checked_add(1).ok_or("no version number is left")?;
+        let index = self.find_index(name).or_else(|_| self.add_entry(name))?;
+        let entry = &mut self.entries[index];
+        entry.staged.take_if(|staged| staged.content != content);
+        if entry.iter_versions().all(|version| version.content != content) {
+            entry.staged = Some(DatasetVersion { number, content });
+            self.last_number = number;
+        }
+        Ok(())
+    }
+
+    fn add_entry(&mut self, name: &str) -> Result<usize, String> {
+        if self.entries.len() >= MAX_DATASET_COUNT {
+            return Err(format!("there are {MAX_DATASET_COUNT} datasets, the limit; remove one"));
+        }
+        if let Some(DatasetEntry { name: other, .. }) = self.find_entry(ObjectId::dataset(name)) {
+            return Err(format!("the names {name} and {other} have one hash; choose another name"));
+        }
+        self.entries.push(DatasetEntry { name: name.into(), active: None, staged: None });
+        Ok(self.entries.len() - 1)
+    }
+
+    /// See [`crate::AdminCommand::ActivateDataset`].
+    pub fn activate_version(&mut self, name: &str, version: DatasetVersion) -> Result<(), String> {
+        let index = self.find_index(name)?;
+        let entry = &mut self.entries[index];
+        if entry.staged != Some(version) {
+            return Err(format!(
+                "version {} of dataset {name} is not staged; another upload has replaced or activated it",
+                version.number
+            ));
+        }
+        entry.active = entry.staged.take();
+        Ok(())
+    }
+
+    /// See [`crate::AdminCommand::RemoveDataset`].
+    pub fn remove_dataset(&mut self, name: &str) -> Result<(), String> {
+        self.find_index(name).map(|index| drop(self.entries.remove(index)))
+    }
+}
+
+/// The versions that a worker must have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DatasetAssignment {
+    /// Tasks may read these, so they are also kept in memory.
+    pub loaded: Vec<DatasetVersion>,
+    /// Only a backup or an archiver may need these.
+    pub retained: Vec<DatasetVersion>,
+    /// Other versions up to this number are deleted. A later one may have been staged by a block that
+    /// the coordinator has yet to apply again after a restart.
+    pub last_deletable_number: u32,
+}
+
+/// How much of a version a worker has, or each worker of a replica.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct DatasetProgress {
+    pub version: DatasetVersion,
+    pub received_bytes: u64,
+    /// It is synced to the disk, and was read from there and verified.
+    pub is_stored: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Access, AccessMode};
+
+    fn create_content(byte_count: u64) -> DatasetContent {
+        DatasetContent { digest: Digest::of_bytes(&byte_count.to_le_bytes()), byte_count }
+    }
+
+    fn resolve_number(table: &DatasetTable, name: &str) -> Option<u32> {
+        let accesses = vec![Access { object: ObjectId::dataset(name), mode: AccessMode::Read }];
+        let mut plan = Plan { accesses, cost_us: 0, max_reply_bytes: 0 };
+        table.resolve_plan(&mut plan);
+        plan.accesses[0].object.get_dataset_number()
+    }
+
+    #[test]
+    fn only_the_staged_version_can_be_activated_and_only_the_active_one_is_read() {
+        let mut table = DatasetTable::default();
+        let [first, second] =
+            [1, 2].map(|number| DatasetVersion { number, content: create_content(number.into()) });
+        table.stage_version("risk", first.content).unwrap();
+        table.stage_version("risk", second.content).unwrap();
+        table.stage_version("risk", second.content).unwrap();
+        assert_eq!(resolve_number(&table, "risk"), None);
+        assert!(table.activate_version("risk", first).unwrap_err().contains("not staged"));
+        table.activate_version("risk", second).unwrap();
+        table.stage_version("risk", first.content).unwrap();
+        assert_eq!(resolve_number(&table, "risk"), Some(2));
+        assert_eq!(resolve_number(&table, "other"), None);
+        table.stage_version("risk", second.content).unwrap();
+        assert_eq!(Vec::from_iter(table.iter_versions()), [second]);
+        table.remove_dataset("risk").unwrap();
+        assert_eq!((resolve_number(&table, "risk"), table.last_number), (None, 3));
+    }
+
+    #[test]
+    fn refused_command_changes_nothing() {
+        let mut table = DatasetTable::default();
+        for (name, byte_count) in [("", 1), ("../a", 1), ("a", 0), ("a", MAX_DATASET_BYTES + 1)] {
+            assert!(table.stage_version(name, create_content(byte_count)).is_err());
+        }
+        assert!(table.remove_dataset("a").is_err());
+        assert_eq!(table, DatasetTable::EMPTY);
+        for index in 0..MAX_DATASET_COUNT {
+            table.stage_version(&index.to_string(), create_content(1)).unwrap();
+        }
+        let expected = table.clone();
+        assert!(table.stage_version("a", create_content(1)).unwrap_err().contains("limit"));
+        assert_eq!(table, expected);
+    }
+}

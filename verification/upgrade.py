@@ -1,4 +1,4 @@
-"""Upgrades a cluster of release 0.2 or 0.3 under load, and checks the record across the upgrade.
+"""Upgrades a cluster of release 0.2, 0.3 or 0.4 under load, and checks the record across the upgrade.
 
 The replicas stop at different checkpoints, so each executes other requests of that release again.
 """
@@ -62,7 +62,8 @@ class GatewayTraffic(Traffic):
 
     def _create_call(self, client: str, operation: Json, route: str | None = None) -> Call:
         call = super()._create_call(client, operation, route)
-        if self.cluster.program == self.options.old_program:
+        # A call to release 0.4 has all guarantees of a current one.
+        if self.cluster.program == self.options.old_program and self.options.old_release < "0.4":
             call.old_release = self.options.old_release
         return call
 
@@ -81,6 +82,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     traffic = GatewayTraffic(cluster, options)
     sender = asyncio.create_task(traffic.send_forever())
     await asyncio.sleep(generator.uniform(2, 4))
+    await cluster.run_command("backup", "--output", options.output / "backup")
 
     # The first f replicas lag by seconds, and the last f lie until they stop.
     replicas = generator.sample(REPLICAS, len(REPLICAS))
@@ -96,9 +98,10 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     await cluster.run_command("migrate")
     cluster.start_replicas(correct)
     # Release 0.3 has these roles already. The commands also show the checker where the upgrade is.
-    for owner, roles in ((OWNER, "firm"), (RESTRICTED_OWNER, "firm,reduce_only")):
-        arguments = [owner, "--roles", f"{roles},trade_source"]
-        await cluster.administer_cluster("client", "update", *arguments)
+    if options.old_release < "0.4":
+        for owner, roles in ((OWNER, "firm"), (RESTRICTED_OWNER, "firm,reduce_only")):
+            arguments = [owner, "--roles", f"{roles},trade_source"]
+            await cluster.administer_cluster("client", "update", *arguments)
     cluster.restart_gateway()
     await asyncio.sleep(generator.uniform(0, 3))
     # The traffic repeats each old call with its original key, which is found if it was applied.
@@ -120,11 +123,14 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-program", required=True, help="the selex binary of --old-release")
-    parser.add_argument("--old-release", required=True, choices=["0.2", "0.3"])
+    parser.add_argument("--old-release", required=True, choices=["0.2", "0.3", "0.4"])
     add_local_arguments(parser)
     options = parser.parse_args()
     cluster = Cluster(options.old_program, options.output, worker_count=options.workers)
     check_history(cluster, options.seed, upgrade_under_load(cluster, options))
+    sources = ["--backup", options.output / "backup", "--archive", cluster.archive]
+    audit = cluster.run_program("audit", "--source-cluster", cluster.directory, *sources)
+    print(asyncio.run(audit), end="")
 
 
 if __name__ == "__main__":

@@ -9,12 +9,13 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::Revision;
 
 use crate::{Header, Record};
 
 const MAGIC: [u8; 14] = *b"selex history\n";
-/// The checker executes requests under the current revision, so each revision needs a new version.
-const FORMAT_VERSION: u16 = 3;
+/// The checker executes requests under the current revision, so each revision has its own version.
+const FORMAT_VERSION: u16 = Revision::CURRENT as u16;
 const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]

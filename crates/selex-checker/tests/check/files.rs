@@ -105,11 +105,18 @@ fn every_truncation_and_changed_byte_is_an_error() {
 }
 
 #[test]
-fn history_of_release_0_3_is_refused() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, b"selex history\n\x02\x00").unwrap();
-    let result = check_histories(&[file.path()], create_model, &CheckOptions::default(), |_, _| {});
-    assert!(matches!(result, Err(HistoryError::UnsupportedVersion { version: 2, .. })));
+fn histories_of_releases_0_3_and_0_4_are_refused() {
+    for expected in [2, 3] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, [&b"selex history\n"[..], &u16::to_le_bytes(expected)].concat())
+            .unwrap();
+        let result =
+            check_histories(&[file.path()], create_model, &CheckOptions::default(), |_, _| {});
+        assert!(
+            matches!(result, Err(HistoryError::UnsupportedVersion { version, .. }) if version == expected),
+            "{result:?}"
+        );
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-"""Upgrades a cluster of release 0.2, 0.3 or 0.4 under load, and checks the record across the upgrade.
+"""Upgrades a cluster of release 0.2 to 0.4 under load, and checks the record across the upgrade.
 
 The replicas stop at different checkpoints, so each executes other requests of that release again.
 """

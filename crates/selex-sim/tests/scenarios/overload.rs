@@ -8,6 +8,8 @@ use selex_types::{AdminCommand, Refusal, RequestOptions, RequestPriority, Stage}
 
 use crate::*;
 
+mod short_timeouts;
+
 /// Four replicas with four threads execute this many requests of 4 ms per second.
 const ROOFLINE: u32 = 2000;
 const GREEDY_CLIENT: ClientId = ClientId(5);

@@ -6,8 +6,12 @@
 //! A client's requests for hot objects form a second flow, so that its other requests do not wait
 //! behind them. Each counts against the client's share when it leaves the pool.
 
+mod timeouts;
+
 use selex_types::{ClientId, ObjectId, prefetch};
 
+use self::timeouts::Timeouts;
+pub(super) use self::timeouts::{Timeout, is_reply_late};
 use crate::RandomHashMap;
 
 /// Beyond this, only clients that hold less than an equal share are admitted.
@@ -47,6 +51,9 @@ pub(super) struct Demand {
     pub is_client_backlogged: bool,
     /// An object of the request that has more pooled writes than fit in the window.
     pub hot_object: Option<ObjectId>,
+    pub timeout: Timeout,
+    /// The request is urgent from its arrival, so it passes those with longer timeouts.
+    pub is_urgent: bool,
 }
 
 impl Demand {
@@ -97,15 +104,22 @@ struct Flow {
     next_start: u64,
 }
 
-#[derive(Default)]
 struct ClassState {
     /// Of the clients' main flows, and of those for hot objects.
     usages: [Usage; 2],
     virtual_time: u64,
 }
 
+impl Default for ClassState {
+    fn default() -> Self {
+        // An urgent request's tag must be able to precede the first tag.
+        Self { usages: Default::default(), virtual_time: URGENCY_LEAD_NS }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FairQueue {
+    pub timeouts: Timeouts,
     /// Each client's main flow, and that for hot objects.
     flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
     classes: [ClassState; 3],
@@ -135,6 +149,12 @@ impl FairQueue {
         // A flow that has had more than its share is passed by later arrivals too, until the virtual
         // time reaches its tag or the class has no backlog left.
         let lead_ns = flow.next_start.saturating_sub(class.virtual_time) as f64 * class_weight;
+        if demand.is_urgent {
+            let start = flow.next_start.saturating_sub(URGENCY_LEAD_NS / u64::from(demand.weight));
+            let lead_ns = start.saturating_sub(class.virtual_time) as f64 * class_weight;
+            let earlier_ns = class_ns - self.timeouts.sum_longer_time_ns(demand.timeout) as f64;
+            return (MAX_PASSING_FACTOR * earlier_ns).max(lead_ns) / speed / 1e9;
+        }
         // One client cannot fill the normal window while others have requests, whatever its weight.
         let passed_ns = self
             .longest_flow
@@ -188,15 +208,16 @@ impl FairQueue {
         let flow_ns = flow.usage.time_ns;
         self.update_longest_flow(demand, flow_ns);
         self.arrival_count += 1;
-        Tag {
-            class: demand.class,
-            virtual_start,
-            arrival_number: self.arrival_count,
-            is_urgent: false,
+        if demand.class == Class::Normal {
+            self.timeouts.add_request(demand.timeout, demand.get_normal_time_ns());
         }
+        let arrival_number = self.arrival_count;
+        let tag = Tag { class: demand.class, virtual_start, arrival_number, is_urgent: false };
+        if demand.is_urgent { tag.to_urgent(demand) } else { tag }
     }
 
     pub fn remove_request(&mut self, demand: Demand, tag: Tag) {
+        self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         if demand.hot_object.is_some() {

@@ -32,6 +32,8 @@ pub(super) struct Pacing {
     /// See [`Sample::is_saturated`].
     pub is_saturated: bool,
     pub last_ordered_at: LocalTime,
+    /// The mean cost of the previous period's requests.
+    mean_cost: Duration,
     pub period: Period,
 }
 
@@ -58,8 +60,17 @@ pub(super) fn compute_excess_delay(context: &Context) -> Duration {
 }
 
 impl Admission {
+    /// Returns the longest window that the callers' timeouts allow. However short those are, it leaves
+    /// each thread a running request and a waiting one.
+    pub(super) fn get_max_window(&self) -> Duration {
+        let Pacing { mean_cost, min_block_interval, .. } = self.pacing;
+        let min_window = self.window.get_nominal_length(2 * mean_cost, min_block_interval);
+        self.pool.queue.timeouts.get_max_window().max(min_window)
+    }
+
     /// Ends the period if it is due.
     pub(super) fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.pool.queue.timeouts.handle_tick(context.now);
         let period = &mut self.pacing.period;
         // On slow logs or links, blocks become final in bursts, and a period must span several.
         let excess_delay = compute_excess_delay(context);
@@ -85,6 +96,7 @@ impl Admission {
         // A period in which all executions are stuck says nothing about the delay.
         if let Some(wait_us) = wait_us.or((self.backlog.get_ordered_cost_us() == 0).then_some(0)) {
             let mean_cost_us = period.cost_us / period.request_count.max(1);
+            self.pacing.mean_cost = Duration::from_micros(mean_cost_us);
             let throughput = period.time_ns as f64 / elapsed.as_nanos() as f64;
             // Requests stay pooled until they are final. Little's law gives how long they wait.
             let max_wait =
@@ -102,7 +114,8 @@ impl Admission {
                     .saturating_sub(excess_delay),
                 has_pooled_requests: self.pool.len() > 0,
             };
-            self.window.record_sample(sample, self.get_nominal_window(context));
+            let length = self.get_nominal_window(context).min(self.get_max_window());
+            self.window.record_sample(sample, length);
         }
         let capacity_us = self.costs.compute_capacity_us(elapsed).max(1);
         let utilization_percent = 100 * period.normal_cost_us / capacity_us;

@@ -18,6 +18,7 @@ use selex_types::{
 
 use super::chains::{Chains, SEGMENT_TIME, get_chain_object};
 use super::fairness::Class;
+use super::fairness::is_reply_late;
 use super::planning::PlannedBlock;
 use super::pool::Visit;
 use super::requests::find_new_request_client;
@@ -140,8 +141,10 @@ impl Admission {
         }
         let (tuning, scale) =
             (&context.config.tuning, self.window.get_scale() * get_open_share(context));
-        let create_limit =
-            |queue, interval| Limit::new(self.window.get_nominal_length(queue, interval), scale);
+        let (max_window, speed) = (self.get_max_window(), self.window.get_speed());
+        let create_limit = |queue, interval| {
+            Limit::new(self.window.get_nominal_length(queue, interval).min(max_window), scale)
+        };
         let limit = create_limit(tuning.window, self.pacing.block_interval);
         // The block interval follows the backlog, so these windows must not follow that interval.
         let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
@@ -168,6 +171,11 @@ impl Admission {
                 || request.get_deadline() < block_time
                 || backlog.tables.needs_checkpoint(context, &request.plan)
             {
+                return Visit::Withdraw;
+            }
+            // A request that is not ordered has no effect. Its next attempt restores it.
+            let wait = Duration::from_nanos(backlog.get_normal_time_ns()).div_f64(speed);
+            if is_reply_late(request, context.now + wait) {
                 return Visit::Withdraw;
             }
             let is_overdue = pooled.is_urgent()

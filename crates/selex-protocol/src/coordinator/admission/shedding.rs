@@ -14,6 +14,7 @@ use selex_types::{
     RequestPriority, Signature,
 };
 
+use super::fairness::Timeout;
 use super::fairness::{Class, Demand};
 use super::pacing::compute_excess_delay;
 use super::proposing::get_open_share;
@@ -60,7 +61,8 @@ impl Admission {
         let client = body.id.client;
         let window_us = context.config.tuning.window.as_micros() as u64;
         let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
-        Demand {
+        let timeout = Timeout::from_progress(request.call_progress);
+        let demand = Demand {
             client,
             class,
             weight: profile.weight.max(1),
@@ -72,7 +74,28 @@ impl Admission {
                 true => self.pool.find_hot_object(&request.plan, window_us),
                 false => None,
             },
-        }
+            timeout,
+            is_urgent: false,
+        };
+        let is_urgent = demand.get_normal_time_ns() > 0
+            && self.pool.queue.timeouts.sum_longer_time_ns(timeout) > 0
+            && self.is_wait_too_long(context, request, demand);
+        Demand { is_urgent, ..demand }
+    }
+
+    fn is_wait_too_long(
+        &self,
+        context: &Context,
+        request: &PlannedRequest,
+        demand: Demand,
+    ) -> bool {
+        let remaining = request
+            .get_deadline()
+            .duration_since(context.block_clock + self.window.get_ordering_delay());
+        // A slow cluster's pool has many requests that are already proposed, and its clients renew attempts.
+        let remaining = remaining + compute_excess_delay(context);
+        let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
+        self.estimate_wait_s(context, demand) > max_wait_s
     }
 
     /// Returns the seconds until a new request would be proposed.
@@ -100,13 +123,7 @@ impl Admission {
             return Some(Refusal::Throttled);
         }
         let demand = self.compute_demand(context, record, request);
-        let remaining = request
-            .get_deadline()
-            .duration_since(context.block_clock + self.window.get_ordering_delay());
-        // A slow cluster's pool has many requests that are already proposed, and its clients renew attempts.
-        let remaining = remaining + compute_excess_delay(context);
-        let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
-        if self.estimate_wait_s(context, demand) > max_wait_s
+        if self.is_wait_too_long(context, request, demand)
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
         {
             return Some(demand.get_refusal());

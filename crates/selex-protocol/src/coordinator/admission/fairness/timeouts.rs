@@ -1,0 +1,90 @@
+//! What the callers' timeouts allow.
+//!
+//! Ordered requests share the executors' queues, so each waits for about the whole window. The window
+//! therefore follows the shortest recent timeout, and excess requests wait in the pool. There a request
+//! can pass those with longer timeouts, or expire without effect.
+//!
+//! A timeout is not signed. A false one gains a client no more than a true one would.
+
+use std::time::Duration;
+
+use selex_types::{CallProgress, LocalTime};
+
+use crate::coordinator::PlannedRequest;
+
+/// A timeout has equal parts for the wait in the pool, for the window, and for the spread of both.
+const TIMEOUT_PART_COUNT: u32 = 3;
+/// A timeout limits the window for one to two such periods after its request's arrival.
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// The time from a submission until its caller's timeout.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timeout {
+    duration_ms: u16,
+}
+
+impl Timeout {
+    /// Also stands for an unknown timeout.
+    pub const MAX: Self = Self { duration_ms: u16::MAX };
+
+    pub fn from_progress(progress: CallProgress) -> Self {
+        match progress.remaining_ms {
+            0 => Self::MAX,
+            remaining_ms => Self { duration_ms: remaining_ms.saturating_add(progress.wait_ms) },
+        }
+    }
+
+    fn get_magnitude(self) -> usize {
+        self.duration_ms.ilog2() as usize
+    }
+}
+
+/// The timeouts of the pooled requests with a normal priority.
+pub struct Timeouts {
+    /// The cluster's time for the requests, by [`Timeout::get_magnitude`].
+    times_ns: [u64; u16::BITS as usize],
+    /// Of the current period's arrivals, and of the previous one's.
+    shortest: [Timeout; 2],
+    period_end: LocalTime,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { times_ns: Default::default(), shortest: [Timeout::MAX; 2], period_end: LocalTime(0) }
+    }
+}
+
+impl Timeouts {
+    pub fn add_request(&mut self, timeout: Timeout, time_ns: u64) {
+        self.times_ns[timeout.get_magnitude()] += time_ns;
+        self.shortest[0] = self.shortest[0].min(timeout);
+    }
+
+    pub fn remove_request(&mut self, timeout: Timeout, time_ns: u64) {
+        self.times_ns[timeout.get_magnitude()] -= time_ns;
+    }
+
+    pub fn handle_tick(&mut self, now: LocalTime) {
+        if now >= self.period_end {
+            (self.shortest, self.period_end) = ([Timeout::MAX, self.shortest[0]], now + PERIOD);
+        }
+    }
+
+    /// Returns the time for the requests that one with `timeout` may pass. It skips the next magnitude,
+    /// which may have almost equal timeouts.
+    pub fn sum_longer_time_ns(&self, timeout: Timeout) -> u64 {
+        self.times_ns.iter().skip(timeout.get_magnitude() + 2).sum()
+    }
+
+    /// Returns the longest window that the recent timeouts allow.
+    pub fn get_max_window(&self) -> Duration {
+        let Timeout { duration_ms } = self.shortest[0].min(self.shortest[1]);
+        Duration::from_millis(duration_ms.into()) / TIMEOUT_PART_COUNT
+    }
+}
+
+/// Returns whether a reply to `request` at `time` would come after its caller's timeout.
+pub fn is_reply_late(request: &PlannedRequest, time: LocalTime) -> bool {
+    let is_late = |start| request.call_progress.has_timed_out(time.duration_since(start));
+    request.received_at.is_some_and(is_late)
+}

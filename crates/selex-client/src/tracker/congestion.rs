@@ -5,7 +5,7 @@
 //! queue at the replicas below that range. Further calls wait in the client, or end as overloaded.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use selex_types::{ClientId, RequestPriority};
 
@@ -36,6 +36,8 @@ struct Window {
     open_count: usize,
     limit: usize,
     limited_until: Option<Instant>,
+    /// Of the calls since the flow was last idle.
+    max_timeout: Duration,
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -49,8 +51,15 @@ impl<S: ResultSender> Tracker<S> {
                 })
         };
         let is_first_sending = !request.was_sent() && waiter.order_by.is_some();
-        let must_wait = |flow: &FlowId| is_first_sending && is_full(flow) && !request.must_move();
-        match request.get_flow().filter(must_wait) {
+        // Replicas let such a call pass the others, so their refusals say nothing about it.
+        let (flow, timeout) = (request.get_flow(), waiter.timeout);
+        let has_short_timeout = |flow: &FlowId| {
+            windows.get(flow).is_some_and(|window| timeout < window.max_timeout / 4)
+        };
+        let must_wait = |flow: &FlowId| {
+            is_first_sending && is_full(flow) && !has_short_timeout(flow) && !request.must_move()
+        };
+        match flow.filter(must_wait) {
             None => self.send_request(request, waiter, now),
             Some(_) if has_no_time_to_retry(&waiter, now) => refuse_call(waiter),
             Some(flow) => {
@@ -58,6 +67,9 @@ impl<S: ResultSender> Tracker<S> {
                 queues.entry(flow).or_default().push_back((request, waiter));
                 queue_timeout.get_or_insert(now + MAX_RETRY_DELAY);
             }
+        }
+        if let Some(window) = flow.and_then(|flow| self.congestion.windows.get_mut(&flow)) {
+            window.max_timeout = window.max_timeout.max(timeout);
         }
     }
 

@@ -134,7 +134,7 @@ impl FairQueue {
     }
 
     /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of
-    /// estimated time per unit of time.
+    /// estimated time per unit of time. An urgent one passes the requests with longer timeouts.
     pub fn estimate_wait_s(&self, demand: Demand, speed: f64) -> f64 {
         let (earlier, class) =
             (&self.classes[..demand.class as usize], &self.classes[demand.class as usize]);

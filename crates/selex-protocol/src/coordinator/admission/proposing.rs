@@ -175,7 +175,7 @@ impl Admission {
             }
             // A request that is not ordered has no effect. Its next attempt restores it.
             let wait = Duration::from_nanos(backlog.get_normal_time_ns()).div_f64(speed);
-            if is_reply_late(request, context.now + wait) {
+            if is_reply_late(request, context.get_now(), wait) {
                 return Visit::Withdraw;
             }
             let is_overdue = pooled.is_urgent()

@@ -61,7 +61,7 @@ impl Admission {
         let client = body.id.client;
         let window_us = context.config.tuning.window.as_micros() as u64;
         let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
-        let timeout = Timeout::from_progress(request.call_progress);
+        let timeout = Timeout::new(request, context.block_clock);
         let demand = Demand {
             client,
             class,

@@ -4,11 +4,12 @@
 //! therefore follows the shortest recent timeout, and excess requests wait in the pool. There a request
 //! can pass those with longer timeouts, or expire without effect.
 //!
-//! A timeout is not signed. A false one gains a client no more than a true one would.
+//! A timeout is not signed, so it never counts as earlier than the signed deadline. Otherwise whoever
+//! relays a request could keep it from being proposed.
 
 use std::time::Duration;
 
-use selex_types::{CallProgress, LocalTime};
+use selex_types::{LocalTime, Now, Timestamp};
 
 use crate::coordinator::PlannedRequest;
 
@@ -17,7 +18,7 @@ const TIMEOUT_PART_COUNT: u32 = 3;
 /// A timeout limits the window for one to two such periods after its request's arrival.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// The time from a submission until its caller's timeout.
+/// The timeout of a request's call.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timeout {
     duration_ms: u16,
@@ -27,11 +28,14 @@ impl Timeout {
     /// Also stands for an unknown timeout.
     pub const MAX: Self = Self { duration_ms: u16::MAX };
 
-    pub fn from_progress(progress: CallProgress) -> Self {
-        match progress.remaining_ms {
-            0 => Self::MAX,
-            remaining_ms => Self { duration_ms: remaining_ms.saturating_add(progress.wait_ms) },
+    pub fn new(request: &PlannedRequest, time: Timestamp) -> Self {
+        let progress = request.call_progress;
+        if progress.remaining_ms == 0 {
+            return Self::MAX;
         }
+        let lifetime_ms = request.get_deadline().duration_since(time).as_millis();
+        let duration_ms = progress.remaining_ms.saturating_add(progress.wait_ms);
+        Self { duration_ms: duration_ms.max(lifetime_ms.try_into().unwrap_or(u16::MAX)) }
     }
 
     fn get_magnitude(self) -> usize {
@@ -83,8 +87,34 @@ impl Timeouts {
     }
 }
 
-/// Returns whether a reply to `request` at `time` would come after its caller's timeout.
-pub fn is_reply_late(request: &PlannedRequest, time: LocalTime) -> bool {
-    let is_late = |start| request.call_progress.has_timed_out(time.duration_since(start));
-    request.received_at.is_some_and(is_late)
+/// Returns whether a reply to `request` after `wait` would miss its caller's timeout.
+pub fn is_reply_late(request: &PlannedRequest, now: Now, wait: Duration) -> bool {
+    let is_late =
+        |start| request.call_progress.has_timed_out(now.local.duration_since(start) + wait);
+    now.block + wait > request.get_deadline() && request.received_at.is_some_and(is_late)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, ObjectId, RequestNumber};
+
+    use super::*;
+    use crate::coordinator::testing::create_planned_request;
+
+    #[test]
+    fn false_timeout_has_no_effect_before_the_signed_deadline() {
+        let mut request = create_planned_request(ClientId(1), RequestNumber(1), ObjectId(1));
+        let (now, lifetime) = (Now { local: LocalTime(0), block: Timestamp(0) }, 3 * PERIOD);
+        let (revision, options) = (selex_types::Revision::CURRENT, Default::default());
+        let deadline = now.block + lifetime;
+        request.request.body.terms =
+            Some(selex_types::RequestTerms { revision, deadline, options });
+        (request.call_progress.remaining_ms, request.received_at) = (1, Some(now.local));
+        assert!(!is_reply_late(&request, now, lifetime));
+        assert!(is_reply_late(&request, now, lifetime + Duration::from_millis(1)));
+
+        let mut timeouts = Timeouts::default();
+        timeouts.add_request(Timeout::new(&request, now.block), 1);
+        assert_eq!(timeouts.get_max_window(), lifetime / TIMEOUT_PART_COUNT);
+    }
 }

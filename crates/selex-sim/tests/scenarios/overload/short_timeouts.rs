@@ -54,10 +54,6 @@ fn measure_loads(loads: [Load; 2], warmup: Duration) -> ([f64; 2], f64) {
     let accepted_count = cluster.get_submissions().len() - failed.count();
     let ordered_count = cluster.get_status(ReplicaId(0)).applied_sequence.0;
     let late_share = 1.0 - accepted_count as f64 / ordered_count as f64;
-    eprintln!(
-        "RESULT {:?} {accepted_shares:.3?} {late_share:.3}",
-        loads.each_ref().map(|l| (l.timeout, l.requests_per_second, l.client))
-    );
     (accepted_shares, late_share)
 }
 
@@ -117,8 +113,8 @@ fn short_timeouts_give_a_greedy_client_no_larger_share() {
 
 #[test]
 fn timeouts_that_no_reply_can_meet_cost_the_others_little_throughput() {
-    let hasty =
+    let impossible =
         Load { client: Some(GREEDY_CLIENT), timeout: 15 * MILLISECOND, ..create_long_load(0.02) };
-    let ([others_share, _], _) = measure_loads([create_long_load(1.5), hasty], SECOND);
+    let ([others_share, _], _) = measure_loads([create_long_load(1.5), impossible], SECOND);
     assert!(others_share > 0.85, "{others_share}");
 }

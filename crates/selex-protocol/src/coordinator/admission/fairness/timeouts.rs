@@ -87,10 +87,11 @@ impl Timeouts {
     }
 }
 
-/// Returns whether a reply to `request` after `wait` would miss its caller's timeout.
+/// Returns whether a reply to `request` could miss its caller's timeout. The mean `wait` counts
+/// twice, for its spread.
 pub fn is_reply_late(request: &PlannedRequest, now: Now, wait: Duration) -> bool {
     let is_late =
-        |start| request.call_progress.has_timed_out(now.local.duration_since(start) + wait);
+        |start| request.call_progress.has_timed_out(now.local.duration_since(start) + 2 * wait);
     now.block + wait > request.get_deadline() && request.received_at.is_some_and(is_late)
 }
 

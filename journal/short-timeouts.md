@@ -34,15 +34,31 @@ These are simulated, with ten replicas and 1,000 clients, as shares of the capac
 | 0.2 with 100 ms; 3 with 2 s | 0%; 104% | 0% | 20%; 78% | 0% |
 | 0.02 with 15 ms; 1.5 with 2 s | 0%; 100% | 0% | 0%; 89% | 0% |
 
-The last row is the price. With the production agreement, links of 1 ms, objects of 100 KB and stalls, the first three rows are 92%, 91% and 90%, and 1%, 4% and 5% of the ordered requests are late.
+The last row is the price. With the production agreement, links of 1 ms, objects of 100 KB and stalls, the first three rows are 93%, 91% and 91%, and 1%, 4% and 3% of the ordered requests are late.
+When the proposer counted the wait after ordering once instead of twice, 1%, 4% and 5% were late.
 
 Without part 4, the short calls of the fifth row got 13% instead of 20%. I first blamed the factor of 2 in the estimate of an urgent request's wait. Removing it changed nothing there, and lowered the long calls of the fourth row to 18%.
 Parts 1 to 3 were not measured separately.
 
 A first version trusted the unsigned timeout of a submission. A faulty replica could then have relayed a request with a timeout of 1 ms, and a correct leader would have skipped it. A timeout now never counts as earlier than the signed deadline.
 
+## Real processes
+
+These are runs of `workloads/short_timeouts.toml` with four replicas, sleeping executions, phases of 3 s and checked replies. The roofline is 1,000/s.
+**Other programs loaded the machine to three or four times its cores**, so the figures show the collapse and its end, but not the capacity.
+
+| Accepted per second at load | 1.15 | 3 | 5 | Failed calls that took effect |
+|---|---|---|---|---|
+| Before, one run | 90 | 0 | 0 | 7,090 of 27,217 |
+| Now, the runs before and after it | 784; 804 | 672; 726 | 620; 606 | 1,105 of 21,131; 1,097 of 20,957 |
+| Now, a later run beside a large build | 369 | 63 | 3 | 937 of 27,752 |
+
+At load 10 the load generator itself was late by tens of milliseconds, and both versions got about 120/s. Adding the wait for a request's inputs to the proposer's estimate gave no result beyond that noise, so it was left out.
+
 ## Next
 
+- Run the workload with ten replicas on a quiet machine. The target of 85% is met only in the simulator so far.
+- The estimates assume the nominal speed until the pool counts as saturated, which a pool of short calls rarely does. A cluster that is slower than its costs thus orders some requests too late.
 - A skipped request stays pooled until its deadline, and its caller learns of the failure only at the proof of expiry or the timeout.
 - A request whose own cost exceeds its timeout is still ordered. Refusing it needs the measured cost, since a declared one may be too high.
 - While an executor is silent, its requests fill a short window sooner, which also slows callers with long timeouts until the demotion. That is not measured.

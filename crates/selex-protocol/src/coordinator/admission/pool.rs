@@ -397,7 +397,7 @@ mod tests {
     use selex_types::{ClientId, RequestNumber, RequestTerms, Revision};
 
     use super::*;
-    use crate::coordinator::admission::fairness::Class;
+    use crate::coordinator::admission::fairness::{Class, Timeout};
     use crate::coordinator::testing::create_planned_request;
 
     fn insert_request(
@@ -418,6 +418,8 @@ mod tests {
             byte_count: 1,
             is_client_backlogged: true,
             hot_object: None,
+            timeout: Timeout::MAX,
+            is_urgent: false,
         };
         pool.insert(Arc::new(planned), demand, Now { local: LocalTime(0), block: Timestamp(0) })
     }

@@ -54,7 +54,9 @@ impl<S: ResultSender> Tracker<S> {
         // Replicas let such a call pass the others, so their refusals say nothing about it.
         let (flow, timeout) = (request.get_flow(), waiter.timeout);
         let has_short_timeout = |flow: &FlowId| {
-            windows.get(flow).is_some_and(|window| timeout < window.max_timeout / 4)
+            windows
+                .get(flow)
+                .is_some_and(|window| timeout < window.max_timeout.min(MAX_OVERLOAD_BACKOFF) / 4)
         };
         let must_wait = |flow: &FlowId| {
             is_first_sending && is_full(flow) && !has_short_timeout(flow) && !request.must_move()

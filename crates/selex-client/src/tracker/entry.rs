@@ -17,6 +17,8 @@ use crate::pending::Pending;
 /// the link's round trip. The second limits what a slow entry replica can add without being replaced.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
 const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(150);
+/// Fallbacks that did not help show that the cluster itself is slow, and raise the delay up to this.
+const MAX_FALLBACK_BACKOFF: Duration = Duration::from_secs(1);
 /// In a slower cluster, a further hop makes calls miss their timeouts, so requests go to all replicas.
 const MAX_ORDERING_DELAY: Duration = Duration::from_millis(400);
 
@@ -30,6 +32,8 @@ pub(super) struct EntrySelector {
     first_slot: ReplicaId,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
+    /// The least fallback delay. One entry replica cannot raise it.
+    backoff: Duration,
 }
 
 /// The state of a request that some replicas have only through an entry replica, if at all.
@@ -40,6 +44,8 @@ pub(crate) struct Forwarding {
     entries: ReplicaSet,
     delay: Duration,
     pub fallback_at: Option<Instant>,
+    /// The time until the request went to a second entry replica.
+    first_fallback_delay: Option<Duration>,
 }
 
 impl EntrySelector {
@@ -52,6 +58,7 @@ impl EntrySelector {
             subscribed: ReplicaSet::EMPTY,
             first_slot,
             heard_at: vec![None; quorums.replica_count],
+            backoff: Duration::ZERO,
         }
     }
 
@@ -61,6 +68,16 @@ impl EntrySelector {
 
     pub fn record_message(&mut self, replica: ReplicaId, now: Instant) {
         self.heard_at[replica.index()] = Some(now);
+    }
+
+    /// Records a request that was accepted `latency` after its first submission.
+    pub fn record_acceptance(&mut self, forwarding: Forwarding, latency: Duration) {
+        self.backoff = match forwarding.first_fallback_delay {
+            Some(delay) => {
+                self.backoff.max(2 * latency.saturating_sub(delay)).min(MAX_FALLBACK_BACKOFF)
+            }
+            None => self.backoff.min((7 * self.backoff + 2 * latency) / 8),
+        };
     }
 
     pub fn record_subscription(&mut self, replica: ReplicaId) {
@@ -143,6 +160,7 @@ impl<S: ResultSender> Tracker<S> {
                 entries,
                 delay,
                 fallback_at,
+                first_fallback_delay: None,
             });
         }
         if !recipients.is_empty() {
@@ -155,7 +173,9 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn get_fallback_delay(&self) -> Duration {
-        (2 * self.typical_latency).clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)
+        (2 * self.typical_latency)
+            .clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)
+            .max(self.entries.backoff)
     }
 
     /// Sends an unanswered request to a further entry replica, if that is due.
@@ -175,6 +195,7 @@ impl<S: ResultSender> Tracker<S> {
             if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
                 let frame = pending.encode_routed_submission(true, true, now);
                 self.outbox.push_frame(ReplicaSet::single(entry), frame, now);
+                forwarding.first_fallback_delay.get_or_insert(now - pending.submitted_at);
                 forwarding.entries.insert(entry);
                 forwarding.recipients.insert(entry);
                 forwarding.fallback_at = Some(now + forwarding.delay);

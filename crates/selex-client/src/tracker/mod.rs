@@ -411,6 +411,9 @@ impl<S: ResultSender> Tracker<S> {
         }
         self.outbox.acknowledge_bytes(pending.outbox_offset);
         self.outbox.round_trip.record_upper_bound(now - pending.submitted_at);
+        if let Some(forwarding) = pending.forwarding {
+            self.entries.record_acceptance(forwarding, now - pending.submitted_at);
+        }
         self.retry_budget.record_answer();
         self.expiry_poll_budget.record_answer();
         self.record_acceptance(&pending, now);

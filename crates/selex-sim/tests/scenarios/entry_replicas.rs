@@ -86,6 +86,18 @@ fn request_passes_f_censoring_entry_replicas_in_a_row() {
 }
 
 #[test]
+fn client_keeps_its_entry_replica_while_the_whole_cluster_is_slow() {
+    let (mut cluster, _) = start_settled_cluster(3, AgreementKind::Model);
+    cluster.set_one_way_delay(60 * MILLISECOND);
+    assert!(measure_writes(&mut cluster, 20) > 300 * MILLISECOND);
+    let entry = cluster.get_entry_replica();
+    for _ in 0..10 {
+        measure_writes(&mut cluster, 5);
+        assert_eq!(cluster.get_entry_replica(), entry);
+    }
+}
+
+#[test]
 fn proposals_omit_forwarded_requests_unless_a_voter_lacks_their_batches() {
     let measure_cluster = |is_withholding: bool| {
         let (mut cluster, entry) = start_settled_cluster(1, AgreementKind::Simplex);

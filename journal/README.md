@@ -23,7 +23,6 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [admission](admission.md) | Admission under overload, and fairness between clients |
 | [admission-two-controllers](admission-two-controllers.md) | Admission with a window and a cost, hot objects, and refusals |
 | [flooding-clients](flooding-clients.md) | Bursts, floods with a high weight, and single long waits under overload |
-| [short-timeouts](short-timeouts.md) | A window that follows the shortest timeout, and calls that pass those with longer timeouts |
 | [deadlines](deadlines.md) | Signed deadlines, and sessions without the client's clock |
 | [evicted-sessions](evicted-sessions.md) | Proving that a request in an evicted session was never ordered |
 | [client-retries](client-retries.md) | When the client polls and retries |
@@ -44,6 +43,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 | File | Subject |
 |---|---|
+| [datasets](datasets.md) | Large files outside the order, and which version a request reads |
 | [load-balancing](load-balancing.md) | Moving single requests, steered by the proposer |
 | [placement-rules](placement-rules.md) | Running a request where its bytes are stored |
 | [object-sizes](object-sizes.md) | How the selector learns an object's size |
@@ -95,8 +95,6 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 | File | Subject |
 |---|---|
-| [page-diffs](page-diffs.md) | Where the bytes of a keyed write go: diffs of pages, a smaller key index, and staggered checkpoints |
-| [history-tree](history-tree.md) | A Merkle tree for each chunk of the history, and its readers at 200,000 requests/s |
 | [object-store](object-store.md) | A page log instead of fjall or redb |
 | [incremental-writeback](incremental-writeback.md) | Writing bulk data in small chunks, so that the agreement log's syncs do not wait |
 | [checkpoint-tables](checkpoint-tables.md) | Base and delta tables |

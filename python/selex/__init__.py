@@ -6,6 +6,7 @@ with selex.Client("cluster", "cluster/clients/firm-100.key") as client:
 
 from selex.changes import Change, ChangeBatch
 from selex.client import AsyncClient, Client, PreparedRequest
+from selex.datasets import Dataset, DatasetVersion
 from selex.errors import (
     ConfigurationError,
     ExpiredError,
@@ -97,6 +98,8 @@ __all__ = [
     "CollateralReply",
     "ConfigurationError",
     "CorrectTrade",
+    "Dataset",
+    "DatasetVersion",
     "ExpiredError",
     "FinishSettlement",
     "ForeignPositionError",

@@ -37,4 +37,12 @@ class Connection:
     def start_fetch(
         self, position: str | None, timeout: float, completions: Completions, call_id: int
     ) -> Call: ...
+    def start_dataset_call(
+        self,
+        name: str | None,
+        path: str | PathLike[str] | None,
+        timeout: float,
+        completions: Completions,
+        call_id: int,
+    ) -> Call: ...
     def close(self) -> None: ...

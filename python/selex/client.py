@@ -13,6 +13,7 @@ from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
 from selex.changes import Change, ChangeBatch, decode_batch, select_position
+from selex.datasets import Dataset, DatasetVersion, decode_datasets, decode_result
 from selex.operations import Operation, ReplyT
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
@@ -81,6 +82,18 @@ def _keep_reply(fields: dict[str, Any]) -> Any:
 
 
 _AnyRequest = Operation[Any] | Mapping[str, Any] | PreparedRequest[Any]
+_Start = Callable[[_native.Completions, int], _native.Call]
+
+
+def _block_for_outcome(start: _Start) -> str:
+    completions, poller = _native.Completions(), select.poll()
+    poller.register(completions, select.POLLIN)
+    call = start(completions, 0)
+    try:
+        poller.poll()
+    finally:
+        call.cancel()
+    return completions.take_outcomes()[0][1]
 
 
 class _BaseClient:
@@ -150,6 +163,11 @@ class _BaseClient:
         request._renew_if_key_refused()
         return request
 
+    def _bind_dataset_call(
+        self, name: str | None, path: str | PathLike[str] | None, timeout: float | None
+    ) -> _Start:
+        return partial(self._connection.start_dataset_call, name, path, self._get_timeout(timeout))
+
     def _get_timeout(self, timeout: float | None) -> float:
         return self.timeout if timeout is None else timeout
 
@@ -215,15 +233,9 @@ class Client(_BaseClient):
         works in a restored cluster. Without either, it returns no changes, and the result of
         `fetch_position`. It raises `TimeoutError` if too few replicas answer.
         """
-        completions, poller = _native.Completions(), select.poll()
-        poller.register(completions, select.POLLIN)
         position = select_position(from_sequence, from_position)
-        call = self._connection.start_fetch(position, self._get_timeout(timeout), completions, 0)
-        try:
-            poller.poll()
-        finally:
-            call.cancel()
-        return decode_batch(completions.take_outcomes()[0][1])
+        start = partial(self._connection.start_fetch, position, self._get_timeout(timeout))
+        return decode_batch(_block_for_outcome(start))
 
     def watch_batches(self, from_position: str | None = None) -> Iterator[ChangeBatch]:
         """Yields batches of this client's changes forever, and waits through outages.
@@ -249,6 +261,25 @@ class Client(_BaseClient):
         """Yields the changes of `watch_batches`."""
         batches = self.watch_batches(select_position(from_sequence, from_position))
         return (change for batch in batches for change in batch.changes)
+
+    def upload_dataset(
+        self, name: str, path: str | PathLike[str], timeout: float | None = None
+    ) -> DatasetVersion:
+        """Makes the file at `path` the version of the dataset `name` that all later requests read.
+
+        It needs an administrator's key. After `timeout` seconds without progress it raises
+        `TimeoutError`, and a repeat resumes the upload.
+        """
+        outcome = _block_for_outcome(self._bind_dataset_call(name, path, timeout))
+        return DatasetVersion(**decode_result(outcome))
+
+    def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
+        """Returns the datasets, with every change that was accepted before this call."""
+        return decode_datasets(_block_for_outcome(self._bind_dataset_call(None, None, timeout)))
+
+    def remove_dataset(self, name: str, timeout: float | None = None) -> None:
+        """Removes the dataset `name`. It needs an administrator's key."""
+        decode_result(_block_for_outcome(self._bind_dataset_call(name, None, timeout)))
 
 
 class _Dispatcher:
@@ -280,7 +311,7 @@ def _get_dispatcher(loop: asyncio.AbstractEventLoop) -> _Dispatcher:
     return _dispatchers[loop]
 
 
-async def _wait_for_outcome(start: Callable[[_native.Completions, int], _native.Call]) -> str:
+async def _wait_for_outcome(start: _Start) -> str:
     loop = asyncio.get_running_loop()
     dispatcher = _get_dispatcher(loop)
     call_id = next(dispatcher.call_ids)
@@ -365,6 +396,22 @@ class AsyncClient(_BaseClient):
         async for batch in self.watch_batches(select_position(from_sequence, from_position)):
             for change in batch.changes:
                 yield change
+
+    async def upload_dataset(
+        self, name: str, path: str | PathLike[str], timeout: float | None = None
+    ) -> DatasetVersion:
+        """Like `Client.upload_dataset`."""
+        outcome = await _wait_for_outcome(self._bind_dataset_call(name, path, timeout))
+        return DatasetVersion(**decode_result(outcome))
+
+    async def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
+        """Like `Client.list_datasets`."""
+        outcome = await _wait_for_outcome(self._bind_dataset_call(None, None, timeout))
+        return decode_datasets(outcome)
+
+    async def remove_dataset(self, name: str, timeout: float | None = None) -> None:
+        """Like `Client.remove_dataset`."""
+        decode_result(await _wait_for_outcome(self._bind_dataset_call(name, None, timeout)))
 
     async def __aenter__(self) -> "AsyncClient":
         return self

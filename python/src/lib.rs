@@ -7,6 +7,7 @@ mod blocking;
 mod changes;
 mod codec;
 mod completions;
+mod datasets;
 mod request;
 
 use std::path::PathBuf;
@@ -25,6 +26,7 @@ use crate::blocking::wait_for_future;
 use crate::changes::fetch_changes;
 use crate::codec::Codec;
 use crate::completions::{Completion, Completions};
+use crate::datasets::call_dataset_operation;
 use crate::request::Request;
 
 #[pyclass(frozen, module = "selex._native")]
@@ -40,6 +42,20 @@ struct Session {
     codec: Arc<Codec>,
     feed: OnceLock<ChangeFeed>,
     runtime: Runtime,
+}
+
+impl Session {
+    /// Adds the output of `future` to `completions` under `call_id`.
+    fn start_task(
+        &self,
+        future: impl Future<Output = String> + Send + 'static,
+        completions: &Completions,
+        call_id: u64,
+    ) -> Call {
+        let mut completion = Completion::new(completions, call_id);
+        let task = self.runtime.spawn(async move { completion.set_outcome(future.await) });
+        Call { task: task.abort_handle(), is_cancelled: Arc::default(), guard: Mutex::default() }
+    }
 }
 
 #[pymethods]
@@ -129,13 +145,24 @@ impl Connection {
                 .feed
                 .get_or_init(|| ChangeFeed::connect(&session.client, &session.identity));
             let fetch = fetch_changes(feed.clone(), position, timeout);
-            let mut completion = Completion::new(completions, call_id);
-            let task = tokio::spawn(async move { completion.set_outcome(fetch.await) });
-            Call {
-                task: task.abort_handle(),
-                is_cancelled: Arc::default(),
-                guard: Mutex::default(),
-            }
+            session.start_task(fetch, completions, call_id)
+        })
+    }
+
+    /// Runs [`call_dataset_operation`] in the background, like [`Self::start_fetch`].
+    fn start_dataset_call(
+        &self,
+        name: Option<String>,
+        path: Option<PathBuf>,
+        timeout: f64,
+        completions: &Completions,
+        call_id: u64,
+    ) -> PyResult<Call> {
+        let timeout = convert_timeout(timeout)?;
+        self.use_session(|session| {
+            let (client, identity) = (session.client.clone(), session.identity.clone());
+            let call = call_dataset_operation(client, identity, name, path, timeout);
+            session.start_task(call, completions, call_id)
         })
     }
 

@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use selex_checker::GeneratedDatasets;
 use selex_client::{Client, ClientOptions, ClusterStatus};
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{Query, QueryResponse, ReplicaStatus};
+use selex_types::{Dataset, Query, QueryResponse, ReplicaStatus, Sequence};
 use tokio::runtime::Runtime;
 
 use crate::cluster::Cluster;
@@ -92,6 +93,45 @@ impl Connection {
             }
             std::thread::sleep(POLL_INTERVAL);
         }
+    }
+
+    /// Makes `datasets` the active versions, unless `status` has them. Returns the last request for that, or 0.
+    pub fn upload_datasets(
+        &self,
+        cluster: &Cluster,
+        status: &ClusterStatus,
+        datasets: &GeneratedDatasets,
+    ) -> anyhow::Result<Sequence> {
+        let mut sequence = Sequence(0);
+        for (name, Dataset { version, bytes }) in datasets.iter() {
+            let statuses = status.replicas.iter().filter_map(|report| report.status.as_ref());
+            let entries = statuses.filter_map(|it| it.datasets.iter().find(|it| it.name == name));
+            let active = Vec::from_iter(entries.filter_map(|entry| entry.active));
+            if active.iter().filter(|other| *other == version).count() > status.max_fault_count {
+                continue;
+            }
+            let mismatch = format!(
+                "the cluster has had other datasets than version {} of {name}, which the workload \
+                 generates; create a new cluster",
+                version.number
+            );
+            ensure!(active.len() <= status.max_fault_count, "{mismatch}");
+            let file = tempfile::NamedTempFile::new()?;
+            std::fs::write(&file, bytes).context("cannot write a generated dataset")?;
+            let key_path = cluster.directory.get_client_key_path(ADMINISTRATOR_NAME);
+            let (client, identity) = (&self.client, self.client.load_identity(&key_path)?);
+            let upload = client.upload_dataset(
+                &identity,
+                name,
+                file.path(),
+                READINESS_TIMEOUT,
+                |_, _, _| {},
+            );
+            let uploaded = self.block_on(async { Ok(upload.await?) })?;
+            ensure!(uploaded.version == *version, "{mismatch}");
+            sequence = uploaded.sequence;
+        }
+        Ok(sequence)
     }
 
     /// Returns the execution threads of all replicas. One that does not answer counts as the mean.

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::{Context as _, ensure};
 use bytes::Bytes;
-use selex_service::{Context, Service, plan_request, run_request};
+use selex_checker::GeneratedDatasets;
+use selex_service::{Context, Service, plan_request};
 use selex_types::{
     AccessMode, Caller, Digest, LogicVersion, Object, Outcome, Plan, Sequence, Timestamp,
 };
@@ -38,8 +39,11 @@ pub fn check_determinism(
     let settings = generator.create_settings(Cost::default())?;
     let create_service = || generator.create_service(&settings).map_err(anyhow::Error::msg);
     let (first, second) = (create_service()?, create_service()?);
-    let executions = execute_traffic(&*first, workload, generator, logic_version, request_count)?;
-    let repeat_all = || executions.iter().rev().try_for_each(|e| e.repeat_on(&*second, generator));
+    let datasets = &GeneratedDatasets::generate(generator);
+    let executions =
+        execute_traffic(&*first, datasets, workload, generator, logic_version, request_count)?;
+    let repeat_all =
+        || executions.iter().rev().try_for_each(|e| e.repeat_on(&*second, datasets, generator));
     let result = std::thread::scope(|scope| scope.spawn(repeat_all).join());
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     // Users pin this digest, so it must not change when `Outcome` gains a field.
@@ -49,6 +53,7 @@ pub fn check_determinism(
 
 fn execute_traffic(
     service: &dyn Service,
+    datasets: &GeneratedDatasets,
     workload: &Workload,
     generator: &dyn Generator,
     logic_version: LogicVersion,
@@ -81,7 +86,7 @@ fn execute_traffic(
         let time = Timestamp(request.scheduled_us);
         let context = Context::new(Sequence(sequence), time, Caller { client, roles });
         let context = Context { logic_version, ..context };
-        let (outcome, outputs) = run_request(service, &context, &payload, &plan, &inputs);
+        let (outcome, outputs) = datasets.run_request(service, &context, &payload, &plan, &inputs);
         objects.extend(plan.iter_writes().zip(outputs));
         executions.push(Execution { context, payload, plan, inputs, outcome });
     }
@@ -90,7 +95,12 @@ fn execute_traffic(
 }
 
 impl Execution {
-    fn repeat_on(&self, service: &dyn Service, generator: &dyn Generator) -> anyhow::Result<()> {
+    fn repeat_on(
+        &self,
+        service: &dyn Service,
+        datasets: &GeneratedDatasets,
+        generator: &dyn Generator,
+    ) -> anyhow::Result<()> {
         let Self { context, payload, plan, inputs, outcome } = self;
         let describe =
             || format!("request {}, {}", context.sequence, generator.describe_payload(payload));
@@ -100,7 +110,7 @@ impl Execution {
             "{} has two plans: {plan:?} and {second_plan:?}",
             describe()
         );
-        let (second, _) = run_request(service, context, payload, plan, inputs);
+        let (second, _) = datasets.run_request(service, context, payload, plan, inputs);
         ensure!(
             second == *outcome,
             "{} has two outcomes on the same inputs: {outcome:?} and {second:?}",

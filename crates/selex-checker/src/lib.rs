@@ -15,6 +15,7 @@
 //! indistinguishable from a second execution.
 
 mod clocks;
+mod datasets;
 mod dependencies;
 mod file;
 mod history;
@@ -33,6 +34,7 @@ use std::time::Duration;
 
 use selex_types::{ObjectId, Plan};
 
+pub use datasets::GeneratedDatasets;
 pub use file::{HistoryError, HistoryWriter};
 pub use model::{Model, TimeSource};
 pub use record::*;

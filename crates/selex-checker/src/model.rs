@@ -18,6 +18,11 @@ pub trait Model: Send + Sync {
     /// Returns the initial contents of `object`, or `None` if the initial state lacks it.
     fn generate_object(&self, object: ObjectId) -> Option<Object>;
 
+    /// Returns the name and the bytes of each dataset that is active during all recorded requests.
+    fn generate_datasets(&self) -> Vec<(&'static str, Vec<u8>)> {
+        Vec::new()
+    }
+
     /// Creates a service that writes the same objects with less work, and whose replies may be
     /// wrong. The checker runs it where requests depend on each other, and so cannot run in parallel.
     fn create_state_service(&self, settings: &[u8]) -> Result<Arc<dyn Service>, String> {

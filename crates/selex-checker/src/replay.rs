@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
-use selex_service::{Context, Service, call_service, resolve_clients, run_request};
+use selex_service::{Context, Service, call_service, resolve_clients};
 use selex_types::{
     AccessMode, Digest, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence,
 };
@@ -22,7 +22,7 @@ use crate::object_table::ObjectTable;
 use crate::order::{Order, OrderedRequest};
 use crate::selection::Selection;
 use crate::table_roots::{NodeWrite, TableRoots};
-use crate::{FinalState, HistoryError, Model, Report, Shard, Violation};
+use crate::{FinalState, GeneratedDatasets, HistoryError, Model, Report, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
@@ -44,7 +44,9 @@ pub(crate) fn replay_order(
     let History { model, settings, .. } = history;
     let service = model.create_service(settings).map_err(HistoryError::InvalidHeader)?;
     let Selection { requests, last_uses } = Selection::compute(&order.accepted, &*service, shard);
+    let datasets = &GeneratedDatasets::generate(&**model);
     let mut replay = Replay {
+        datasets,
         history,
         order,
         shard,
@@ -76,6 +78,7 @@ pub(crate) fn replay_order(
 
 /// A valid request to the service.
 struct Step<'a> {
+    datasets: &'a GeneratedDatasets,
     ordered: &'a OrderedRequest,
     payload: &'a Bytes,
     plan: Plan,
@@ -88,10 +91,14 @@ type Inputs = Result<Vec<Object>, Failure>;
 
 impl<'a> Step<'a> {
     /// Returns `None` for a request that is not for the service.
-    fn plan(ordered: &'a OrderedRequest, service: &dyn Service) -> Option<Result<Self, String>> {
+    fn plan(
+        ordered: &'a OrderedRequest,
+        service: &dyn Service,
+        datasets: &'a GeneratedDatasets,
+    ) -> Option<Result<Self, String>> {
         let payload = ordered.request.action.get_payload()?;
         Some(ordered.request.plan_request(service)?.map(|plan| {
-            let step = Self { ordered, payload, plan, names_client: false };
+            let step = Self { datasets, ordered, payload, plan, names_client: false };
             Self { names_client: step.has_client_lookup(service), ..step }
         }))
     }
@@ -159,7 +166,7 @@ impl<'a> Step<'a> {
     }
 
     fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
-        run_request(service, &self.create_context(), self.payload, &self.plan, inputs)
+        self.datasets.run_request(service, &self.create_context(), self.payload, &self.plan, inputs)
     }
 
     /// Also returns what the request writes to growing tables, which may include its reply.
@@ -277,6 +284,7 @@ fn truncate_text(text: &str) -> String {
 }
 
 struct Replay<'a> {
+    datasets: &'a GeneratedDatasets,
     history: &'a History,
     order: &'a Order,
     shard: Shard,
@@ -356,8 +364,10 @@ impl<'a> Replay<'a> {
                 .map(|access| model.estimate_object_bytes(access.object))
                 .sum()
         };
+        let datasets = self.datasets;
         let plan_step = |&ordered: &&'a OrderedRequest| {
-            Step::plan(ordered, service).map(|step| step.map(|step| (estimate_bytes(&step), step)))
+            Step::plan(ordered, service, datasets)
+                .map(|step| step.map(|step| (estimate_bytes(&step), step)))
         };
         for chunk in
             requests[..requests.len().min(MAX_BATCH_REQUEST_COUNT)].chunks(PLANNING_CHUNK_LENGTH)

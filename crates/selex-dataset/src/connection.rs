@@ -1,4 +1,4 @@
-//! The messages on a connection to a worker with [`CONNECTION_PURPOSE`], and the dialer's side of it.
+//! The messages on a connection to a worker with [`Purpose::Dataset`], and the dialer's side of it.
 //! The worker answers each request once, in order.
 
 use std::sync::Arc;
@@ -12,8 +12,6 @@ use selex_types::{DatasetContent, DatasetVersion, Digest, WorkerInfo, decode, en
 
 use crate::{CHUNK_BYTES, DatasetError, DatasetFile, run_blocking};
 
-/// On a worker's port, it tells these connections from those for objects.
-pub const CONNECTION_PURPOSE: Purpose = Purpose::Peer;
 /// A transfer moves to another worker after this long, which bounds the delay by a slow or faulty one.
 pub const TRANSFER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 /// The unanswered requests on one connection.
@@ -52,7 +50,7 @@ pub struct DatasetConnection {
 
 impl DatasetConnection {
     pub async fn connect(endpoint: &Endpoint, worker: &WorkerInfo) -> Result<Self> {
-        let connection = endpoint.connect(&worker.address, worker.key, CONNECTION_PURPOSE).await?;
+        let connection = endpoint.connect(&worker.address, worker.key, Purpose::Dataset).await?;
         let (sender, receiver) = connection.split(CONNECTION_LIMITS);
         Ok(Self { sender, receiver })
     }

@@ -12,8 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use connection::{
-    CONNECTION_LIMITS, CONNECTION_PURPOSE, DatasetConnection, DatasetRequest, DatasetResponse,
-    TRANSFER_TIMEOUT,
+    CONNECTION_LIMITS, DatasetConnection, DatasetRequest, DatasetResponse, TRANSFER_TIMEOUT,
 };
 pub use file::{DatasetFile, load_dataset};
 pub use hashing::{CHUNK_BYTES, get_chunk_range};

@@ -34,6 +34,8 @@ pub enum Purpose {
     Worker,
     /// A worker or an administrator to a worker.
     Fetch,
+    /// The same, for the transfer of a dataset.
+    Dataset,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

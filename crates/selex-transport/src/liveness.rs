@@ -75,7 +75,9 @@ impl Liveness {
             Purpose::Fetch => (Monitoring::AfterFrames, Monitoring::AfterFrames),
             Purpose::Client if is_dialer_anonymous => (Monitoring::Rare, Monitoring::AfterFrames),
             Purpose::Client => (Monitoring::Rare, Monitoring::Continuous),
-            Purpose::Peer | Purpose::Worker => (Monitoring::Continuous, Monitoring::Continuous),
+            Purpose::Peer | Purpose::Worker | Purpose::Dataset => {
+                (Monitoring::Continuous, Monitoring::Continuous)
+            }
         };
         let (outbound, inbound) =
             if side == Side::Client { (dialer, listener) } else { (listener, dialer) };

@@ -21,6 +21,9 @@ struct AccountGenerator {
     #[serde(rename = "seed")]
     _seed: u64,
     account_count: u32,
+    /// The length of the dataset `rates`. With 0 there is none.
+    #[serde(default)]
+    published_rate_count: u16,
 }
 
 pub fn create_generator(state: &StateParameters) -> anyhow::Result<Arc<dyn Generator>> {
@@ -34,6 +37,11 @@ impl Model for AccountGenerator {
 
     fn list_object_ids(&self) -> Vec<ObjectId> {
         (0..self.get_object_count()).map(ObjectId).collect()
+    }
+
+    fn generate_datasets(&self) -> Vec<(&'static str, Vec<u8>)> {
+        let rates = (0..self.published_rate_count).flat_map(u16::to_le_bytes);
+        Vec::from_iter((self.published_rate_count > 0).then(|| ("rates", rates.collect())))
     }
 
     fn generate_object(&self, object: ObjectId) -> Option<Object> {
@@ -58,7 +66,12 @@ impl Generator for AccountGenerator {
     }
 
     fn list_operations(&self) -> Vec<(&'static str, RangeInclusive<usize>)> {
-        vec![("transfer", 2..=2), ("pay_interest", 1..=1), ("forecast_balance", 1..=1)]
+        vec![
+            ("transfer", 2..=2),
+            ("pay_interest", 1..=1),
+            ("forecast_balance", 1..=1),
+            ("pay_published_interest", 1..=1),
+        ]
     }
 
     fn generate_request(&self, operation: &str, objects: &[u64], nonce: u64) -> (ClientId, Bytes) {
@@ -70,6 +83,9 @@ impl Generator for AccountGenerator {
                 (owner, Operation::Transfer { source: account, destination, amount })
             }
             "pay_interest" => (BANK, Operation::PayInterest { account, rate_bp, day_count }),
+            "pay_published_interest" => {
+                (BANK, Operation::PayPublishedInterest { account, day_count })
+            }
             _ => (owner, Operation::ForecastBalance { account, rate_bp, day_count }),
         };
         (client, encode_value(&operation).into())

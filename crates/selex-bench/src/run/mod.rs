@@ -116,6 +116,9 @@ impl<'a> Bench<'a> {
         }
         let connection = Connection::open(&cluster)?;
         let status = connection.wait_until_ready(&mut cluster)?;
+        let datasets = selex_checker::GeneratedDatasets::generate(&*cluster.generator);
+        let upload_sequence = connection.upload_datasets(&cluster, &status, &datasets)?;
+        drop(datasets);
         let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
         let logic_version =
             reports.map(|status| status.logic_version).fold(LogicVersion::INITIAL, Ord::max);
@@ -134,7 +137,10 @@ impl<'a> Bench<'a> {
             injector,
             connection,
             cluster,
-            start_sequence: status.applied_sequence.expect("most replicas are ready"),
+            start_sequence: status
+                .applied_sequence
+                .expect("most replicas are ready")
+                .max(upload_sequence),
             logic_version,
             roofline_per_s,
         })

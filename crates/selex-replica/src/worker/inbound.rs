@@ -157,7 +157,7 @@ impl InboundConnections {
             return connection
                 .refuse("only announced workers and administrators may fetch objects");
         };
-        if connection.purpose() == selex_dataset::CONNECTION_PURPOSE {
+        if connection.purpose() == Purpose::Dataset {
             return datasets.serve_connection(connection, requester);
         }
         if connection.purpose() != Purpose::Fetch {

@@ -286,3 +286,15 @@ fn bad_upload_changes_nothing_and_an_interrupted_one_resumes() {
     parse_body(&gateway.send_request("DELETE /v1/datasets/rates", b""));
     assert_error(pay_interest(path, "cluster"), "no rates are published");
 }
+
+#[test]
+fn bench_uploads_the_generated_rates_and_checks_the_replies_under_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = (include_str!("../../workload.toml"))
+        .replace("pay_interest", "pay_published_interest")
+        .replace("[state]", "[state]\npublished_rate_count = 700");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let arguments = "bench --workload workload.toml --report report.json --replicas 4 --no-pin";
+    let output = run_command(directory.path(), arguments).unwrap();
+    assert!(output.contains("100 final objects checked, 0 violations"), "{output}");
+}

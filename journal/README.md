@@ -95,6 +95,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 | File | Subject |
 |---|---|
+| [page-diffs](page-diffs.md) | Where the bytes of a keyed write go: diffs of pages, a smaller key index, and staggered checkpoints |
+| [history-tree](history-tree.md) | A Merkle tree for each chunk of the history, and its readers at 200,000 requests/s |
 | [object-store](object-store.md) | A page log instead of fjall or redb |
 | [incremental-writeback](incremental-writeback.md) | Writing bulk data in small chunks, so that the agreement log's syncs do not wait |
 | [checkpoint-tables](checkpoint-tables.md) | Base and delta tables |

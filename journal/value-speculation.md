@@ -53,6 +53,27 @@ A miss halves the number of unverified predictions that an object may have, and 
 | 4% of the requests fail | 634 | 5.5 |
 | All right, 1,200/s offered | 1,217, at a p99 of 28 ms | 4.0 |
 
+## Real processes
+
+Three runs on a quiet 32-core machine, each with a new seed and 200 portfolios, and every reply checked. They predate the admission by callers' timeouts.
+The baseline is release 0.4 with only the new workloads, and ran alternately.
+
+| Workload | Accepted per second | p50, ms | p99, ms |
+|---|---|---|---|
+| Half declined, release 0.4 | 213, 215, 215 | | |
+| Half declined | 318, 311, 312 | | |
+| 1,200/s offered for 20 s | all | 35, 38, 33 | 67, 61, 63 |
+| 5,000/s offered; two workers of eight threads, sleeping executions | 2,421, 3,666, 3,724 | seconds | |
+
+Two targets are missed.
+
+- **The p99 of 50 ms.** Most seconds had a p99 of 40 to 56 ms. The first had 75 to 80, while the measured speed rose from 1, and it has 5% of the requests. The
+  median request waited 6 ms for a block, since embedded workers space blocks by 11 ms, and 7 to 8 ms for agreement, which a spread chain does not overlap.
+- **5,000/s.** The two better runs reached 4,400/s, and fell to 3,500/s within eight seconds. Threads were idle, and requests waited 60 ms for their inputs. A segment has 30
+  requests there, so I infer 7 to 8 ms per move, rising as the tables gain nodes that must be fetched. The simulator reaches 5,000/s in this layout, but charges nothing for validation.
+
+`hot_account_transfers` ran only on a busy shared machine, with sleeping executions: it accepted its 1,020/s at a p50 of 39 ms.
+
 ## Wrong guesses
 
 - I first queued early executions behind the running ones from a depth of 8 on. With one thread and 4% failures, the rate fell from 247 to 227/s, since each miss put a
@@ -65,7 +86,8 @@ A miss halves the number of unverified predictions that an object may have, and 
 
 ## What I would do next
 
-1. Fetch less. Each request costs 52 KB of fetched table pages in all, since its executors fetch every page that the other sets have changed. Sending the insertions instead of the pages would cut that to about 1 KB.
-2. Predict declines. With 4% of them, a chain reaches a third of its rate. A service could repeat its latest decision, or recognize an order far beyond the collateral, but the engine gives a predictor no memory.
-3. Tell workers the other executors' requests of a proposed block. A spread chain's executions now start only once their block is final.
-4. Choose a segment's worker by load, and its executors too. They rotate blindly, so a slow replica that is not suspected delays the whole chain.
+1. Lengthen the segments of fast chains. `MAX_SEGMENT_THREAD_COUNT` caps them at 30 requests, and the rate is at most a segment per move. I did not measure a higher cap.
+2. Fetch less. Each request costs 52 KB of fetched table pages in all, since its executors fetch every page that the other sets have changed. Sending the insertions instead of the pages would cut that to about 1 KB.
+3. Predict declines. With 4% of them, a chain reaches a third of the replicas' capacity. A service could repeat its latest decision, or recognize an order far beyond the collateral, but the engine gives a predictor no memory.
+4. Tell workers the other executors' requests of a proposed block. A spread chain's executions now start only once their block is final, which is most of what the p99 lacks.
+5. Choose a segment's worker by load, and its executors too. They rotate blindly, so a slow replica that is not suspected delays the whole chain.

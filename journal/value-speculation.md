@@ -65,6 +65,8 @@ The baseline is release 0.4 with only the new workloads, and ran alternately.
 | 1,200/s offered for 20 s | all | 35, 38, 33 | 67, 61, 63 |
 | 5,000/s offered; two workers of eight threads, sleeping executions | 2,421, 3,666, 3,724 | seconds | |
 
+Each run at 5,000/s stopped sending once 12,000 requests waited, after 5.8, 10.1 and 10.2 s. Its rate is the mean over all 12 s.
+
 Two targets are missed.
 
 - **The p99 of 50 ms.** Most seconds had a p99 of 40 to 56 ms. The first had 75 to 80, while the measured speed rose from 1, and it has 5% of the requests. The

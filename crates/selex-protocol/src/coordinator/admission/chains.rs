@@ -171,7 +171,7 @@ impl Chains {
 
 /// A chain is never expected to be slower than its costs, since it may just have started.
 fn compute_duration_us(cost_us: u64, speed: f64) -> u64 {
-    (cost_us as f64 / speed.max(1.0)) as u64
+    (cost_us as f64 / speed.max(1.0)).ceil() as u64
 }
 
 /// A plan names the deepest node of a key index. Until the order has resolved that, any two keys of
@@ -205,6 +205,25 @@ mod tests {
             chains.finish_write(plan, 10, link);
         }
         assert!(chains.writes.is_empty() && chains.chains.is_empty());
+    }
+
+    #[test]
+    fn chain_is_spread_and_its_wait_shrinks_only_if_its_writes_finish_in_parallel() {
+        for (interval_us, expected_wait_ms, is_spread) in
+            [(4000, 38..=40, false), (1000, 9..=10, true)]
+        {
+            let (mut chains, plan) = (Chains::default(), create_write(&[1]));
+            let mut links = std::collections::VecDeque::new();
+            for index in 0..1000 {
+                chains.update_speeds(LocalTime(index * interval_us));
+                links.extend(chains.add_request(&plan, 4000).1);
+                if links.len() > 10 {
+                    chains.finish_write(&plan, 4000, links.pop_front().unwrap());
+                }
+            }
+            assert!(expected_wait_ms.contains(&(chains.get_wait_us(&plan) / 1000)));
+            assert_eq!(chains.compute_segment(&plan, 3) > 0, is_spread);
+        }
     }
 
     #[test]

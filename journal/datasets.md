@@ -28,6 +28,8 @@ None of the rejected options was built, so their figures are calculations.
 
 Workers also serve incomplete files. The client can then move to another worker every 10 s without sending everything again, so a faulty worker costs only that time.
 
+The workers run the service's check of the format, and not the client, since a gateway and the Python package do not have the service.
+
 A restart starts from a checkpoint that may precede a version's staging, and a worker must not take that file for garbage. So a file's name has the version's number, and the
 coordinator allows deletions only up to the last number that it knows.
 
@@ -51,6 +53,5 @@ Each replica's peak memory was 2.3 GiB.
 
 ## Next
 
-- Let a service check a file's format before the activation, in the client.
 - Count a wrong chunk as evidence for a demotion. Now it is only logged.
 - Record activations in a benchmark's history, so that `check` can follow a replacement.

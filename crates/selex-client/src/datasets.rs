@@ -193,8 +193,10 @@ impl Upload<'_> {
         let mut deadline: Instant = get_deadline();
         while let Ok(Some((replica, status))) = timeout_at(deadline, statuses.next()).await {
             let report = self.find_progress(&status);
-            reports.insert(replica, report);
-            let Some((DatasetProgress { version, .. }, is_active)) = report else { continue };
+            reports.insert(replica, report.clone());
+            let Some((DatasetProgress { version, rejection, .. }, is_active)) = report else {
+                continue;
+            };
             let matching = (reports.values().flatten())
                 .filter(|other| (other.0.version, other.1) == (version, is_active));
             let mut matching = Vec::from_iter(matching.map(|(progress, _)| progress));
@@ -207,8 +209,15 @@ impl Upload<'_> {
                 (done_bytes, deadline) = (byte_count, get_deadline());
                 report_progress(done_bytes, total_bytes);
             }
-            if matching.iter().filter(|progress| progress.is_stored).count() >= quorums.strong() {
-                return Ok((version, is_active));
+            matching.retain(|progress| progress.is_stored && progress.rejection == rejection);
+            match rejection {
+                None if matching.len() >= quorums.strong() => return Ok((version, is_active)),
+                Some(cause) if matching.len() >= quorums.weak() => {
+                    return Err(DatasetCallError::Invalid(format!(
+                        "the service refuses the file: {cause}. The active version is unchanged"
+                    )));
+                }
+                _ => {}
             }
         }
         let cause = match reports.values().filter(|report| report.is_none()).count() {
@@ -229,7 +238,7 @@ impl Upload<'_> {
         let entry = status.datasets.iter().find(|entry| entry.name == self.name)?;
         let version = entry.iter_versions().find(|other| other.content == self.file.content())?;
         let progress = status.dataset_progress.iter().find(|other| other.version == version)?;
-        Some((*progress, entry.active == Some(version)))
+        Some((progress.clone(), entry.active == Some(version)))
     }
 
     /// Sends one worker after another what it lacks. The workers get most chunks from each other, so

@@ -77,7 +77,7 @@ async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonRespons
     ),
     responses(
         (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest` and `byte_count`."),
-        (status = 400, body = ErrorBody, description = "The name is invalid, or the body is empty, truncated or has another digest. Nothing changed."),
+        (status = 400, body = ErrorBody, description = "The name is invalid, the body is empty, truncated or has another digest, or the service refuses it. The active version is unchanged."),
         (status = 408, body = ErrorBody, description = "The body stalled for 60 s. Nothing changed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 2 GiB. Nothing changed."),
         (status = 422, body = ErrorBody, description = "The cluster rejected it. The active version is unchanged."),

@@ -74,6 +74,13 @@ pub trait Service: Send + Sync + 'static {
         false
     }
 
+    /// Refuses an upload of `bytes` as the dataset `name`, such as a truncated file. Each worker calls it
+    /// before the activation, so it must not crash or hang. An administrator's own program can skip it, so
+    /// [`Self::execute`] must stay deterministic on any bytes.
+    fn check_dataset(&self, _name: &str, _bytes: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Refuses a request that `caller` may not send whatever the state, before it costs an
     /// execution. This only saves work: a faulty leader can skip it, so `execute` must check too.
     fn authorize(&self, _caller: Caller, _payload: &[u8]) -> Result<(), String> {

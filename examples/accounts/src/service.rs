@@ -99,15 +99,17 @@ fn debit_account(object: &mut ObjectView, client: ClientId, amount: u64) -> Resu
     Ok(Account { owner, balance }.store(object))
 }
 
+fn parse_rates(bytes: &[u8]) -> Result<&[[u8; 2]], String> {
+    match bytes.as_chunks() {
+        (rates, []) => Ok(rates),
+        _ => Err(format!("the rates have {} bytes; expected an even count", bytes.len())),
+    }
+}
+
 /// Returns the account's published rate, and the version that has it.
 fn find_rate(rates: &ObjectView, account: u32) -> Result<(u16, u32), String> {
     let dataset = rates.dataset().ok_or("no rates are published; upload the dataset `rates`")?;
-    let (rates, []) = dataset.bytes.as_chunks() else {
-        return Err(format!(
-            "the rates have {} bytes; expected an even count",
-            dataset.bytes.len()
-        ));
-    };
+    let rates = parse_rates(&dataset.bytes)?;
     Ok((u16::from_le_bytes(rates[account as usize % rates.len()]), dataset.version.number))
 }
 
@@ -152,6 +154,13 @@ impl Service for AccountService {
         };
         let accesses = accounts.into_iter().map(|id| Access { object: ObjectId(id.into()), mode });
         Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 16 })
+    }
+
+    fn check_dataset(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
+        if ObjectId::dataset(name) != RATES {
+            return Err(format!("the name is {name}; expected rates"));
+        }
+        parse_rates(bytes).map(drop)
     }
 
     fn execute(

@@ -98,6 +98,7 @@ impl WorkerDriver {
         tokio::task::spawn_blocking(prefault_memory).await?;
         let datasets = DatasetStore::open(
             dataset_directory,
+            service.clone(),
             settings.repair_bytes_per_second,
             endpoint.clone(),
             faults::FaultInjector::new(faults.clone(), address.replica),

@@ -196,6 +196,8 @@ impl DatasetTable {
 pub struct DatasetAssignment {
     /// Tasks may read these, so they are also kept in memory.
     pub loaded: Vec<DatasetVersion>,
+    /// Those of `loaded` that the service must check, with their names.
+    pub staged: Vec<(String, DatasetVersion)>,
     /// Only a backup or an archiver may need these.
     pub retained: Vec<DatasetVersion>,
     /// Other versions up to this number are deleted. A later one may have been staged by a block that
@@ -204,14 +206,21 @@ pub struct DatasetAssignment {
 }
 
 /// How much of a version a worker has, or each worker of a replica.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DatasetProgress {
     pub version: DatasetVersion,
     pub received_bytes: u64,
     /// It is synced to the disk, and was read from there and verified.
     pub is_stored: bool,
+    /// Why the service's check has failed, which precedes `is_stored` for a staged version.
+    pub rejection: Option<String>,
+}
+
+impl DatasetProgress {
+    /// Returns the progress of a worker that has none of `version`.
+    pub fn new(version: DatasetVersion) -> Self {
+        Self { version, received_bytes: 0, is_stored: false, rejection: None }
+    }
 }
 
 #[cfg(test)]

@@ -298,3 +298,16 @@ fn bench_uploads_the_generated_rates_and_checks_the_replies_under_them() {
     let output = run_command(directory.path(), arguments).unwrap();
     assert!(output.contains("100 final objects checked, 0 violations"), "{output}");
 }
+
+#[test]
+fn file_that_the_service_refuses_is_not_activated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, _cluster) = (directory.path(), start_cluster(directory.path()));
+    upload_rates(path, 1);
+    std::fs::write(path.join("truncated"), &create_rates(2)[..3_000_001]).unwrap();
+    for _ in 0..2 {
+        assert_error(run_command(path, "dataset upload rates truncated"), "have 3000001 bytes");
+    }
+    assert_error(run_command(path, "dataset upload rate rates.bin"), "expected rates");
+    assert_eq!(pay_interest(path, "cluster").unwrap()["rates_version"], 1);
+}

@@ -63,6 +63,8 @@ impl DatasetKeeper {
         self.former_versions.retain(|_, former| former.removed_at > released_sequence);
         let mut assignment = DatasetAssignment::default();
         assignment.loaded.extend(self.table.iter_versions());
+        let entries = self.table.entries.iter();
+        assignment.staged.extend(entries.filter_map(|it| Some((it.name.clone(), it.staged?))));
         for (&version, former) in &self.former_versions {
             match former.removed_at > context.state.base.position().sequence {
                 true => assignment.loaded.push(version),
@@ -91,13 +93,15 @@ impl DatasetKeeper {
 
     /// Returns the least progress of any worker.
     pub fn get_progress(&self, context: &Context, version: DatasetVersion) -> DatasetProgress {
-        let absent = DatasetProgress { version, received_bytes: 0, is_stored: false };
-        let find_progress = |worker| {
-            self.reports.get(&worker)?.iter().find(|progress| progress.version == version).copied()
-        };
+        let absent = DatasetProgress::new(version);
+        let find_progress =
+            |worker| self.reports.get(&worker)?.iter().find(|progress| progress.version == version);
         let reports = context.workers.iter_ids().map(find_progress);
-        let reports = reports.map(|progress| progress.unwrap_or(absent));
-        reports.min_by_key(|report| (report.received_bytes, report.is_stored)).unwrap_or(absent)
+        let reports = reports.map(|progress| progress.unwrap_or(&absent));
+        reports
+            .min_by_key(|report| (report.received_bytes, report.is_stored))
+            .unwrap_or(&absent)
+            .clone()
     }
 
     /// Returns whether each worker has every version that was active since the stable checkpoint.

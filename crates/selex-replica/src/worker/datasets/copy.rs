@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
+use selex_service::{Service, call_service};
 use selex_types::{Dataset, DatasetProgress, DatasetVersion};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -22,6 +23,9 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_mins(30);
 #[derive(Default)]
 struct State {
     is_needed_in_memory: bool,
+    /// The name under which the service checks the version when it is loaded.
+    staged_name: Option<String>,
+    rejection: Option<String>,
     dataset: Option<Arc<Dataset>>,
     is_stored: bool,
     scrub_request_count: u64,
@@ -46,14 +50,15 @@ pub struct LocalCopy {
 }
 
 impl LocalCopy {
-    pub fn new(path: PathBuf, version: DatasetVersion, is_needed_in_memory: bool) -> Self {
-        let state = watch::Sender::new(State { is_needed_in_memory, ..State::default() });
+    pub fn new(path: PathBuf, version: DatasetVersion) -> Self {
+        let state = watch::Sender::default();
         Self { version, file: DatasetFile::new(path, version.content).into(), state }
     }
 
-    pub fn set_needed_in_memory(&self, is_needed: bool) {
+    pub fn set_use(&self, is_needed: bool, staged_name: Option<String>) {
         self.state.send_modify(|state| {
             state.is_needed_in_memory = is_needed;
+            state.staged_name = staged_name;
             state.dataset.take_if(|_| !is_needed);
         });
     }
@@ -82,6 +87,7 @@ impl LocalCopy {
             version: self.version,
             received_bytes: self.file.count_received_bytes(),
             is_stored,
+            rejection: state.rejection.clone(),
         }
     }
 
@@ -89,7 +95,7 @@ impl LocalCopy {
     pub async fn maintain_copy(self: Arc<Self>, shared: Arc<Shared>) {
         let mut changes = self.state.subscribe();
         loop {
-            match self.verify_file().await {
+            match self.verify_file(&shared.service).await {
                 Ok(true) => {
                     let is_due =
                         |state: &State| state.needs_load() || state.has_pending_verification();
@@ -107,7 +113,7 @@ impl LocalCopy {
     }
 
     /// Loads the file too, if that is needed. Returns whether it is complete.
-    async fn verify_file(&self) -> Result<bool, DatasetError> {
+    async fn verify_file(&self, service: &Arc<dyn Service>) -> Result<bool, DatasetError> {
         let (needs_load, request_count) = {
             let state = self.state.borrow();
             (state.needs_load(), state.scrub_request_count)
@@ -119,6 +125,13 @@ impl LocalCopy {
         });
         let result = result.await;
         let (is_stored, bytes) = result.as_ref().cloned().unwrap_or_default();
+        let (staged_name, service) = (self.state.borrow().staged_name.clone(), service.clone());
+        let upload = staged_name.zip(bytes.clone());
+        let rejection = run_blocking(move || {
+            let (name, bytes) = upload?;
+            call_service(|| service.check_dataset(&name, &bytes)).err()
+        });
+        let rejection = rejection.await;
         self.state.send_modify(|state| {
             if state.is_stored && !is_stored {
                 tracing::warn!(path = ?self.file.path(), "a dataset is damaged; repairing it");
@@ -127,6 +140,7 @@ impl LocalCopy {
             state.verified_request_count = request_count;
             if let Some(bytes) = bytes.filter(|_| state.is_needed_in_memory) {
                 state.dataset = Some(Arc::new(Dataset { version, bytes }));
+                state.rejection = rejection;
             }
         });
         result.map(|_| is_stored)

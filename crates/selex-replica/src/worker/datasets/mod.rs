@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use selex_service::Service;
 use selex_transport::{Connection, Endpoint};
 use selex_types::{DatasetAssignment, DatasetContent, DatasetVersion, ReplicaId, WorkerInfo};
 use tokio::sync::{oneshot, watch};
@@ -37,6 +38,7 @@ fn parse_file_name(name: &str) -> Option<DatasetVersion> {
 
 /// What the session shares with the tasks of the thread.
 struct Shared {
+    service: Arc<dyn Service>,
     endpoint: Endpoint,
     faults: FaultInjector,
     /// The highest rate at which one connection is served.
@@ -73,6 +75,7 @@ pub struct DatasetStore {
 impl DatasetStore {
     pub fn open(
         directory: PathBuf,
+        service: Arc<dyn Service>,
         bytes_per_second: u64,
         endpoint: Endpoint,
         faults: FaultInjector,
@@ -92,6 +95,7 @@ impl DatasetStore {
             .name("datasets".into())
             .spawn(move || runtime.block_on(signal))?;
         let shared = Shared {
+            service,
             endpoint,
             faults,
             bytes_per_second,
@@ -121,6 +125,8 @@ impl DatasetStore {
         for version in versions {
             let path = get_dataset_path(&self.directory, version);
             let is_needed_in_memory = assignment.loaded.contains(&version);
+            let staged = assignment.staged.iter().find(|(_, staged)| *staged == version);
+            let staged_name = staged.map(|(name, _)| name.clone());
             if version.number <= assignment.last_deletable_number && !assigned.contains(&version) {
                 copies.remove(&version).inspect(|(_, task)| task.abort());
                 self.runtime.spawn_blocking(move || match std::fs::remove_file(&path) {
@@ -130,9 +136,10 @@ impl DatasetStore {
                     _ => {}
                 });
             } else if let Some((copy, _)) = copies.get(&version) {
-                copy.set_needed_in_memory(is_needed_in_memory);
+                copy.set_use(is_needed_in_memory, staged_name);
             } else {
-                let copy = Arc::new(LocalCopy::new(path, version, is_needed_in_memory));
+                let copy = Arc::new(LocalCopy::new(path, version));
+                copy.set_use(is_needed_in_memory, staged_name);
                 let task = self.runtime.spawn(copy.clone().maintain_copy(self.shared.clone()));
                 copies.insert(version, (copy, task.abort_handle()));
             }

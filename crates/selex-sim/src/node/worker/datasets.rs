@@ -84,8 +84,11 @@ impl Cluster {
             disk.versions.extend(assigned.filter(|version| available.contains(version)));
         }
         let stored = disk.versions.clone();
-        let create_progress =
-            |&version| DatasetProgress { version, received_bytes: 1, is_stored: true };
+        let create_progress = |&version| DatasetProgress {
+            received_bytes: 1,
+            is_stored: true,
+            ..DatasetProgress::new(version)
+        };
         let event = WorkerEvent::Datasets(stored.iter().map(create_progress).collect());
         self.perform_worker_action(node, worker, Action::Report(event));
         let loaded = assignment.loaded.iter().filter(|version| stored.contains(version));

@@ -11,8 +11,11 @@ use selex_types::{Digest, Object, ObjectId, ObjectVersion, Sequence};
 
 use super::outputs::OutputTable;
 
-/// Nearly every task reads shared objects, so they have a cache that nothing else can fill.
-const SHARED_CACHE_BYTES: u64 = 128 << 20;
+/// Nearly every task reads shared objects, so they have a cache that nothing else can fill. Beyond
+/// this size, it borrows up to half of `cache_bytes`.
+const SHARED_RESERVE_BYTES: u64 = 128 << 20;
+/// Each change of a cache's capacity rounds its internal targets down, so changes must be few.
+const BORROW_STEP_BYTES: u64 = 1 << 20;
 /// The memory of a cache entry besides its pages: its slot, its index entry and allocation headers.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The memory of a page besides its bytes: its digest, its handle and allocation headers.
@@ -48,26 +51,47 @@ pub struct Memory {
     output_limit_bytes: u64,
     reported_percent: u64,
     stable_sequence: Sequence,
-    /// Indexed by [`ObjectId::is_shared`].
-    caches: [VersionCache; 2],
+    caches: Caches,
+}
+
+struct Caches {
+    ordinary: VersionCache,
+    shared: VersionCache,
+    cache_bytes: u64,
+}
+
+impl Caches {
+    fn insert_version(&mut self, key: ObjectVersion, object: Object) {
+        let cache = if key.object.is_shared() { &mut self.shared } else { &mut self.ordinary };
+        if cache.peek(&key.object).is_none_or(|(version, _)| *version <= key.version) {
+            cache.insert(key.object, (key.version, object));
+        }
+        let excess_bytes = self.shared.weight().saturating_sub(SHARED_RESERVE_BYTES);
+        let borrowed_bytes =
+            excess_bytes.next_multiple_of(BORROW_STEP_BYTES).min(self.cache_bytes / 2);
+        if self.cache_bytes - borrowed_bytes < self.ordinary.capacity() {
+            self.ordinary.set_capacity(self.cache_bytes - borrowed_bytes);
+        }
+    }
 }
 
 impl Memory {
     pub fn new(cache_bytes: u64) -> Self {
-        let caches = [cache_bytes, SHARED_CACHE_BYTES].map(|capacity| {
-            Cache::with(
-                capacity,
-                MemoryWeighter,
-                FixedState::default(),
-                DefaultLifecycle::default(),
-            )
-        });
+        let [ordinary, shared] =
+            [cache_bytes, SHARED_RESERVE_BYTES + cache_bytes / 2].map(|capacity| {
+                Cache::with(
+                    capacity,
+                    MemoryWeighter,
+                    FixedState::default(),
+                    DefaultLifecycle::default(),
+                )
+            });
         Self {
             outputs: OutputTable::default(),
             output_limit_bytes: cache_bytes.max(MIN_OUTPUT_LIMIT_BYTES),
             reported_percent: 0,
             stable_sequence: Sequence(0),
-            caches,
+            caches: Caches { ordinary, shared, cache_bytes },
         }
     }
 
@@ -102,7 +126,7 @@ impl Memory {
 
     /// Caches a verified version, unless a newer one is cached.
     pub fn insert_cached(&mut self, key: ObjectVersion, object: Object) {
-        cache_version(&mut self.caches, key, object);
+        self.caches.insert_version(key, object);
     }
 
     /// Returns the outputs' share of their limit, if it has changed since the last call.
@@ -123,11 +147,11 @@ impl Memory {
     /// Moves the newest output of each object up to `sequence` to the cache, and drops the others.
     pub fn release_outputs_through(&mut self, sequence: Sequence) {
         self.outputs
-            .release_through(sequence, |key, object| cache_version(&mut self.caches, key, object));
+            .release_through(sequence, |key, object| self.caches.insert_version(key, object));
     }
 
     fn get_cache(&self, object: ObjectId) -> &VersionCache {
-        &self.caches[usize::from(object.is_shared())]
+        if object.is_shared() { &self.caches.shared } else { &self.caches.ordinary }
     }
 
     fn select_version<'a>(
@@ -143,9 +167,28 @@ impl Memory {
     }
 }
 
-fn cache_version(caches: &mut [VersionCache; 2], key: ObjectVersion, object: Object) {
-    let cache = &mut caches[usize::from(key.object.is_shared())];
-    if cache.peek(&key.object).is_none_or(|(version, _)| *version <= key.version) {
-        cache.insert(key.object, (key.version, object));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shared_objects_borrow_up_to_half_of_the_cache() {
+        let object = Object::from_bytes(vec![1; 1 << 20].into()).unwrap();
+        let mut memory = Memory::new(400 << 20);
+        let mut count_cached = |create_id: fn(u32) -> ObjectId, object_count| {
+            let create_key =
+                |index| ObjectVersion { object: create_id(index), version: Sequence(1) };
+            let keys = (0..object_count).map(create_key);
+            keys.clone().for_each(|key| memory.insert_cached(key, object.clone()));
+            let used_bytes = memory.caches.ordinary.weight() + memory.caches.shared.weight();
+            assert!(used_bytes <= (400 + 128) << 20, "{used_bytes} bytes are cached");
+            keys.filter(|&key| memory.peek_version(key, None).is_some()).count()
+        };
+
+        let create_ordinary_id = |index: u32| ObjectId(index.into());
+        assert!(count_cached(create_ordinary_id, 1000) > 350);
+        assert_eq!(count_cached(ObjectId::shared, 250), 250);
+        assert!(count_cached(ObjectId::shared, 1000) <= 128 + 200);
+        assert!(count_cached(create_ordinary_id, 1000) > 175);
     }
 }

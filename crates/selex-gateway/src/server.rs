@@ -9,7 +9,7 @@ use axum::Router;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
@@ -29,7 +29,8 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 /// Connections take at most half of the limit on open files. The rest is for the connections to the
 /// replicas, and for files.
 const OPEN_FILE_DIVISOR: u64 = 2;
-/// How long a connection may take to send the headers of its next request.
+/// How long a connection may take to send the headers of its first request. It then has no idle
+/// timeout, whose expiry could race with a request from a load balancer's pool.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a shutdown waits for responses to be sent, beyond the timeout of their requests.
 const SHUTDOWN_MARGIN: Duration = Duration::from_secs(2);
@@ -80,9 +81,9 @@ impl Server {
         let max_count = limit_by_open_files(self.max_connection_count, OPEN_FILE_DIVISOR);
         let (permits, eviction) = (Arc::new(Semaphore::new(max_count)), Arc::new(Notify::new()));
         let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
-        // `axum::serve` gives hyper no timer, and so has no header timeout.
         let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).half_close(true);
+        // hyper's header timeout also runs between requests.
+        builder.header_read_timeout(None).half_close(true);
         let (stall_detector, mut timer_task) = (StallDetector::default(), JoinSet::new());
         timer_task.spawn(stall_detector.clone().run_timer());
         loop {
@@ -104,7 +105,10 @@ impl Server {
             let io = TokioIo::new(SocketIo::new(socket.clone(), stall_detector.clone()));
             let received_at = io.inner().received_at.clone();
             let (activity, is_active) = watch::channel(false);
+            let request_arrival = Arc::new(Notify::new());
+            let header_timeout = wait_for_header_timeout(request_arrival.clone());
             let service = service_fn(move |mut request: hyper::Request<_>| {
+                request_arrival.notify_one();
                 let caller = Caller::new(socket.clone(), *received_at.lock(), activity.clone());
                 request.extensions_mut().insert(caller);
                 router.call(request)
@@ -116,6 +120,7 @@ impl Server {
                     biased;
                     _ = connection => {}
                     () = eviction => {}
+                    () = header_timeout => {}
                 }
                 drop(permit);
             });
@@ -125,6 +130,13 @@ impl Server {
         if tokio::time::timeout(timeout, connections.shutdown()).await.is_err() {
             tracing::warn!(?timeout, "closing connections that have not read their responses");
         }
+    }
+}
+
+/// Completes unless `request_arrival` is notified within [`HEADER_TIMEOUT`].
+async fn wait_for_header_timeout(request_arrival: Arc<Notify>) {
+    if tokio::time::timeout(HEADER_TIMEOUT, request_arrival.notified()).await.is_ok() {
+        std::future::pending().await
     }
 }
 
@@ -172,6 +184,23 @@ mod tests {
         // A reset closes the connection too.
         let _ = socket.read_to_end(&mut Vec::new()).await;
         assert!(started_at.elapsed() >= HEADER_TIMEOUT);
+    }
+
+    #[tokio::test]
+    async fn keep_alive_connection_has_no_idle_timeout() {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), Router::new()).await.unwrap();
+        let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        tokio::spawn(server.serve_until(std::future::pending()));
+        for _ in 0..2 {
+            socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            let mut response = Vec::new();
+            while !response.ends_with(b"\r\n\r\n") {
+                response.push(socket.read_u8().await.unwrap());
+            }
+            tokio::time::pause();
+            tokio::time::sleep(Duration::from_secs(24 * 3600)).await;
+            tokio::time::resume();
+        }
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ mod allocator;
 mod application;
 mod commands;
 pub mod connection;
+mod init_process;
 mod logging;
 mod outcome;
 mod pipe;
@@ -42,6 +43,12 @@ pub struct StatusError {
 
 /// Parses the command line and runs its command. It must be called before any thread is started.
 pub fn run_program<A: Application>() -> ExitCode {
+    if std::process::id() == 1 {
+        return init_process::run_program_as_child().unwrap_or_else(|error| {
+            eprintln!("error: cannot run the command as a child of PID 1: {error}");
+            ExitCode::FAILURE
+        });
+    }
     allocator::delay_purging();
     let parser = Arguments::<A>::command().name(A::NAME).about(A::DESCRIPTION).version(A::VERSION);
     let arguments = Arguments::<A>::from_arg_matches(&parser.get_matches())

@@ -1,8 +1,8 @@
 //! Reads and atomically writes versioned TOML files.
 
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -12,6 +12,8 @@ use toml::de::{DeTable, Deserializer};
 
 /// The `version` of every file in a cluster directory.
 pub const FORMAT_VERSION: i64 = 1;
+/// The widest mode of a file that has no secret.
+const PUBLIC_MODE: u32 = 0o644;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -49,7 +51,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
-    std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
+    fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
 }
 
 /// The error's own display quotes the line, which may hold a key or a token.
@@ -61,7 +63,7 @@ fn describe_parse_error(path: &Path, text: &str, error: &toml::de::Error) -> Con
 
 /// The contents of one kind of file.
 pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
-    const MODE: u32 = 0o644;
+    const MODE: u32 = PUBLIC_MODE;
     /// Replaces the message about a wrong key or value, which may quote a secret.
     const REDACTED_ERROR: Option<&str> = None;
 
@@ -128,9 +130,15 @@ fn write_atomically(
 ) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let parent = parent.unwrap_or(Path::new("."));
-    std::fs::create_dir_all(parent)?;
+    let parent_metadata = create_directory(parent)?;
     let mut builder = tempfile::Builder::new();
     let mut file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
+    // Whoever has put a file at `path` must not gain a secret by that.
+    let replaced = path.metadata().ok().filter(|_| mode == PUBLIC_MODE);
+    if let Some(replaced) = &replaced {
+        file.as_file().set_permissions(Permissions::from_mode(replaced.mode() & mode))?;
+    }
+    copy_owner(&replaced.unwrap_or(parent_metadata), |user, group| fchown(&file, user, group))?;
     file.write_all(text.as_bytes())?;
     if durability == Durability::Synced {
         file.as_file().sync_all()?;
@@ -140,6 +148,34 @@ fn write_atomically(
         selex_filesystem::sync_directory(parent)?;
     }
     Ok(())
+}
+
+/// Creates `path` and its missing ancestors, each with its parent's owner, and returns the metadata
+/// of the nearest directory that existed.
+fn create_directory(path: &Path) -> io::Result<Metadata> {
+    let path = std::path::absolute(path)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
+    let existing = path.ancestors().nth(missing.len()).unwrap_or(&path).metadata()?;
+    fs::create_dir_all(&path)?;
+    for directory in missing {
+        copy_owner(&existing, |user, group| lchown(directory, user, group))?;
+    }
+    Ok(existing)
+}
+
+/// Applies the owner of `source`, so that a service user can read what root has written. A process
+/// that may not change owners, or whose user namespace lacks that owner, keeps its own.
+fn copy_owner(
+    source: &Metadata,
+    set_owner: impl FnOnce(Option<u32>, Option<u32>) -> io::Result<()>,
+) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match set_owner(Some(source.uid()), Some(source.gid())) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(

@@ -12,6 +12,8 @@ use crate::{
     load_secret_key, save_secret_key,
 };
 
+const MEMBERSHIP_FILE_NAME: &str = "membership.toml";
+
 /// One operating-system process of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProcessId {
@@ -81,11 +83,11 @@ impl ClusterDirectory {
     }
 
     fn get_client_membership_path(&self) -> PathBuf {
-        self.0.join("membership.toml")
+        self.0.join(MEMBERSHIP_FILE_NAME)
     }
 
     fn get_membership_path(&self, replica: ReplicaId) -> PathBuf {
-        self.get_process_path(ProcessId::coordinator(replica)).join("membership.toml")
+        self.get_process_path(ProcessId::coordinator(replica)).join(MEMBERSHIP_FILE_NAME)
     }
 
     /// Resolves a path from the settings of `process`.
@@ -136,16 +138,12 @@ impl ClusterDirectory {
 
     fn load_cluster_with_membership(&self, path: &Path) -> Result<ClusterConfig, ConfigError> {
         let mut cluster = self.load_cluster()?;
-        if path.exists() {
-            let stored = StoredMembership::read_file(path)?;
-            if stored.supersedes(&cluster) {
-                cluster.membership = stored.membership;
-            }
-        }
+        adopt_membership(path, &mut cluster)?;
         Ok(cluster)
     }
 
-    pub fn save_membership(
+    /// Stores the copy that `selex up` and workers read, and that outlasts an emptied data directory.
+    pub fn save_membership_copy(
         &self,
         replica: ReplicaId,
         cluster: ClusterId,
@@ -264,6 +262,33 @@ impl ClusterDirectory {
             key.write_file(&self.get_client_key_path(name), Durability::Deferred)
         })
     }
+}
+
+/// Replaces the membership of `cluster` with that in a coordinator's `data_directory`, if that is newer.
+pub fn adopt_stored_membership(
+    data_directory: &Path,
+    cluster: &mut ClusterConfig,
+) -> Result<(), ConfigError> {
+    adopt_membership(&data_directory.join(MEMBERSHIP_FILE_NAME), cluster)
+}
+
+/// Stores `membership` in a coordinator's `data_directory`.
+pub fn save_membership(
+    data_directory: &Path,
+    cluster: ClusterId,
+    membership: &Membership,
+) -> Result<(), ConfigError> {
+    store_membership(&data_directory.join(MEMBERSHIP_FILE_NAME), cluster, membership)
+}
+
+fn adopt_membership(path: &Path, cluster: &mut ClusterConfig) -> Result<(), ConfigError> {
+    if path.exists() {
+        let stored = StoredMembership::read_file(path)?;
+        if stored.supersedes(cluster) {
+            cluster.membership = stored.membership;
+        }
+    }
+    Ok(())
 }
 
 fn store_membership(

@@ -8,7 +8,7 @@
 //! clients/NAME.token         the bearer token of that client's gateway
 //! replica-R/replica.toml     settings of replica R's coordinator and embedded worker
 //! replica-R/private.key
-//! replica-R/membership.toml  the newest membership that the replica has learned
+//! replica-R/membership.toml  a copy of the membership in data/, if this directory is writable
 //! replica-R/data/
 //! replica-R-worker-W/        worker.toml, private.key and data/ of a separate worker process
 //! ```

@@ -64,11 +64,15 @@ const CORES_PER_PROTOCOL_THREAD: u16 = 16;
 pub fn run_replica(arguments: ReplicaArguments, factory: ServiceFactory) -> anyhow::Result<()> {
     let replica = arguments.process.replica;
     let directory = arguments.process.get_directory();
-    let cluster = directory.load_cluster_for_replica(replica)?;
-    let member_key = cluster.get_member(replica)?.key;
+    let mut cluster = directory.load_cluster_for_replica(replica)?;
+    // An unknown slot is reported as such, and not as a missing settings file.
+    cluster.get_member(replica)?;
     let mut settings = directory.load_replica(replica)?;
     arguments.override_settings(&mut settings)?;
     let id = ProcessId::coordinator(replica);
+    let data_directory = directory.resolve_path(id, &settings.data_directory);
+    selex_config::adopt_stored_membership(&data_directory, &mut cluster)?;
+    let member_key = cluster.get_member(replica)?.key;
     let process = Process::prepare(&arguments.process, id, cluster, factory)?;
     ensure!(
         process.key.public_key() == member_key,
@@ -191,6 +195,7 @@ async fn start_drivers(
         history_store,
         scrub_requests,
         vote_file,
+        data_directory,
         step_recorders,
     };
     let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);

@@ -32,6 +32,7 @@ pub(super) struct Outputs {
     pub history_store: Arc<HistoryStore>,
     pub scrub_requests: crossbeam_channel::Sender<ScrubRequest>,
     pub vote_file: VoteFile,
+    pub data_directory: std::path::PathBuf,
     /// One for each half, so that their threads do not contend for a lock.
     pub step_recorders: [ActivityRecorder; 2],
 }
@@ -67,7 +68,12 @@ impl Outputs {
                 self.peers.mesh.set_membership(&membership);
                 // This is rare, and must be durable before a replaced replica halts.
                 let Process { directory, id, cluster, .. } = &self.process;
-                directory.save_membership(id.replica, cluster.id, &membership)?;
+                if let Err(error) =
+                    directory.save_membership_copy(id.replica, cluster.id, &membership)
+                {
+                    tracing::warn!(%error, "only the data directory has the new membership; update cluster.toml before you empty it");
+                }
+                selex_config::save_membership(&self.data_directory, cluster.id, &membership)?;
             }
             Action::RunJob(job) => {
                 let run_job = || Ok(ControlEvent::Input(Input::JobFinished(job.run())));

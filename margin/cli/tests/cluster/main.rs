@@ -6,6 +6,7 @@ mod bad_input;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
+mod containers;
 mod data_directories;
 mod deployment;
 mod faulty_peer;

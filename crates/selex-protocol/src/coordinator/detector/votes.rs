@@ -21,13 +21,15 @@ struct Review {
 pub(crate) struct VoteReviewer {
     /// In order of height.
     reviews: VecDeque<Review>,
-    repairing: ReplicaSet,
+    /// The replicas that lacked a bucket in the latest review, and in the one before it.
+    incomplete: [ReplicaSet; 2],
 }
 
 impl VoteReviewer {
-    /// Returns the replicas whose votes do not show all their buckets as complete.
+    /// Returns the replicas whose votes do not show all their buckets as complete. One review does not
+    /// suffice: in a burst of checkpoints, an unchanged bucket at its limit of jobs is not claimed whole.
     pub fn get_repairing(&self) -> ReplicaSet {
-        self.repairing
+        self.incomplete[0].intersection(self.incomplete[1])
     }
 
     /// Schedules the review of a stable `checkpoint` that the next one has just superseded.
@@ -37,6 +39,10 @@ impl VoteReviewer {
             superseded_at: context.now,
             votes: checkpoint.iter_votes().map(|vote| (vote.voter, vote.clone())).collect(),
         });
+    }
+
+    pub fn is_under_review(&self, root: Digest) -> bool {
+        self.reviews.iter().any(|review| review.root == root)
     }
 
     /// Counts a vote whose signature is verified, if its checkpoint awaits its review.
@@ -62,7 +68,7 @@ impl VoteReviewer {
             for vote in reviewed.chain(pending.iter().flat_map(PendingCheckpoint::iter_votes)) {
                 votes[vote.voter.index()].push(vote);
             }
-            self.repairing = judge_votes(context, outbox, &votes);
+            self.incomplete = [judge_votes(context, outbox, &votes), self.incomplete[0]];
             self.reviews.pop_front();
         }
     }

@@ -172,6 +172,16 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
+    /// A marker needs the entry replica's response. One that withholds it is replaced, because a full
+    /// window sends no request whose fallback would do that.
+    pub(super) fn handle_marker_response(&mut self, replica: ReplicaId, offset: u64, now: Instant) {
+        let is_overdue = |&entry: &ReplicaId| self.outbox.is_entry_overdue(entry, now);
+        if let Some(entry) = self.entries.get_entry().filter(is_overdue) {
+            self.entries.replace_entry(ReplicaSet::single(entry));
+        }
+        self.outbox.record_marker_response(replica, self.entries.get_entry(), offset, now);
+    }
+
     fn get_fallback_delay(&self) -> Duration {
         (2 * self.typical_latency)
             .clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)

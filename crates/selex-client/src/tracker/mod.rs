@@ -326,8 +326,7 @@ impl<S: ResultSender> Tracker<S> {
         | ServerMessage::Refusal { request_digest, .. } = message
             && let Some(offset) = parse_marker(request_digest)
         {
-            let entry = self.entries.get_entry();
-            return self.outbox.record_marker_response(replica, entry, offset, now);
+            return self.handle_marker_response(replica, offset, now);
         }
         match message {
             ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}

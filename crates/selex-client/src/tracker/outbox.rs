@@ -27,6 +27,8 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const MAX_GROWTH_FACTOR: u64 = 16;
 /// A full window sends another marker after this time, in case that the earlier ones were lost.
 const MARKER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// An entry replica must answer a marker within this time and two round trips.
+const ENTRY_MARKER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A longer round trip can lengthen attempts.
 pub(super) const MAX_FAST_ROUND_TRIP: Duration = SHORT_ATTEMPT_LIFETIME.checked_div(2).unwrap();
 /// Beyond this many unanswered markers, the newest is repeated.
@@ -157,6 +159,16 @@ impl Outbox {
         let id = RequestId { client: ClientId(0), session: SessionId(0), number: RequestNumber(0) };
         let marker = ClientMessage::Poll { id, request_digest, deadline: Timestamp(1) };
         self.frames.push((self.quorums.all(), encode(&marker)));
+    }
+
+    /// Returns whether a marker has timed out, and lacks only the response of `entry`.
+    pub fn is_entry_overdue(&self, entry: ReplicaId, now: Instant) -> bool {
+        let timeout = ENTRY_MARKER_TIMEOUT + 2 * self.round_trip.get_estimate();
+        self.markers.iter().any(|Marker { responders, sent_at, .. }| {
+            responders.len() >= self.quorums.weak()
+                && !responders.contains(entry)
+                && *sent_at + timeout <= now
+        })
     }
 
     /// Handles any reply or refusal for the marker with `offset`. Most bytes go to `entry`, so its

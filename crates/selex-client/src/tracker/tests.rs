@@ -563,5 +563,6 @@ fn last_deadline_allows_for_the_slew_since_an_old_report() {
 }
 
 mod backlog;
+mod entry;
 mod reply_quota;
 mod reuse;

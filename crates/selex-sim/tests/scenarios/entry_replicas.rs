@@ -1,7 +1,10 @@
 //! Entry replicas that censor, withhold, equivocate, forge or divert, with both kinds of agreement.
 
-use selex_sim::byzantine::FaultyEntry;
+use std::cell::OnceCell;
+
+use selex_sim::byzantine::{Behavior, FaultyEntry, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
+use selex_types::ForwardedRequest;
 
 use crate::*;
 
@@ -72,6 +75,36 @@ fn faulty_entry_replica_costs_only_a_short_delay() {
             "after {agreement:?}, {fault:?}: {latency:?}"
         );
     }
+}
+
+/// Appends the first request that it has forwarded to each batch.
+#[derive(Debug, Default)]
+struct ReplayingEntry(OnceCell<ForwardedRequest>);
+
+impl Behavior for ReplayingEntry {
+    fn rewrite_batch(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        mut batch: Vec<ForwardedRequest>,
+    ) -> Rewritten<Vec<ForwardedRequest>> {
+        batch.push(self.0.get_or_init(|| batch[0].clone()).clone());
+        send_at_once(batch)
+    }
+}
+
+#[test]
+fn entry_replica_cannot_make_others_repeat_a_reply() {
+    let (mut cluster, entry) = start_settled_cluster(3, AgreementKind::Model);
+    cluster.add_behavior(entry, ReplayingEntry::default());
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(SECOND);
+    let expected = cluster.get_submission(first).replies.clone();
+    assert_eq!(expected[0].1.len(), 4);
+    let second = cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_submission(second).get_result().is_ok());
+    assert_eq!(cluster.get_submission(first).replies, expected);
 }
 
 #[test]

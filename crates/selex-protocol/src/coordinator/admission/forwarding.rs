@@ -4,6 +4,7 @@
 //! refused only after its signature check, and is never answered as invalid.
 
 use std::borrow::Borrow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use selex_service::Service;
@@ -168,12 +169,16 @@ impl Admission {
     }
 
     /// Returns the requests of a batch whose signatures must be checked.
+    ///
+    /// An ordered request subscribes only while it has no result, and once per batch. Otherwise a faulty
+    /// entry replica could repeat it, and make all replicas flood any client with its reply.
     pub fn filter_forwarded_requests(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
+        let mut subscribed = BTreeSet::new();
         self.retain_requests(context, requests, |this, request| {
             let connection = this.forwarder.find_connection(request);
             if let Some(pooled) = this.pool.get_mut(request.digest) {
@@ -184,8 +189,11 @@ impl Admission {
             }
             match (find_new_request_client(context, &this.recent_reads, request), connection) {
                 (Ok(_), _) => return true,
-                (Err(ordered @ Disposition::Duplicate(..)), Some(connection)) => {
-                    this.answer_connection(outbox, connection, false, request.digest, &ordered);
+                (
+                    Err(ref ordered @ Disposition::Duplicate(sequence, ref slot)),
+                    Some(connection),
+                ) if slot.0.get().is_none() && subscribed.insert(sequence) => {
+                    this.answer_connection(outbox, connection, false, request.digest, ordered);
                 }
                 (Err(_), _) => {}
             }

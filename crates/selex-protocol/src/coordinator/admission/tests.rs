@@ -5,10 +5,10 @@ use std::ops::Range;
 use selex_testing::IncrementService;
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_BLOCK_BYTES};
 use selex_types::{
-    Access, AccessMode, AdminCommand, Answer, Block, ClientProfile, ClientRecord, Command,
-    ControlState, Digest, Height, Now, ObjectEntry, ObjectId, PublicKey, RequestNumber,
-    RequestOptions, RequestPriority, RequestTerms, Revision, ServerMessage, SizeClass, Snapshot,
-    get_encoded_length,
+    Access, AccessMode, AddressProof, AdminCommand, Answer, BatchOffset, Block, ClientProfile,
+    ClientRecord, Command, ControlState, Digest, Height, Now, ObjectEntry, ObjectId, PublicKey,
+    RequestBatch, RequestNumber, RequestOptions, RequestPriority, RequestTerms, Revision,
+    ServerMessage, SizeClass, Snapshot, get_encoded_length,
 };
 
 use super::*;
@@ -575,4 +575,29 @@ fn request_that_the_history_limits_leaves_the_pool_and_gets_no_vote() {
         assert_eq!(fixture.admission.count_pooled_requests(), 0);
         assert_eq!(fixture.submit_writes(OTHER, [2]), usize::from(!is_full));
     }
+}
+
+/// Known issue: journal/entry-1-unrequested-replies.md.
+#[test]
+#[should_panic(expected = "the connection gets the reply to a request that it has not sent")]
+fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
+    let mut fixture = Fixture::new();
+    let (quorums, replica) = (fixture.context.quorums, fixture.context.config.replica);
+    let proof = AddressProof::new(Digest::ZERO, quorums, replica);
+    fixture.submit_writes(OTHER, [1]);
+    let Fixture { admission, context, outbox, .. } = &mut fixture;
+    admission.handle_subscription(context, outbox, ConnectionId(1), &proof);
+    let route = Some(forwarding::Route {
+        source: BatchOffset { batch: RequestBatch::new(replica, "".into()).get_id(), offset: 0 },
+        reply_address: proof.verify_address(quorums, replica).unwrap(),
+    });
+    let pooled = admission.pool.iter().next().unwrap();
+    let request =
+        UnverifiedRequest(Arc::new(PlannedRequest { route, ..(*pooled.request).clone() }));
+    admission.filter_forwarded_requests(context, outbox, vec![request]);
+    assert_eq!(
+        admission.pool.iter().next().unwrap().subscribers.0[..],
+        [(ConnectionId(0), false)],
+        "the connection gets the reply to a request that it has not sent"
+    );
 }

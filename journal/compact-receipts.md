@@ -31,7 +31,10 @@ an order that has diverged beyond f faults, since a liar could always copy the r
 substitute's, and both have the outcome. This needs one batch per peer instead of one broadcast. In return, a peer that waits for a
 receipt no longer makes the sender emit a frame to all others.
 
-A batch is one buffer. The tracker decodes it in groups of 32 on its own thread, and an abbreviated receipt needs no allocation.
+Measured on `trading_day`, a request now sends 7.9 KB instead of 9.4 KB ([runs](tracking-and-worker-overhead.md#measurements)).
+
+A batch is one buffer. The tracker decodes it in groups of 32 on its own thread, and an abbreviated receipt needs no allocation. The thread that
+reads the link decodes it once too, so that a malformed receipt still bans its sender.
 
 One test changed. `LateReceipt` repeated a liar's first receipt to any peer, which now may be an abbreviation that its victim must
 reject. It repeats the first receipt that was addressed to the victim.

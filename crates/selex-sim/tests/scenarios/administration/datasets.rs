@@ -37,6 +37,13 @@ fn replace_version(cluster: &mut Cluster, number: u32) {
     run_command(cluster, ADMINISTRATOR, command).unwrap();
 }
 
+fn acknowledge_archive(cluster: &mut Cluster, last: Sequence) {
+    let query = Query::AcknowledgeArchive(Some(ArchivedRange { base: Sequence(0), last }));
+    for replica in cluster.get_replicas().iter() {
+        query_as_administrator(cluster, replica, query.clone());
+    }
+}
+
 fn get_sequence(submission: &Submission) -> Sequence {
     match submission.get_answer() {
         Some(&Answer::Ordered { sequence, result: Ok(_) }) => sequence,
@@ -120,12 +127,6 @@ fn request_waits_until_its_executors_have_the_version() {
 #[test]
 fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     let mut cluster = start_cluster(1);
-    let acknowledge_archive = |cluster: &mut Cluster, last| {
-        let query = Query::AcknowledgeArchive(Some(ArchivedRange { base: Sequence(0), last }));
-        for replica in cluster.get_replicas().iter() {
-            query_as_administrator(cluster, replica, query.clone());
-        }
-    };
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
     assert_eq!(cluster.list_stored_datasets(), [1, 2]);
@@ -144,4 +145,21 @@ fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     acknowledge_archive(&mut cluster, Sequence(8));
     cluster.run_for(70 * SECOND);
     assert_eq!(cluster.list_stored_datasets(), [4]);
+}
+
+/// Known issue: journal/bugs/datasets-1-former-version-after-wipes.md.
+#[test]
+#[should_panic(expected = "a version that the archiver needs is lost")]
+fn unarchived_version_outlasts_a_wipe_of_each_replica() {
+    let mut cluster = start_cluster(1);
+    acknowledge_archive(&mut cluster, Sequence(0));
+    replace_version(&mut cluster, 1);
+    replace_version(&mut cluster, 2);
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [1, 2]);
+    for replica in cluster.get_replicas().iter() {
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+        cluster.wait_until_healthy();
+    }
+    assert_eq!(cluster.list_stored_datasets(), [1, 2], "a version that the archiver needs is lost");
 }

@@ -21,7 +21,14 @@ pub(crate) fn get_dataset_path(directory: &Path, content: DatasetContent) -> Pat
 
 /// Fails unless the backup or archive at `directory` has an intact file of `content`.
 pub(crate) fn verify_dataset(directory: &Path, content: DatasetContent) -> Result<()> {
-    Ok(DatasetFile::new(get_dataset_path(directory, content), content).require_complete()?)
+    let path = get_dataset_path(directory, content);
+    DatasetFile::new(path.clone(), content).require_complete()?;
+    let byte_count = path.metadata().map_err(OperationError::from_io("read", &path))?.len();
+    if byte_count != content.byte_count {
+        let cause = format!("it has {byte_count} bytes; expected {}", content.byte_count);
+        return Err(OperationError::invalid_file(&path, cause));
+    }
+    Ok(())
 }
 
 /// Returns the dataset that `record` has made active.
@@ -87,5 +94,24 @@ impl RemoteCluster {
         let worker = workers.get(round % workers.len().max(1)).ok_or(DatasetError::NoWorker)?;
         let connection = DatasetConnection::connect(&self.endpoint, worker).await?;
         connection.download_file(file, report_progress).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extended_file_fails_verification() {
+        let directory = tempfile::tempdir().unwrap();
+        let source = directory.path().join("source");
+        std::fs::write(&source, "rates").unwrap();
+        let file = DatasetFile::hash_source(&source, |_, _| {}).unwrap();
+        let path = get_dataset_path(directory.path(), file.content());
+        file.copy_to([path.clone()]).unwrap();
+        verify_dataset(directory.path(), file.content()).unwrap();
+        std::fs::write(path, "rates+").unwrap();
+        let error = verify_dataset(directory.path(), file.content()).unwrap_err();
+        assert!(error.to_string().contains("it has 6 bytes; expected 5"), "{error}");
     }
 }

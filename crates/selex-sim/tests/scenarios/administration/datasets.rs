@@ -147,7 +147,7 @@ fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     assert_eq!(cluster.list_stored_datasets(), [4]);
 }
 
-/// Known issue: journal/bugs/datasets-1-former-version-after-wipes.md.
+/// Known issue: journal/datasets-1-former-version-after-wipes.md.
 #[test]
 #[should_panic(expected = "a version that the archiver needs is lost")]
 fn unarchived_version_outlasts_a_wipe_of_each_replica() {

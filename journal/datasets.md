@@ -36,7 +36,7 @@ coordinator allows deletions only up to the last number that it knows.
 ## What failed
 
 An empty table first added 8 bytes to each manifest. That took `saves_write_deltas_without_bursts_and_the_journal_levels_off` to 384,116 bytes, where its limit
-is 384,000. An empty table now takes 1 byte. The next field in the manifest will meet the same limit.
+is 384,000. A presence byte failed too, so the table's presence is now a bit beside `has_unchecked_owners`. The next field in the manifest will meet the same limit.
 
 ## Measurement
 

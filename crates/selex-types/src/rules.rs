@@ -258,9 +258,13 @@ impl Rules {
             self.unindexed_key_expiry.serialize(writer)?;
         }
         if self.revision >= Revision::R4 {
-            self.has_unchecked_owners.serialize(writer)?;
+            let has_datasets = self.datasets.last_number > 0;
+            (u8::from(self.has_unchecked_owners) | u8::from(has_datasets) << 1)
+                .serialize(writer)?;
             self.are_earlier_calls_resolved.serialize(writer)?;
-            Some(&self.datasets).filter(|table| table.last_number > 0).serialize(writer)?;
+            if has_datasets {
+                self.datasets.serialize(writer)?;
+            }
             self.key_horizon.serialize(writer)?;
         }
         Ok(())
@@ -296,14 +300,15 @@ impl Rules {
             rules.unindexed_key_expiry = Timestamp::deserialize_reader(reader)?;
         }
         if revision >= Revision::R4 {
-            rules.has_unchecked_owners = bool::deserialize_reader(reader)?;
+            let flags = u8::deserialize_reader(reader)?;
+            rules.has_unchecked_owners = flags & 1 != 0;
             rules.are_earlier_calls_resolved = bool::deserialize_reader(reader)?;
-            rules.datasets = match Option::<DatasetTable>::deserialize_reader(reader)? {
-                Some(DatasetTable { last_number: 0, .. }) => {
-                    return Err(io::Error::other("the state has datasets without a version"));
-                }
-                table => table.unwrap_or_default(),
-            };
+            if flags & 2 != 0 {
+                rules.datasets = DatasetTable::deserialize_reader(reader)?;
+            }
+            if flags >> 1 != u8::from(rules.datasets.last_number > 0) {
+                return Err(io::Error::other(format!("the rules have the invalid flags {flags}")));
+            }
             rules.key_horizon = KeyHorizon::deserialize_reader(reader)?;
         }
         Ok(rules)
@@ -324,6 +329,20 @@ impl Default for Rules {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn datasets_and_the_flag_for_owners_are_encoded_independently() {
+        for (has_unchecked_owners, has_dataset) in [(true, false), (false, true), (true, true)] {
+            let (mut rules, mut bytes) =
+                (Rules { has_unchecked_owners, ..Rules::default() }, vec![]);
+            if has_dataset {
+                let content = crate::DatasetContent { digest: crate::Digest::ZERO, byte_count: 1 };
+                rules.datasets.stage_version("risk", content).unwrap();
+            }
+            rules.write_fields(&mut bytes).unwrap();
+            assert_eq!(Rules::read_fields(rules.revision, &mut &bytes[..]).unwrap(), rules);
+        }
+    }
 
     #[test]
     fn running_time_is_not_faster_than_real_time_under_a_slewing_block_clock() {

@@ -1,8 +1,8 @@
 //! Reads and atomically writes versioned TOML files.
 
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -130,15 +130,17 @@ fn write_atomically(
 ) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let parent = parent.unwrap_or(Path::new("."));
-    let parent_metadata = create_directory(parent)?;
+    selex_filesystem::create_directories(parent)?;
     let mut builder = tempfile::Builder::new();
     let mut file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
     // Whoever has put a file at `path` must not gain a secret by that.
-    let replaced = path.metadata().ok().filter(|_| mode == PUBLIC_MODE);
-    if let Some(replaced) = &replaced {
-        file.as_file().set_permissions(Permissions::from_mode(replaced.mode() & mode))?;
+    match path.metadata().ok().filter(|_| mode == PUBLIC_MODE) {
+        Some(replaced) => {
+            file.as_file().set_permissions(Permissions::from_mode(replaced.mode() & mode))?;
+            selex_filesystem::copy_owner(file.as_file(), &replaced)?;
+        }
+        None => selex_filesystem::inherit_owner(file.as_file(), file.path())?,
     }
-    copy_owner(&replaced.unwrap_or(parent_metadata), |user, group| fchown(&file, user, group))?;
     file.write_all(text.as_bytes())?;
     if durability == Durability::Synced {
         file.as_file().sync_all()?;
@@ -148,34 +150,6 @@ fn write_atomically(
         selex_filesystem::sync_directory(parent)?;
     }
     Ok(())
-}
-
-/// Creates `path` and its missing ancestors, each with its parent's owner, and returns the metadata
-/// of the nearest directory that existed.
-fn create_directory(path: &Path) -> io::Result<Metadata> {
-    let path = std::path::absolute(path)?;
-    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
-    let existing = path.ancestors().nth(missing.len()).unwrap_or(&path).metadata()?;
-    fs::create_dir_all(&path)?;
-    for directory in missing {
-        copy_owner(&existing, |user, group| lchown(directory, user, group))?;
-    }
-    Ok(existing)
-}
-
-/// Applies the owner of `source`, so that a service user can read what root has written. A process
-/// that may not change owners, or whose user namespace lacks that owner, keeps its own.
-fn copy_owner(
-    source: &Metadata,
-    set_owner: impl FnOnce(Option<u32>, Option<u32>) -> io::Result<()>,
-) -> io::Result<()> {
-    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
-    match set_owner(Some(source.uid()), Some(source.gid())) {
-        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
-            Ok(())
-        }
-        result => result,
-    }
 }
 
 pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(

@@ -187,6 +187,7 @@ impl DatasetFile {
         let mut options = File::options();
         options.write(true).create(true).truncate(false).mode(0o600);
         let result = options.open(&self.path).and_then(|file| {
+            selex_filesystem::inherit_owner(&file, &self.path)?;
             file.write_all_at(chunk, (index * CHUNK_BYTES) as u64)?;
             // A burst of dirty pages would delay the syncs of the logs on the same disk.
             if (index + 1).is_multiple_of(CHUNK_COUNT_PER_SYNC) { file.sync_data() } else { Ok(()) }

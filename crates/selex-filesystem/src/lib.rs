@@ -2,29 +2,28 @@
 
 mod direct;
 mod extents;
+mod ownership;
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct};
+pub use ownership::{copy_owner, create_directories, inherit_owner};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 
 /// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
 /// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.
 pub fn lock_directory(path: &Path) -> Result<File, TryLockError> {
-    let handle = create_directory(path).map_err(TryLockError::Error)?;
+    let handle = open_private_directory(path).map_err(TryLockError::Error)?;
     handle.try_lock()?;
     Ok(handle)
 }
 
-fn create_directory(path: &Path) -> io::Result<File> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
+fn open_private_directory(path: &Path) -> io::Result<File> {
+    create_directories(path)?;
     let handle = File::open(path)?;
     let mode = handle.metadata()?.permissions().mode();
     match handle.set_permissions(Permissions::from_mode(mode & !0o007)) {
@@ -83,6 +82,7 @@ pub fn replace_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
         .truncate(true)
         .mode(0o600)
         .open(&temporary_path)?;
+    inherit_owner(&file, &temporary_path)?;
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;

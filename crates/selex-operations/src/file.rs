@@ -21,6 +21,8 @@ impl ValueWriter {
     /// Creates or truncates a file that only its owner may read.
     pub fn create(path: &Path, format: &str) -> Result<Self> {
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+        let file =
+            file.and_then(|file| selex_filesystem::inherit_owner(&file, path).map(|()| file));
         let file = file.map_err(OperationError::from_io("create", path))?;
         let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
         writeln!(file, "{format}").map_err(OperationError::from_io("write", path))?;

@@ -223,6 +223,7 @@ fn replace_file(path: &Path) -> io::Result<()> {
 /// its blocks still commits the file system's journal.
 fn preallocate_file(path: &Path) -> io::Result<()> {
     let file = open_file(path, OFlags::CREATE)?;
+    selex_filesystem::inherit_owner(&file, path)?;
     let mut buffer = Vec::new();
     let zeros = get_aligned_slice(&mut buffer, PREALLOCATION_CHUNK_BYTES);
     for offset in (0..SEGMENT_BYTES).step_by(PREALLOCATION_CHUNK_BYTES) {

@@ -111,6 +111,8 @@ impl LocalCluster {
         let program = self.options.program.clone().map_or_else(std::env::current_exe, Ok)?;
         let log_path = self.get_log_path(process);
         let log = File::options().create(true).append(true).open(&log_path);
+        let log =
+            log.and_then(|log| selex_filesystem::inherit_owner(&log, &log_path).map(|()| log));
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(program);
         match process.worker {

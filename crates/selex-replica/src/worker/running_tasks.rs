@@ -25,6 +25,7 @@ impl RunningTasks {
     pub fn open(path: &Path) -> io::Result<(Self, Vec<RunningTask>)> {
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
+        selex_filesystem::inherit_owner(&file, path)?;
         let mut bytes = Vec::new();
         // An unreadable file has no entries.
         _ = file.read_to_end(&mut bytes);

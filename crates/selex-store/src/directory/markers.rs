@@ -204,6 +204,7 @@ fn overwrite_text(path: &Path, text: &str) -> io::Result<()> {
 fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
+    selex_filesystem::inherit_owner(&file, &temporary_path)?;
     #[cfg(test)]
     crate::tests::disk::consume_space(&file, text.as_bytes())?;
     file.write_all(text.as_bytes())?;

@@ -115,6 +115,7 @@ impl Directory {
     ) -> Result<AppendFile> {
         let path = self.get_file_path(number, extension);
         let file = File::create_new(&path).add_context("create", &path)?;
+        selex_filesystem::inherit_owner(&file, &path).add_context("create", &path)?;
         Ok(AppendFile { directory: self.clone(), path, file, mode, length: 0, synced_length: 0 })
     }
 

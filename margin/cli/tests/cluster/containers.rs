@@ -94,18 +94,38 @@ fn assert_service_owner(path: &Path) {
     }
 }
 
-#[test]
-fn configuration_that_root_changes_stays_readable_by_the_service_user() {
+/// Returns a workspace whose cluster directory belongs to the service user.
+fn create_service_workspace() -> Option<Workspace> {
     if !geteuid().is_root() {
-        return eprintln!("skipped: only root can change a file's owner");
+        eprintln!("skipped: only root can change a file's owner");
+        return None;
     }
     let workspace = Workspace::with_cluster("--replicas 4");
     let directory = workspace.get_path("cluster");
     let owner = format!("{SERVICE_USER_ID}:{SERVICE_USER_ID}");
     assert!(Command::new("chown").args(["-R", &owner]).arg(&directory).status().unwrap().success());
+    Some(workspace)
+}
+
+#[test]
+fn configuration_that_root_changes_stays_readable_by_the_service_user() {
+    let Some(workspace) = create_service_workspace() else { return };
+    let directory = workspace.get_path("cluster");
     let settings_path = directory.join("replica-0/replica.toml");
     fs::set_permissions(&settings_path, Permissions::from_mode(0o640)).unwrap();
     workspace.run_command("add-worker --replica 0");
     assert_service_owner(&directory);
     assert_eq!(settings_path.metadata().unwrap().mode() & 0o777, 0o640);
+}
+
+#[test]
+fn data_that_root_writes_stays_usable_by_the_service_user() {
+    let Some(workspace) = create_service_workspace() else { return };
+    fs::remove_dir_all(workspace.get_path("cluster/replica-3/data")).unwrap();
+    workspace.run_command("migrate");
+    let cluster = workspace.start_cluster();
+    workspace.call_operation("adjust_collateral 0 --amount 1");
+    workspace.run_command("archive --output cluster/archive --until-sequence 0");
+    drop(cluster);
+    assert_service_owner(&workspace.get_path("cluster"));
 }

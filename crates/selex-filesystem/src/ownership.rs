@@ -1,0 +1,72 @@
+//! Gives what root creates to the owner of its directory, so that a service user can still use it.
+
+use std::fs::{DirBuilder, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::path::Path;
+
+use crate::sync_directory;
+
+/// Creates `path` and its missing ancestors, durably, each private to the owner of its parent.
+pub fn create_directories(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.exists()));
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    for directory in missing.iter().rev() {
+        inherit_owner(&File::open(directory)?, directory)?;
+    }
+    path.ancestors().skip(1).take(missing.len()).try_for_each(sync_directory)
+}
+
+/// If this process is root, gives `file`, which it opened at `path`, the owner of its directory.
+pub fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    // The directory's owner must not gain another file by linking to it.
+    let (opened, entry) = (file.metadata()?, path.symlink_metadata()?);
+    let is_link = (opened.dev(), opened.ino()) != (entry.dev(), entry.ino())
+        || (!opened.is_dir() && opened.nlink() > 1);
+    let directory = path.with_file_name(".").metadata()?;
+    if is_link || directory.uid() == opened.uid() {
+        return Ok(());
+    }
+    copy_owner(file, &directory)
+}
+
+/// Gives `file` the user and group of `source`. It keeps its own if this process may not change them,
+/// or if the file system or the user namespace cannot represent them.
+pub fn copy_owner(file: &File, source: &Metadata) -> io::Result<()> {
+    let ignored = [ErrorKind::PermissionDenied, ErrorKind::InvalidInput, ErrorKind::Unsupported];
+    match fchown(file, Some(source.uid()), Some(source.gid())) {
+        Err(error) if ignored.contains(&error.kind()) => Ok(()),
+        result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{chown, symlink};
+
+    use super::*;
+
+    #[test]
+    fn file_inherits_an_owner_unless_it_was_opened_through_a_link() {
+        let [service, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        if chown(service.path(), Some(65534), None).is_err() {
+            return eprintln!("skipped: only root can change a file's owner");
+        }
+        let create_file = |name| {
+            let path = service.path().join(name);
+            let file = File::create(&path).unwrap();
+            inherit_owner(&file, &path).unwrap();
+            file.metadata().unwrap().uid()
+        };
+        let target = other.path().join("target");
+        symlink(&target, service.path().join("symbolic")).unwrap();
+        assert_eq!(create_file("symbolic"), 0);
+        std::fs::hard_link(&target, service.path().join("hard")).unwrap();
+        assert_eq!(create_file("hard"), 0);
+        assert_eq!(create_file("new"), 65534);
+    }
+}

@@ -17,6 +17,7 @@ mod health;
 mod history;
 mod hot_object;
 mod idempotency;
+mod key_expiry;
 mod known_issues;
 mod late_certificates;
 mod long_links;

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod decoding;
 mod device;
+mod diff_model;
 mod diffs;
 pub(crate) mod disk;
 mod history;

@@ -1,17 +1,21 @@
-//! Objects that change in small steps, as tables do, through compaction, power losses and damage.
+//! Objects and client tables that change in small steps, through compaction, power losses and damage.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Object, ObjectVersion, Sequence};
+use selex_types::{
+    Certificate, Digest, Object, ObjectVersion, Position, Sequence, StableCheckpoint,
+};
 use tempfile::{TempDir, tempdir};
 
+use super::checkpoints::create_genesis;
 use super::disk;
 use super::objects::{create_key, create_object, open_store};
 use crate::diff::{apply_diff, compute_diff};
-use crate::{Loaded, ObjectStore, StoreError};
+use crate::{CheckpointStore, Loaded, ObjectStore, StoreError};
 
 const OBJECT_COUNT: usize = 6;
 
@@ -168,5 +172,47 @@ fn synced_diffs_survive_compaction_power_losses_and_the_repair_of_a_damaged_base
         // Whole pages would exceed the first bound, and a store without compaction the second.
         assert!(written_bytes < run.changed_bytes / 2, "seed {seed}: {written_bytes} bytes");
         assert!(store.get_statistics().disk_bytes < 80 * PAGE_BYTES as u64, "seed {seed}");
+    }
+}
+
+/// Returns the next checkpoint, in which a few client tables have small changes.
+fn edit_client_tables(previous: &StableCheckpoint, random: &mut StdRng) -> StableCheckpoint {
+    let snapshot = &previous.snapshot;
+    let tables = &snapshot.partitions()[snapshot.manifest().count_object_tables()..];
+    let changed_tables = [random.random_range(0..3), 255].map(|index| {
+        let mut bytes = tables[index].to_vec();
+        edit_bytes(&mut bytes, random);
+        (index, bytes.into())
+    });
+    let height = snapshot.position().height.next();
+    let (position, control) = (Position { height, ..snapshot.position() }, snapshot.control());
+    let snapshot =
+        snapshot.create_successor(position, Digest::ZERO, control.clone(), [], changed_tables);
+    let certificate = Certificate { height, root: snapshot.root(), votes: Vec::new() };
+    StableCheckpoint { snapshot: Arc::new(snapshot), certificate: Arc::new(certificate) }
+}
+
+#[test]
+fn client_table_diffs_survive_journal_rewrites_and_torn_saves() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let mut store = CheckpointStore::open(directory.path()).unwrap();
+    let mut saved = create_genesis(40);
+    store.save(&saved).unwrap();
+    for _ in 0..600 {
+        let next = edit_client_tables(&saved, &mut random);
+        if random.random_ratio(1, 20) {
+            disk::set_limits(random.random_range(0..3000), random.random_range(0..2));
+        }
+        let result = store.save(&next);
+        disk::clear_limits();
+        if result.is_err() {
+            drop(store);
+            disk::simulate_power_loss(directory.path(), random.random_range(0..3000));
+            store = CheckpointStore::open(directory.path()).unwrap();
+        }
+        let loaded = store.load().unwrap().unwrap();
+        let root = loaded.snapshot.root();
+        assert!(root == next.snapshot.root() || (result.is_err() && root == saved.snapshot.root()));
+        saved = loaded;
     }
 }

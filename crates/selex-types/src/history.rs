@@ -332,6 +332,8 @@ pub struct HistoryInventory {
     pub has_kept_certificates: bool,
     /// See [`HistoryMetadata::origin_sequence`].
     pub origin_sequence: Option<Sequence>,
+    /// The numbers of the [`crate::DatasetTable::former_versions`] that none of its workers has.
+    pub missing_datasets: Vec<u32>,
 }
 
 fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {

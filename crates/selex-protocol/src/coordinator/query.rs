@@ -78,7 +78,7 @@ impl TrackingHalf {
             self.replicator.is_redundancy_confirmed(start_height)
                 && self.context.workers.list_unreachable().is_empty()
                 && self.history.is_complete()
-                && self.replicator.datasets.is_complete(&self.context)
+                && self.replicator.datasets.is_complete(&self.context, &self.history)
                 && position.sequence <= self.history.get_synced_sequence()
         });
         RecoveryStatus { start_height, complete_height: complete.map(|position| position.height) }

@@ -6,8 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_DATASET_BYTES, MAX_DATASET_COUNT, MAX_DATASET_NAME_BYTES};
-use crate::{Digest, ObjectId, Plan};
+use crate::limits::{
+    MAX_DATASET_BYTES, MAX_DATASET_COUNT, MAX_DATASET_NAME_BYTES, MAX_FORMER_DATASET_COUNT,
+};
+use crate::{Digest, ObjectId, Plan, Sequence};
 
 /// Identifies the bytes of a dataset.
 #[derive(
@@ -102,10 +104,13 @@ pub struct DatasetTable {
     pub entries: Vec<DatasetEntry>,
     /// The highest [`DatasetVersion::number`] so far.
     pub last_number: u32,
+    /// The latest versions that were active, oldest first, each with the request that removed it.
+    pub former_versions: Vec<(DatasetVersion, Sequence)>,
 }
 
 impl DatasetTable {
-    pub const EMPTY: Self = Self { entries: Vec::new(), last_number: 0 };
+    pub const EMPTY: Self =
+        Self { entries: Vec::new(), last_number: 0, former_versions: Vec::new() };
 
     pub fn check_name(name: &str) -> Result<(), String> {
         let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
@@ -124,6 +129,16 @@ impl DatasetTable {
 
     pub fn iter_active_versions(&self) -> impl Iterator<Item = DatasetVersion> {
         self.entries.iter().filter_map(|entry| entry.active)
+    }
+
+    /// Returns the `former_versions` that an archiver at `archived_sequence` may need.
+    pub fn iter_unarchived_versions(
+        &self,
+        archived_sequence: Option<Sequence>,
+    ) -> impl Iterator<Item = (DatasetVersion, Sequence)> {
+        let former = self.former_versions.iter().copied();
+        former
+            .filter(move |&(_, removed_at)| archived_sequence.is_some_and(|last| removed_at > last))
     }
 
     /// Replaces each dataset in `plan` by its active version, if it has one.
@@ -172,7 +187,12 @@ impl DatasetTable {
     }
 
     /// See [`crate::AdminCommand::ActivateDataset`].
-    pub fn activate_version(&mut self, name: &str, version: DatasetVersion) -> Result<(), String> {
+    pub fn activate_version(
+        &mut self,
+        name: &str,
+        version: DatasetVersion,
+        sequence: Sequence,
+    ) -> Result<(), String> {
         let index = self.find_index(name)?;
         let entry = &mut self.entries[index];
         if entry.staged != Some(version) {
@@ -181,13 +201,23 @@ impl DatasetTable {
                 version.number
             ));
         }
-        entry.active = entry.staged.take();
+        let former = std::mem::replace(&mut entry.active, entry.staged.take());
+        self.record_removal(former, sequence);
         Ok(())
     }
 
     /// See [`crate::AdminCommand::RemoveDataset`].
-    pub fn remove_dataset(&mut self, name: &str) -> Result<(), String> {
-        self.find_index(name).map(|index| drop(self.entries.remove(index)))
+    pub fn remove_dataset(&mut self, name: &str, sequence: Sequence) -> Result<(), String> {
+        let entry = self.entries.remove(self.find_index(name)?);
+        self.record_removal(entry.active, sequence);
+        Ok(())
+    }
+
+    fn record_removal(&mut self, version: Option<DatasetVersion>, sequence: Sequence) {
+        self.former_versions.extend(version.map(|version| (version, sequence)));
+        if self.former_versions.len() > MAX_FORMER_DATASET_COUNT {
+            self.former_versions.remove(0);
+        }
     }
 }
 
@@ -248,15 +278,33 @@ mod tests {
         table.stage_version("risk", second.content).unwrap();
         table.stage_version("risk", second.content).unwrap();
         assert_eq!(resolve_number(&table, "risk"), None);
-        assert!(table.activate_version("risk", first).unwrap_err().contains("not staged"));
-        table.activate_version("risk", second).unwrap();
+        assert!(
+            table.activate_version("risk", first, Sequence(1)).unwrap_err().contains("not staged")
+        );
+        table.activate_version("risk", second, Sequence(2)).unwrap();
         table.stage_version("risk", first.content).unwrap();
         assert_eq!(resolve_number(&table, "risk"), Some(2));
         assert_eq!(resolve_number(&table, "other"), None);
         table.stage_version("risk", second.content).unwrap();
         assert_eq!(Vec::from_iter(table.iter_versions()), [second]);
-        table.remove_dataset("risk").unwrap();
+        table.remove_dataset("risk", Sequence(3)).unwrap();
         assert_eq!((resolve_number(&table, "risk"), table.last_number), (None, 3));
+        assert_eq!(table.former_versions, [(second, Sequence(3))]);
+    }
+
+    #[test]
+    fn only_the_latest_former_versions_are_listed() {
+        let mut table = DatasetTable::default();
+        for number in 1..=MAX_FORMER_DATASET_COUNT as u32 + 2 {
+            let version = DatasetVersion { number, content: create_content(number.into()) };
+            table.stage_version("risk", version.content).unwrap();
+            table.activate_version("risk", version, Sequence(number.into())).unwrap();
+        }
+        let count_versions = |archived| table.iter_unarchived_versions(archived).count();
+        assert_eq!(table.former_versions[0].0.number, 2);
+        assert_eq!(count_versions(Some(Sequence(0))), MAX_FORMER_DATASET_COUNT);
+        assert_eq!(count_versions(Some(Sequence(3))), MAX_FORMER_DATASET_COUNT - 1);
+        assert_eq!(count_versions(None), 0);
     }
 
     #[test]
@@ -265,7 +313,7 @@ mod tests {
         for (name, byte_count) in [("", 1), ("../a", 1), ("a", 0), ("a", MAX_DATASET_BYTES + 1)] {
             assert!(table.stage_version(name, create_content(byte_count)).is_err());
         }
-        assert!(table.remove_dataset("a").is_err());
+        assert!(table.remove_dataset("a", Sequence(1)).is_err());
         assert_eq!(table, DatasetTable::EMPTY);
         for index in 0..MAX_DATASET_COUNT {
             table.stage_version(&index.to_string(), create_content(1)).unwrap();

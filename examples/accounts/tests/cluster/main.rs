@@ -13,7 +13,7 @@ use selex_replica::{LocalCluster, LocalClusterOptions};
 use selex_types::ReplicaId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_accounts");
-const TIMEOUT: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(PROGRAM);

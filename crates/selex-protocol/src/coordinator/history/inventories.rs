@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::limits::MAX_FORMER_DATASET_COUNT;
 use selex_types::{
     ChunkRange, HistoryInventory, HistoryRefusals, LocalTime, Quorums, ReplicaId, ReplicaSet,
     Sequence,
@@ -26,7 +27,8 @@ impl PeerInventories {
         Self { quorums, inventories: BTreeMap::new(), has_reached_quorum: false }
     }
 
-    pub fn insert(&mut self, peer: ReplicaId, inventory: HistoryInventory, now: LocalTime) {
+    pub fn insert(&mut self, peer: ReplicaId, mut inventory: HistoryInventory, now: LocalTime) {
+        inventory.missing_datasets.truncate(MAX_FORMER_DATASET_COUNT);
         self.inventories.insert(peer, (now, inventory));
         self.has_reached_quorum |= self.inventories.len() + 1 >= self.quorums.strong();
     }
@@ -62,6 +64,13 @@ impl PeerInventories {
                 && (inventory.has_seen_detachment || inventory.first <= archived_sequence.next())
         });
         peers.len() >= self.quorums.strong()
+    }
+
+    /// Returns whether 2f peers lack the version `number`. Its activation left 2f + 1 copies, so f faults,
+    /// of which this replica's loss is one, cannot cause that.
+    pub fn is_dataset_absent(&self, number: u32) -> bool {
+        let peers = self.find_peers(|peer| peer.missing_datasets.contains(&number));
+        peers.len() + 1 >= self.quorums.strong()
     }
 
     /// Returns whether 2f + 1 peers know of an archiver.

@@ -132,6 +132,8 @@ pub(super) struct History {
     /// The position of an archiver that lacks records which this replica has released.
     passed_archived_sequence: Option<Sequence>,
     confirmations: Confirmations,
+    /// See [`selex_types::HistoryInventory::missing_datasets`].
+    pub missing_datasets: Vec<u32>,
 
     read_limits: ReadLimits,
     read_retries: ReadRetries,
@@ -191,6 +193,7 @@ impl History {
             has_archiver_reported: false,
             acknowledgement_expires_at: None,
             passed_archived_sequence: None,
+            missing_datasets: Vec::new(),
             confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),
             read_retries: ReadRetries::default(),

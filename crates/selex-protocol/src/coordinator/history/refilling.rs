@@ -28,6 +28,11 @@ impl History {
             && self.inventories.has_reached_quorum()
     }
 
+    /// Returns whether 2f peers lack the former version `number` of a dataset.
+    pub fn is_dataset_absent(&self, number: u32) -> bool {
+        self.inventories.is_dataset_absent(number)
+    }
+
     pub fn handle_inventory(
         &mut self,
         sender: ReplicaId,
@@ -116,6 +121,7 @@ impl History {
                 is_overflowing: self.is_overflowing(),
                 has_kept_certificates: self.has_kept_certificates(),
                 origin_sequence: self.metadata.origin_sequence,
+                missing_datasets: self.missing_datasets.clone(),
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);
         }

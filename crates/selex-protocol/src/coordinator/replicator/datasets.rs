@@ -10,6 +10,7 @@ use selex_types::{
     WorkerId,
 };
 
+use crate::coordinator::history::History;
 use crate::coordinator::{Context, Outbox};
 
 struct FormerVersion {
@@ -52,14 +53,20 @@ impl DatasetKeeper {
         self.table.clone_from(table);
     }
 
-    /// Sends changed assignments. No backup or archiver needs a request up to `released_sequence`.
+    /// Sends changed assignments. No backup needs a request up to `pruned_sequence`.
     pub fn assign_versions(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        released_sequence: Sequence,
+        pruned_sequence: Sequence,
+        archived_sequence: Option<Sequence>,
     ) {
         self.record_state(context);
+        for (version, removed_at) in self.table.iter_unarchived_versions(archived_sequence) {
+            let former = FormerVersion { removed_at, was_active: true };
+            self.former_versions.entry(version).or_insert(former);
+        }
+        let released_sequence = archived_sequence.unwrap_or(pruned_sequence).min(pruned_sequence);
         self.former_versions.retain(|_, former| former.removed_at > released_sequence);
         let mut assignment = DatasetAssignment::default();
         assignment.loaded.extend(self.table.iter_versions());
@@ -91,12 +98,27 @@ impl DatasetKeeper {
         self.reports.remove(&worker);
     }
 
+    fn find_report(&self, worker: WorkerId, version: DatasetVersion) -> Option<&DatasetProgress> {
+        self.reports.get(&worker)?.iter().find(|progress| progress.version == version)
+    }
+
+    /// Returns the numbers of the table's former versions that no worker has. A worker reports an
+    /// assigned version only after it has checked its disk, and may have it until then.
+    pub fn list_missing_versions(&self, context: &Context) -> Vec<u32> {
+        let is_missing = |version: &DatasetVersion| {
+            context.workers.iter_ids().all(|worker| match self.find_report(worker, *version) {
+                Some(report) => !report.is_stored,
+                None => !self.former_versions.contains_key(version),
+            })
+        };
+        let versions = self.table.former_versions.iter().map(|&(version, _)| version);
+        versions.filter(is_missing).map(|version| version.number).collect()
+    }
+
     /// Returns the least progress of any worker.
     pub fn get_progress(&self, context: &Context, version: DatasetVersion) -> DatasetProgress {
         let absent = DatasetProgress::new(version);
-        let find_progress =
-            |worker| self.reports.get(&worker)?.iter().find(|progress| progress.version == version);
-        let reports = context.workers.iter_ids().map(find_progress);
+        let reports = context.workers.iter_ids().map(|worker| self.find_report(worker, version));
         let reports = reports.map(|progress| progress.unwrap_or(&absent));
         reports
             .min_by_key(|report| (report.received_bytes, report.is_stored))
@@ -104,13 +126,18 @@ impl DatasetKeeper {
             .clone()
     }
 
-    /// Returns whether each worker has every version that was active since the stable checkpoint.
-    pub fn is_complete(&self, context: &Context) -> bool {
+    /// Returns whether each worker has every version that was active since the stable checkpoint,
+    /// and every version that the archiver needs and the peers can supply.
+    pub fn is_complete(&self, context: &Context, history: &History) -> bool {
         let former = self.former_versions.iter().filter(|(_, former)| {
             former.was_active && former.removed_at > context.state.base.position().sequence
         });
-        let active = context.state.control.rules.datasets.iter_active_versions();
-        let mut versions = active.chain(former.map(|(&version, _)| version));
+        let table = &context.state.control.rules.datasets;
+        let unarchived = (table.iter_unarchived_versions(history.get_archived_sequence()))
+            .map(|(version, _)| version)
+            .filter(|version| !history.is_dataset_absent(version.number));
+        let former = former.map(|(&version, _)| version);
+        let mut versions = table.iter_active_versions().chain(former).chain(unarchived);
         versions.all(|version| self.get_progress(context, version).is_stored)
     }
 }

@@ -16,8 +16,10 @@ impl TrackingHalf {
         self.history.append_fingerprints(self.tracker.take_fingerprints());
         self.history.handle_tick(&mut self.outbox, self.context.now);
         let pruned = self.replicator.get_pruned_sequence();
-        let released = self.history.get_archived_sequence().map_or(pruned, |last| last.min(pruned));
-        self.replicator.datasets.assign_versions(&self.context, &mut self.outbox, released);
+        let (archived, datasets) =
+            (self.history.get_archived_sequence(), &mut self.replicator.datasets);
+        datasets.assign_versions(&self.context, &mut self.outbox, pruned, archived);
+        self.history.missing_datasets = datasets.list_missing_versions(&self.context);
     }
 
     pub(crate) fn handle_history_written(&mut self, written: HistoryWritten) {

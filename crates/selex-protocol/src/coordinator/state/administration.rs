@@ -8,7 +8,7 @@ use selex_types::limits::{
 };
 use selex_types::{
     AdminCommand, ClientId, ClientProfile, ClientRecord, ControlState, Height, LogicVersion,
-    Member, PublicKey, ReplicaId, Revision, UNCHECKED_OWNERS_ERROR,
+    Member, PublicKey, ReplicaId, Revision, Sequence, UNCHECKED_OWNERS_ERROR,
 };
 
 use super::Registry;
@@ -18,6 +18,7 @@ pub fn apply_admin_command(
     registry: &mut Registry,
     control: &mut ControlState,
     height: Height,
+    sequence: Sequence,
     caller: ClientId,
     command: &AdminCommand,
 ) -> Result<(), String> {
@@ -115,9 +116,11 @@ pub fn apply_admin_command(
             control.rules.datasets.stage_version(name, content)?
         }
         AdminCommand::ActivateDataset { ref name, version } => {
-            control.rules.datasets.activate_version(name, version)?
+            control.rules.datasets.activate_version(name, version, sequence)?
         }
-        AdminCommand::RemoveDataset { ref name } => control.rules.datasets.remove_dataset(name)?,
+        AdminCommand::RemoveDataset { ref name } => {
+            control.rules.datasets.remove_dataset(name, sequence)?
+        }
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

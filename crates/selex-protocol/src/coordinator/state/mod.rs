@@ -202,6 +202,7 @@ impl ReplicatedState {
                     &mut self.registry,
                     &mut self.control,
                     height,
+                    self.position.sequence,
                     caller.client,
                     command,
                 );

@@ -320,8 +320,15 @@ mod tests {
                 if has_command {
                     let ReplicatedState { registry, control, .. } = &mut state;
                     let command = AdminCommand::ResolveEarlierCalls;
-                    apply_admin_command(registry, control, Height(1), ClientId(1), &command)
-                        .unwrap();
+                    apply_admin_command(
+                        registry,
+                        control,
+                        Height(1),
+                        Sequence(1),
+                        ClientId(1),
+                        &command,
+                    )
+                    .unwrap();
                     assert_eq!(order_keyed_write(&mut state), (None, 3));
                 }
                 state.control.rules.running_time = expiry + Duration::from_mins(1);

@@ -27,6 +27,8 @@ struct State {
     staged_name: Option<String>,
     rejection: Option<String>,
     dataset: Option<Arc<Dataset>>,
+    /// The first verification has finished, so `is_stored` describes the file.
+    is_checked: bool,
     is_stored: bool,
     scrub_request_count: u64,
     /// `scrub_request_count` at the start of the last finished verification.
@@ -80,15 +82,16 @@ impl LocalCopy {
         self.get_dataset().map_or_else(|| self.file.list_missing_chunks(), |_| Vec::new())
     }
 
-    pub fn get_progress(&self) -> DatasetProgress {
+    /// Returns `None` until the first verification of the file has finished.
+    pub fn get_progress(&self) -> Option<DatasetProgress> {
         let state = self.state.borrow();
         let is_stored = state.is_stored && !state.needs_load();
-        DatasetProgress {
+        state.is_checked.then(|| DatasetProgress {
             version: self.version,
             received_bytes: self.file.count_received_bytes(),
             is_stored,
             rejection: state.rejection.clone(),
-        }
+        })
     }
 
     /// Runs until it is aborted.
@@ -136,7 +139,7 @@ impl LocalCopy {
             if state.is_stored && !is_stored {
                 tracing::warn!(path = ?self.file.path(), "a dataset is damaged; repairing it");
             }
-            state.is_stored = is_stored;
+            (state.is_checked, state.is_stored) = (true, is_stored);
             state.verified_request_count = request_count;
             if let Some(bytes) = bytes.filter(|_| state.is_needed_in_memory) {
                 state.dataset = Some(Arc::new(Dataset { version, bytes }));

@@ -30,7 +30,7 @@ impl DatasetReporter {
     /// Returns the progress of all versions, if it has changed.
     pub fn take_event(&mut self, store: &DatasetStore) -> Option<WorkerEvent> {
         let copies = store.shared.list_copies();
-        let progress = Vec::from_iter(copies.iter().map(|copy| copy.get_progress()));
+        let progress = Vec::from_iter(copies.iter().filter_map(|copy| copy.get_progress()));
         (std::mem::replace(&mut self.reported_progress, progress) != self.reported_progress)
             .then(|| WorkerEvent::Datasets(self.reported_progress.clone()))
     }

@@ -84,12 +84,18 @@ impl Cluster {
             disk.versions.extend(assigned.filter(|version| available.contains(version)));
         }
         let stored = disk.versions.clone();
-        let create_progress = |&version| DatasetProgress {
-            received_bytes: 1,
-            is_stored: true,
-            ..DatasetProgress::new(version)
+        let create_progress = |&version| {
+            let is_stored = stored.contains(&version);
+            DatasetProgress {
+                received_bytes: is_stored.into(),
+                is_stored,
+                ..DatasetProgress::new(version)
+            }
         };
-        let event = WorkerEvent::Datasets(stored.iter().map(create_progress).collect());
+        let known = BTreeSet::from_iter(
+            assignment.loaded.iter().chain(&assignment.retained).chain(&stored),
+        );
+        let event = WorkerEvent::Datasets(known.into_iter().map(create_progress).collect());
         self.perform_worker_action(node, worker, Action::Report(event));
         let loaded = assignment.loaded.iter().filter(|version| stored.contains(version));
         Input::Datasets(loaded.map(|version| create_dataset(version.number)).collect())

@@ -147,9 +147,7 @@ fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     assert_eq!(cluster.list_stored_datasets(), [4]);
 }
 
-/// Known issue: journal/datasets-1-former-version-after-wipes.md.
 #[test]
-#[should_panic(expected = "a version that the archiver needs is lost")]
 fn unarchived_version_outlasts_a_wipe_of_each_replica() {
     let mut cluster = start_cluster(1);
     acknowledge_archive(&mut cluster, Sequence(0));
@@ -162,4 +160,40 @@ fn unarchived_version_outlasts_a_wipe_of_each_replica() {
         cluster.wait_until_healthy();
     }
     assert_eq!(cluster.list_stored_datasets(), [1, 2], "a version that the archiver needs is lost");
+}
+
+#[test]
+fn replica_without_an_unarchived_version_is_not_complete_until_the_archiver_detaches() {
+    let mut cluster = start_cluster(1);
+    acknowledge_archive(&mut cluster, Sequence(0));
+    replace_version(&mut cluster, 1);
+    replace_version(&mut cluster, 2);
+    cluster.run_for(70 * SECOND);
+    let lacking = ReplicaId(1);
+    cluster.block_dataset_transfers(lacking, true);
+    restart_replicas(&mut cluster, ReplicaSet::single(lacking), DataLoss::Wipe);
+    cluster.upload_dataset(lacking, Cluster::create_dataset_version(2));
+    cluster.run_for(70 * SECOND);
+    assert!(!cluster.get_status(lacking).recovery.is_complete());
+    for replica in cluster.get_replicas().iter() {
+        query_as_administrator(&mut cluster, replica, Query::AcknowledgeArchive(None));
+    }
+    cluster.wait_until_healthy();
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [2]);
+}
+
+#[test]
+fn replicas_become_healthy_if_the_archiver_attaches_after_the_deletion_of_a_version() {
+    let mut cluster = start_cluster(1);
+    replace_version(&mut cluster, 1);
+    replace_version(&mut cluster, 2);
+    cluster.run_for(70 * SECOND);
+    acknowledge_archive(&mut cluster, Sequence(0));
+    cluster.run_for(10 * SECOND);
+    cluster.wait_until_healthy();
+    restart_replicas(&mut cluster, ReplicaSet::single(ReplicaId(1)), DataLoss::Wipe);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_status(ReplicaId(1)).history.archived_sequence, Some(Sequence(0)));
+    assert_eq!(cluster.list_stored_datasets(), [2]);
 }

@@ -81,6 +81,7 @@ impl Fixture {
             refusals: HistoryRefusals::default(),
             is_overflowing: false,
             has_kept_certificates: true,
+            missing_datasets: Vec::new(),
             origin_sequence: None,
         };
         let service = Arc::new(IncrementService { object_bytes: 1 });

@@ -55,7 +55,14 @@ impl State {
     }
 
     fn apply_command(&mut self, caller: ClientId, command: &AdminCommand) -> Result<(), String> {
-        apply_admin_command(&mut self.registry, &mut self.control, Height(1), caller, command)
+        apply_admin_command(
+            &mut self.registry,
+            &mut self.control,
+            Height(1),
+            Sequence(1),
+            caller,
+            command,
+        )
     }
 
     fn assert_refused(&mut self, command: AdminCommand, expected_message: &str) {

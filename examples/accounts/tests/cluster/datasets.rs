@@ -71,6 +71,16 @@ fn wait_for_file(cluster: &LocalCluster, replica: u8, version: u64) {
     });
 }
 
+#[track_caller]
+fn wait_until_healthy(directory: &Path, replica: u8) {
+    wait_until(|| {
+        let status: Value =
+            serde_json::from_str(&run_command(directory, "status --json")?).unwrap();
+        let state = &status["replicas"][usize::from(replica)]["state"];
+        (state == "healthy").then_some(()).ok_or(state.to_string())
+    });
+}
+
 fn damage_file(path: &Path) {
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(b"damage", 3 << 20).unwrap();
@@ -131,12 +141,7 @@ fn replacement_under_load_fails_no_call_and_each_reply_used_the_version_that_it_
             cluster.kill(ReplicaId(3)).unwrap();
             upload_rates(path, 3);
             cluster.restart(ReplicaId(3)).unwrap();
-            wait_until(|| {
-                let status: Value =
-                    serde_json::from_str(&run_command(path, "status --json")?).unwrap();
-                let state = &status["replicas"][3]["state"];
-                (state == "healthy").then_some(()).ok_or(state.to_string())
-            });
+            wait_until_healthy(path, 3);
         });
         let result = administrator.join();
         is_stopped.store(true, Ordering::Relaxed);
@@ -232,6 +237,33 @@ fn backup_and_archive_have_the_versions_that_an_audit_and_a_restore_need() {
     std::fs::write(&list_files(&path.join("backup"))[0], b"truncated").unwrap();
     assert_error(restore("--cluster failed"), "is truncated or has changed");
     assert!(!path.join("failed").exists());
+}
+
+#[test]
+fn archiver_resumes_after_a_replacement_and_a_wipe_of_each_replica() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut cluster) = (directory.path(), start_cluster(directory.path()));
+    let start_archiver = || ChildGuard::start(path, "archive --output archive");
+    let audit = "audit --archive archive --backup backup";
+    let archiver = start_archiver();
+    run_command(path, "backup --output backup").unwrap();
+    upload_rates(path, 1);
+    pay_interest(path, "cluster").unwrap();
+    wait_for_output(path, audit, "Executed 1 request");
+    drop(archiver);
+    for version in 2..=3 {
+        upload_rates(path, version);
+        pay_interest(path, "cluster").unwrap();
+    }
+    // Its checkpoint covers the replacements, so no replica replays them.
+    run_command(path, "backup --output later").unwrap();
+    for replica in 0..4 {
+        cluster.wipe(ReplicaId(replica)).unwrap();
+        cluster.restart(ReplicaId(replica)).unwrap();
+        wait_until_healthy(path, replica);
+    }
+    let _archiver = start_archiver();
+    wait_for_output(path, audit, "Executed 3 requests");
 }
 
 #[test]

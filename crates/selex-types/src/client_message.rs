@@ -25,9 +25,9 @@ pub enum ClientMessage {
     },
     /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers.
     GetTime,
-    /// Makes this connection receive the replies to the forwarded requests with the proven address, and
+    /// Makes this connection receive the replies to the forwarded requests with the proven address and a listed key, and
     /// gives that address to the requests that the replica forwards for it.
-    Subscribe(crate::AddressProof),
+    Subscribe(crate::ReplySubscription),
 }
 
 /// What a client reports about the call behind a submission. It is unsigned, and changes no outcome.
@@ -75,7 +75,10 @@ pub enum ServerMessage {
         ordering_delay_ms: u32,
     },
     /// Confirms [`ClientMessage::Subscribe`].
-    Subscribed,
+    Subscribed {
+        /// The number of keys that the connection has in total.
+        key_count: u32,
+    },
     /// The entry replica has pooled the request, but cannot forward it. Send it to the others.
     NotForwarded {
         request_digest: Digest,

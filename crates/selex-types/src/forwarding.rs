@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{CallProgress, Digest, Quorums, ReplicaId, Request};
+use crate::{CallProgress, Digest, PublicKey, Quorums, ReplicaId, Request};
 
 /// The name of one client's connections, which is the same at all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,22 @@ impl AddressProof {
             is_valid.then(|| Digest::of_value("selex reply address", &self.commitments))?;
         digest.0.first_chunk().copied().map(ReplyAddress)
     }
+}
+
+/// Asks a replica for the replies to forwarded requests that have an address and one of the signing keys.
+///
+/// An entry replica chooses a request's address freely, but cannot change its key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplySubscription {
+    /// `None` keeps the connection's address. A new address starts without keys.
+    pub proof: Option<AddressProof>,
+    /// The keys to add.
+    pub keys: Vec<PublicKey>,
+}
+
+impl ReplySubscription {
+    /// A replica ignores a connection's further keys, so their requests must be sent to all replicas.
+    pub const MAX_KEY_COUNT: usize = 1024;
 }
 
 /// One request of a batch, which is an encoded vector of these. An entry replica encodes a reference as `R`.

@@ -79,6 +79,7 @@ impl Drop for Contents {
 #[derive(Clone)]
 pub(crate) struct Attempt {
     pub id: RequestId,
+    pub key: selex_types::PublicKey,
     pub digest: Digest,
     pub deadline: Timestamp,
     pub acknowledged: RequestNumber,
@@ -89,6 +90,7 @@ impl Attempt {
     fn new(request: Request) -> Self {
         Self {
             id: request.body.id,
+            key: request.body.key,
             digest: request.compute_digest(),
             deadline: request.body.get_deadline().unwrap_or_default(),
             acknowledged: request.body.acknowledged,

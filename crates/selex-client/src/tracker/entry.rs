@@ -4,9 +4,13 @@
 //! reply address that this client has subscribed to. A request without an answer goes to f further
 //! entry replicas, one at a time, and the poll after silence finally reaches all.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use selex_types::{AddressProof, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, encode};
+use selex_types::{
+    AddressProof, ClientMessage, Digest, PublicKey, Quorums, ReplicaId, ReplicaSet,
+    ReplySubscription, encode,
+};
 
 use super::outbox::Outbox;
 use super::{Tracker, update_timer};
@@ -28,6 +32,10 @@ pub(super) struct EntrySelector {
     secret: Digest,
     /// The connected replicas that have confirmed the subscription.
     subscribed: ReplicaSet,
+    /// The signing keys whose replies this client has asked for.
+    keys: BTreeSet<PublicKey>,
+    /// The number of keys that each subscribed replica has last confirmed.
+    confirmed_key_counts: Vec<usize>,
     /// The entry replica is the first subscribed one from this slot on.
     first_slot: ReplicaId,
     /// When each replica last sent a message.
@@ -56,6 +64,8 @@ impl EntrySelector {
             quorums,
             secret,
             subscribed: ReplicaSet::EMPTY,
+            keys: BTreeSet::new(),
+            confirmed_key_counts: vec![0; quorums.replica_count],
             first_slot,
             heard_at: vec![None; quorums.replica_count],
             backoff: Duration::ZERO,
@@ -80,8 +90,28 @@ impl EntrySelector {
         };
     }
 
-    pub fn record_subscription(&mut self, replica: ReplicaId) {
-        self.subscribed.insert(replica);
+    /// A replica's first confirmation is answered with the keys, if some were added since its proof was sent.
+    pub fn record_subscription(&mut self, replica: ReplicaId, key_count: u32, outbox: &mut Outbox) {
+        self.confirmed_key_counts[replica.index()] = key_count as usize;
+        if !self.subscribed.contains(replica) {
+            self.subscribed.insert(replica);
+            self.send_subscriptions(ReplicaSet::single(replica), outbox);
+        }
+    }
+
+    /// Asks for the replies to the requests that `key` signs. Returns `false` if it exceeds the limit on keys.
+    fn subscribe_key(&mut self, key: PublicKey, outbox: &mut Outbox) -> bool {
+        if self.keys.len() == ReplySubscription::MAX_KEY_COUNT {
+            return self.keys.contains(&key);
+        }
+        if self.keys.insert(key) && !self.subscribed.is_empty() {
+            let subscription = ReplySubscription { proof: None, keys: vec![key] };
+            outbox.push_without_marker(
+                self.subscribed,
+                encode(&ClientMessage::Subscribe(subscription)),
+            );
+        }
+        true
     }
 
     pub fn remove_replica(&mut self, replica: ReplicaId) {
@@ -94,11 +124,17 @@ impl EntrySelector {
         self.subscribed = ReplicaSet::EMPTY;
     }
 
-    /// Subscribes at those of `replicas` that have not confirmed it.
+    /// Subscribes at those of `replicas` that have not confirmed the address and all keys.
     pub fn send_subscriptions(&self, replicas: ReplicaSet, outbox: &mut Outbox) {
-        for replica in replicas.difference(self.subscribed).iter() {
-            let proof = AddressProof::new(self.secret, self.quorums, replica);
-            let frame = encode(&ClientMessage::Subscribe(proof));
+        for replica in replicas.iter() {
+            let is_subscribed = self.subscribed.contains(replica);
+            if is_subscribed && self.confirmed_key_counts[replica.index()] >= self.keys.len() {
+                continue;
+            }
+            let proof =
+                (!is_subscribed).then(|| AddressProof::new(self.secret, self.quorums, replica));
+            let keys = self.keys.iter().copied().collect();
+            let frame = encode(&ClientMessage::Subscribe(ReplySubscription { proof, keys }));
             outbox.push_without_marker(ReplicaSet::single(replica), frame);
         }
     }
@@ -140,8 +176,11 @@ impl<S: ResultSender> Tracker<S> {
         let delay = self.get_fallback_delay();
         let is_hop_short = self.clock.get_ordering_delay() < MAX_ORDERING_DELAY;
         let pending = self.pending.get_mut(&digest).expect("the request is pending");
-        let entry =
-            self.entries.get_entry().filter(|_| is_hop_short && !pending.request.was_sent());
+        let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.outbox);
+        let entry = self
+            .entries
+            .get_entry()
+            .filter(|_| has_subscription && is_hop_short && !pending.request.was_sent());
         let mut recipients = self.connected;
         if let Some(entry) = entry {
             let entries = ReplicaSet::single(entry);

@@ -338,7 +338,9 @@ impl<S: ResultSender> Tracker<S> {
             _ => {}
         }
         match message {
-            ServerMessage::Subscribed => self.entries.record_subscription(replica),
+            ServerMessage::Subscribed { key_count } => {
+                self.entries.record_subscription(replica, key_count, &mut self.outbox)
+            }
             ServerMessage::NotForwarded { .. } => {}
             ServerMessage::Reply { request_digest, answer: Answer::Expired { deadline } } => {
                 self.handle_expiry(replica, request_digest, deadline, now);

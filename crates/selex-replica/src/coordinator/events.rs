@@ -11,7 +11,7 @@ use selex_protocol::coordinator::{
 };
 use selex_service::Service;
 use selex_types::{
-    AddressProof, Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, RequestId,
+    Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, ReplySubscription, RequestId,
     Timestamp, WorkerEvent, WorkerId, WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -61,7 +61,7 @@ pub(super) struct ClientBatch {
     pub polls: Vec<(ConnectionId, RequestId, Digest, Timestamp)>,
     pub time_requests: Vec<ConnectionId>,
     /// These precede the requests.
-    pub subscriptions: Vec<(ConnectionId, AddressProof)>,
+    pub subscriptions: Vec<(ConnectionId, ReplySubscription)>,
     /// The connections that had subscribed in an earlier batch, and have ended.
     pub closed_connections: Vec<ConnectionId>,
     pub queries: Vec<(Requester, Query)>,
@@ -89,7 +89,9 @@ impl ClientBatch {
             }
             ClientMessage::GetTime if self.time_requests.last() == Some(&connection) => {}
             ClientMessage::GetTime => self.time_requests.push(connection),
-            ClientMessage::Subscribe(proof) => self.subscriptions.push((connection, proof)),
+            ClientMessage::Subscribe(subscription) => {
+                self.subscriptions.push((connection, subscription))
+            }
             ClientMessage::Query { query_id, query } => {
                 self.queries.push((Requester { connection, query_id, key }, query))
             }

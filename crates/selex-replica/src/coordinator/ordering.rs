@@ -250,8 +250,8 @@ impl OrderingDriver {
     }
 
     fn handle_client_batch(&mut self, batch: ClientBatch, permit: Arc<ClientPermit>) {
-        for (connection, proof) in batch.subscriptions {
-            self.handle_input(OrderingInput::Subscribe(connection, proof));
+        for (connection, subscription) in batch.subscriptions {
+            self.handle_input(OrderingInput::Subscribe(connection, subscription));
         }
         for connection in batch.closed_connections {
             self.handle_input(OrderingInput::ConnectionClosed(connection));

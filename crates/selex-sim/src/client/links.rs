@@ -253,8 +253,8 @@ impl Cluster {
                             deadline,
                         })
                     }
-                    (ClientMessage::Subscribe(proof), _) => NodeEvent::OrderingInput(
-                        OrderingInput::Subscribe(CONNECTION, proof.clone()),
+                    (ClientMessage::Subscribe(subscription), _) => NodeEvent::OrderingInput(
+                        OrderingInput::Subscribe(CONNECTION, subscription.clone()),
                     ),
                     _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
                 };

@@ -33,7 +33,11 @@ impl Fixture {
 fn entry_replica_that_ignores_markers_cannot_block_the_link_window() {
     let mut fixture = Fixture::new();
     for replica in ReplicaSet::all(4).iter() {
-        fixture.tracker.handle_message(replica, ServerMessage::Subscribed, fixture.now);
+        fixture.tracker.handle_message(
+            replica,
+            ServerMessage::Subscribed { key_count: 0 },
+            fixture.now,
+        );
     }
     let entry = fixture.tracker.get_entry_replica().unwrap();
     let submit_payload = |fixture: &mut Fixture, byte_count| {
@@ -52,4 +56,40 @@ fn entry_replica_that_ignores_markers_cannot_block_the_link_window() {
     submit_payload(&mut fixture, 0);
     assert!(fixture.answer_markers_except(entry, 2 * SECOND) > 0, "the second call was not sent");
     assert_ne!(fixture.tracker.get_entry_replica(), Some(entry));
+}
+
+#[test]
+fn key_is_subscribed_once_and_repeated_to_a_replica_without_a_confirmation() {
+    let mut fixture = Fixture::new();
+    let confirm_keys = |fixture: &mut Fixture, replicas: ReplicaSet, key_count| {
+        for replica in replicas.iter() {
+            fixture.tracker.handle_message(
+                replica,
+                ServerMessage::Subscribed { key_count },
+                fixture.now,
+            );
+        }
+    };
+    let drain_key_recipients = |fixture: &mut Fixture| {
+        let has_key = |frame: &Bytes| matches!(decode(frame), Ok(ClientMessage::Subscribe(subscription)) if subscription.keys.len() == 1);
+        let frames = fixture.tracker.drain_frames().filter(|(_, frame)| has_key(frame));
+        Vec::from_iter(frames.map(|(recipients, _)| recipients))
+    };
+    let all = ReplicaSet::all(4);
+    confirm_keys(&mut fixture, all, 0);
+    for _ in 0..2 {
+        let request = fixture.identity.prepare_request(Bytes::new());
+        let (sender, receiver) = oneshot::channel();
+        fixture.receivers.push(receiver);
+        fixture.tracker.submit_request(
+            request,
+            Waiter::for_sending(sender, 60 * SECOND, fixture.now),
+            fixture.now,
+        );
+    }
+    assert_eq!(drain_key_recipients(&mut fixture), [all]);
+    confirm_keys(&mut fixture, all.without(ReplicaId(3)), 1);
+    fixture.now += 30 * SECOND;
+    fixture.tracker.handle_timeouts(fixture.now);
+    assert_eq!(drain_key_recipients(&mut fixture), [ReplicaSet::single(ReplicaId(3))]);
 }

@@ -4,13 +4,13 @@
 //! refused only after its signature check, and is never answered as invalid.
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    AddressProof, BatchOffset, BlockPayload, DecodeError, Digest, ForwardedRequest,
-    ProposedPayload, ReplyAddress, Request, RequestBatch, ServerMessage, decode, encode,
+    BatchOffset, BlockPayload, DecodeError, Digest, ForwardedRequest, ProposedPayload, PublicKey,
+    ReplyAddress, ReplySubscription, Request, RequestBatch, ServerMessage, decode, encode,
     get_encoded_length,
 };
 
@@ -33,10 +33,16 @@ pub(crate) struct Route {
     pub reply_address: ReplyAddress,
 }
 
+/// The forwarded requests whose replies a connection has asked for.
+struct ReplyFilter {
+    address: ReplyAddress,
+    keys: HashSet<PublicKey, foldhash::fast::RandomState>,
+}
+
 #[derive(Default)]
 pub(super) struct Forwarder {
     connections: RandomHashMap<ReplyAddress, ConnectionId>,
-    addresses: RandomHashMap<ConnectionId, ReplyAddress>,
+    filters: RandomHashMap<ConnectionId, ReplyFilter>,
     /// The pooled requests for the next batch.
     queue: Vec<(Digest, ReplyAddress)>,
     queued_bytes: usize,
@@ -44,13 +50,30 @@ pub(super) struct Forwarder {
 
 impl Forwarder {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(address) = self.addresses.remove(&connection) {
-            self.connections.remove(&address);
+        if let Some(filter) = self.filters.remove(&connection) {
+            self.connections.remove(&filter.address);
         }
     }
 
+    /// Moves `address` to `connection`. If the connection already has it, its keys are retained.
+    fn assign_address(&mut self, connection: ConnectionId, address: ReplyAddress) {
+        if self.connections.get(&address) == Some(&connection) {
+            return;
+        }
+        self.remove_connection(connection);
+        if let Some(earlier) = self.connections.insert(address, connection) {
+            self.filters.remove(&earlier);
+        }
+        self.filters.insert(connection, ReplyFilter { address, keys: HashSet::default() });
+    }
+
     fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
-        self.connections.get(&request.route?.reply_address).copied()
+        let connection = *self.connections.get(&request.route?.reply_address)?;
+        self.filters
+            .get(&connection)?
+            .keys
+            .contains(&request.request.body.key)
+            .then_some(connection)
     }
 }
 
@@ -101,23 +124,31 @@ impl PlannedBlock {
 }
 
 impl Admission {
-    /// Sends the replies for an address to `connection`, in place of the address's earlier one.
+    /// Sends the replies for an address and its keys to `connection`, in place of the address's earlier one.
     pub fn handle_subscription(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        proof: &AddressProof,
+        subscription: &ReplySubscription,
     ) {
-        let Some(address) = proof.verify_address(context.quorums, context.config.replica) else {
+        if let Some(proof) = &subscription.proof {
+            let Some(address) = proof.verify_address(context.quorums, context.config.replica)
+            else {
+                return;
+            };
+            self.forwarder.assign_address(connection, address);
+        }
+        let Some(ReplyFilter { keys, .. }) = self.forwarder.filters.get_mut(&connection) else {
             return;
         };
-        self.forwarder.remove_connection(connection);
-        if let Some(earlier) = self.forwarder.connections.insert(address, connection) {
-            self.forwarder.addresses.remove(&earlier);
+        for &key in subscription.keys.iter().take(ReplySubscription::MAX_KEY_COUNT) {
+            if keys.len() < ReplySubscription::MAX_KEY_COUNT {
+                keys.insert(key);
+            }
         }
-        self.forwarder.addresses.insert(connection, address);
-        outbox.send_to_client(connection, ServerMessage::Subscribed);
+        let key_count = keys.len() as u32;
+        outbox.send_to_client(connection, ServerMessage::Subscribed { key_count });
     }
 
     pub fn handle_closed_connection(&mut self, connection: ConnectionId) {
@@ -134,12 +165,11 @@ impl Admission {
     ) {
         let has_capacity =
             self.pool.get_forwarded_bytes() < self.byte_window.get_forwarding_bytes(context.now);
-        let Some(&address) = self.forwarder.addresses.get(&connection).filter(|_| has_capacity)
-        else {
+        let Some(filter) = self.forwarder.filters.get(&connection).filter(|_| has_capacity) else {
             let message = ServerMessage::NotForwarded { request_digest };
             return outbox.send_to_client(connection, message);
         };
-        self.forwarder.queue.push((request_digest, address));
+        self.forwarder.queue.push((request_digest, filter.address));
         self.forwarder.queued_bytes += self.pool.mark_forwarded(request_digest);
         if self.forwarder.queued_bytes >= RequestBatch::TARGET_BYTES {
             self.send_batch(context, outbox);

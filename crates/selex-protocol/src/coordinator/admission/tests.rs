@@ -577,27 +577,37 @@ fn request_that_the_history_limits_leaves_the_pool_and_gets_no_vote() {
     }
 }
 
-/// Known issue: journal/entry-1-unrequested-replies.md.
 #[test]
-#[should_panic(expected = "the connection gets the reply to a request that it has not sent")]
 fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
     let mut fixture = Fixture::new();
     let (quorums, replica) = (fixture.context.quorums, fixture.context.config.replica);
     let proof = AddressProof::new(Digest::ZERO, quorums, replica);
     fixture.submit_writes(OTHER, [1]);
     let Fixture { admission, context, outbox, .. } = &mut fixture;
-    admission.handle_subscription(context, outbox, ConnectionId(1), &proof);
     let route = Some(forwarding::Route {
         source: BatchOffset { batch: RequestBatch::new(replica, "".into()).get_id(), offset: 0 },
         reply_address: proof.verify_address(quorums, replica).unwrap(),
     });
     let pooled = admission.pool.iter().next().unwrap();
-    let request =
-        UnverifiedRequest(Arc::new(PlannedRequest { route, ..(*pooled.request).clone() }));
-    admission.filter_forwarded_requests(context, outbox, vec![request]);
+    let request = Arc::new(PlannedRequest { route, ..(*pooled.request).clone() });
+    let mut subscribe_and_forward = |proof, key| {
+        let subscription = selex_types::ReplySubscription { proof, keys: vec![key] };
+        admission.handle_subscription(context, outbox, ConnectionId(1), &subscription);
+        admission.filter_forwarded_requests(
+            context,
+            outbox,
+            vec![UnverifiedRequest(request.clone())],
+        );
+        admission.pool.iter().next().unwrap().subscribers.0.to_vec()
+    };
+    let victim_key = selex_types::SecretKey::from_seed([77; 32]).public_key();
     assert_eq!(
-        admission.pool.iter().next().unwrap().subscribers.0[..],
+        subscribe_and_forward(Some(proof), victim_key),
         [(ConnectionId(0), false)],
         "the connection gets the reply to a request that it has not sent"
+    );
+    assert_eq!(
+        subscribe_and_forward(None, request.request.body.key),
+        [(ConnectionId(0), false), (ConnectionId(1), false)]
     );
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selex_types::{
-    AddressProof, Block, Digest, Query, RequestBatch, RequestId, ServerMessage, Timestamp,
+    Block, Digest, Query, ReplySubscription, RequestBatch, RequestId, ServerMessage, Timestamp,
 };
 
 use crate::coordinator::{
@@ -18,7 +18,7 @@ pub enum OrderingInput {
     Submit(Vec<(ConnectionId, VerifiedRequest)>),
     /// The same for requests of other replicas' batches.
     SubmitForwarded(Vec<VerifiedRequest>),
-    Subscribe(ConnectionId, AddressProof),
+    Subscribe(ConnectionId, ReplySubscription),
     /// A connection that has sent [`Self::Subscribe`] has ended.
     ConnectionClosed(ConnectionId),
     Poll {

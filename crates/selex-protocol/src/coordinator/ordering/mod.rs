@@ -81,8 +81,8 @@ impl OrderingHalf {
             OrderingInput::SubmitForwarded(requests) => {
                 admission.handle_forwarded_requests(context, outbox, requests)
             }
-            OrderingInput::Subscribe(connection, proof) => {
-                admission.handle_subscription(context, outbox, connection, &proof)
+            OrderingInput::Subscribe(connection, subscription) => {
+                admission.handle_subscription(context, outbox, connection, &subscription)
             }
             OrderingInput::ConnectionClosed(connection) => {
                 admission.handle_closed_connection(connection)

@@ -333,6 +333,9 @@ impl ObjectFetcher {
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
         let byte_count = delta.as_ref().map_or(0, count_delta_bytes);
+        if matches!(kind, RequestKind::Delta(_)) && delta.is_some() {
+            self.copy_windows.entry(source).or_default().record_delta(byte_count, latency);
+        }
         if let Some(window) = self.copy_windows.get_mut(&source) {
             window.record_response(fetch_id, byte_count, &mut self.min_copy_latency, context.now);
         }
@@ -670,7 +673,13 @@ impl ObjectFetcher {
         mut kind: RequestKind,
     ) -> u64 {
         let fetch_id = self.allocate_fetch_id(context.now);
-        if matches!(kind, RequestKind::Copy(_)) {
+        let is_limited = match kind {
+            RequestKind::Delta(_) => {
+                self.copy_windows.get(&source).is_some_and(|window| window.limits_deltas)
+            }
+            _ => matches!(kind, RequestKind::Copy(_)),
+        };
+        if is_limited {
             let window = self.copy_windows.entry(source).or_default();
             // This bounds the queue of a silent source.
             while window

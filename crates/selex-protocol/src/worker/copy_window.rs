@@ -3,6 +3,8 @@
 //! The size of a copy is unknown until it arrives, and a sent request cannot be withdrawn. A request
 //! that waits for the window costs nothing if another source delivers first, or if its version is no
 //! longer needed. Each source has its own window, so a faulty one delays only requests to itself.
+//!
+//! While a source's deltas are large and slow, its requests for deltas use the window too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,6 +32,8 @@ pub struct CopyWindow {
     /// When each unanswered request was sent, by its identifier.
     send_times: BTreeMap<u64, LocalTime>,
     next_marker_at: LocalTime,
+    /// Deltas count as copies while they are large and slow.
+    pub limits_deltas: bool,
     pub waiting: VecDeque<WaitingRequest>,
 }
 
@@ -40,6 +44,7 @@ impl Default for CopyWindow {
             max_copy_bytes: 0,
             send_times: BTreeMap::new(),
             next_marker_at: LocalTime(0),
+            limits_deltas: false,
             waiting: VecDeque::new(),
         }
     }
@@ -68,6 +73,15 @@ impl CopyWindow {
         }
         self.send_times.insert(fetch_id, now);
         kind
+    }
+
+    /// Records a delta with `byte_count` bytes of pages that arrived `latency` after its request.
+    pub fn record_delta(&mut self, byte_count: usize, latency: Duration) {
+        if latency > MAX_LATENCY && (INITIAL_LIMIT + 1) * byte_count > MIN_WINDOW_BYTES {
+            self.limits_deltas = true;
+        } else if latency < MIN_OVERDUE_AGE {
+            self.limits_deltas = false;
+        }
     }
 
     /// Returns the identifier of the newest unanswered request.
@@ -122,6 +136,21 @@ mod tests {
                 LocalTime(0) + Duration::from_millis(latency_ms),
             );
             assert_eq!(window.limit, expected_limit);
+        }
+    }
+
+    #[test]
+    fn deltas_are_limited_from_a_slow_and_large_one_until_a_fast_one() {
+        let mut window = CopyWindow::default();
+        for (latency_ms, byte_count, is_limited) in [
+            (3000, 1000, false),
+            (1000, 1 << 20, false),
+            (3000, 1 << 20, true),
+            (1000, 1000, true),
+            (10, 1000, false),
+        ] {
+            window.record_delta(byte_count, Duration::from_millis(latency_ms));
+            assert_eq!(window.limits_deltas, is_limited);
         }
     }
 

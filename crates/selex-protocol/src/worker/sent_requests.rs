@@ -20,7 +20,7 @@ pub enum RequestKind {
     Delta(Digest),
     Copy(Digest),
     Marker,
-    /// A request for a copy that waits for its source's window.
+    /// A request that waits for its source's window.
     Unsent,
 }
 

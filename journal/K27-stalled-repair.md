@@ -95,3 +95,11 @@ The last four rows have one seed each, and a first version of the window without
 
 **What remains.** A source with a free window still sends a duplicate after a timeout, tasks fetch objects outside the share, and large deltas have no window.
 `refill_on_a_slow_link_fetches_little_more_than_its_share` is the expected failure.
+
+## A window for large deltas
+
+The fix of [entry-1](entry-1-unrequested-replies.md) changed the simulator's random draws, and `refill_of_an_outdated_disk_finishes_under_write_load` failed. It had passed by chance:
+of seeds 1 to 80, 25 missed its 240 s before that fix and 23 after it. With a longer limit, 16 seeds all finished, the slowest in about 355 s.
+
+Requests for deltas now use a source's window from its first delta of over 350 KB that takes over 2 s, until one takes under 400 ms. Then 1 of the 80 seeds fails (22), which is not explained.
+This was the only option tried, and slow links were not tested with real processes.

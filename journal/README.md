@@ -160,5 +160,5 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 ## Bugs
 
-Each bug found in release 0.3 or later has one file, whose name starts with its identifier: `K2-`, or the finder's part and a number, such as `storage-1-`.
+Each bug found in release 0.3 or later has one file in [bugs/](bugs), whose name starts with its identifier: `K2-`, or the finder's part and a number, such as `storage-1-`.
 It says who found the bug, how it showed, its cause, the fix, its test and what remains. [ordered-aborts](ordered-aborts.md) is the redesign behind several of them.

@@ -32,7 +32,7 @@ checked without a violation. Each cell lists the runs in order.
 | `many_objects`, seed 9201, with 1/16 of the replies checked; ae77b5c | p50 / p99 in ms | 62/118, 39/161, 47/272 | 56/126, 52/249, 41/78 |
 | `three_liars`, seed 9102; 500ee50 | p50 / p99 in ms | 22/45, 22/54, 22/53 | 22/57, 22/38, 22/47 |
 
-With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](K1-key-reused-for-another-object.md). After 30 s its nodes
+With a key on every write, CPU time, network and disk bytes rise by 7 to 9%, probably for the [key index](bugs/K1-key-reused-for-another-object.md). After 30 s its nodes
 are nearly empty. A day's nodes have up to 64 KiB, so fetching them will cost more; that is not measured.
 
 The p99 of `trading_day` was higher with the fixes in all three pairs of seed 9401, and in two of seed 9501. Both builds have runs near 50 ms and near 300 ms; the cause was not profiled.

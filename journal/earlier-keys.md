@@ -2,8 +2,8 @@
 
 **Problem.** Release 0.4 searched for each way in which an earlier release may have stored a call: aliases of a key's text, other notations of a payload, expired entries, the padding in an HTTP
 connection's bytes, and the files of a gateway of release 0.1. Each search closed one case, and model testers found the next. Six still applied a call twice or changed its outcome:
-[callers-4](callers-4-padded-key-through-http.md), [gaps-2](gaps-2-equivalent-key-of-release-0-1.md), [gaps-3](gaps-3-key-stored-with-quotes.md), [commands-1](commands-1-rejection-of-release-0-2.md),
-[K1](K1-key-reused-for-another-object.md) and [operator-16](operator-16-upgrade-without-sessions.md). They have one cause: in such a state, not finding a key does not prove that it is new.
+[callers-4](bugs/callers-4-padded-key-through-http.md), [gaps-2](bugs/gaps-2-equivalent-key-of-release-0-1.md), [gaps-3](bugs/gaps-3-key-stored-with-quotes.md), [commands-1](bugs/commands-1-rejection-of-release-0-2.md),
+[K1](bugs/K1-key-reused-for-another-object.md) and [operator-16](bugs/operator-16-upgrade-without-sessions.md). They have one cause: in such a state, not finding a key does not prove that it is new.
 
 | Option | Result |
 |---|---|

@@ -8,9 +8,9 @@ a median. Five fixes in a row added special cases for restarts, clock steps and 
 | Case | Effect |
 |---|---|
 | No fault | The position was that of the last checkpoint, so a feed repeated a deposit that was accepted just before it |
-| [record8-1](record8-1-feed-reports-changes-before-a-stop.md) | A feed that began during a stop reported the last changes from before it |
-| [starts-3](starts-3-feed-after-a-clock-step.md), [integrators-1](integrators-1-feed-that-begins-during-an-outage.md) | Clock steps or a suspended machine made a feed start late |
-| [starts-2](starts-2-idle-feed-fails-after-restarts.md), [record8-2](record8-2-feed-start-with-an-expired-history.md) | Restarts or an expired history erased the position |
+| [record8-1](bugs/record8-1-feed-reports-changes-before-a-stop.md) | A feed that began during a stop reported the last changes from before it |
+| [starts-3](bugs/starts-3-feed-after-a-clock-step.md), [integrators-1](bugs/integrators-1-feed-that-begins-during-an-outage.md) | Clock steps or a suspended machine made a feed start late |
+| [starts-2](bugs/starts-2-idle-feed-fails-after-restarts.md), [record8-2](bugs/record8-2-feed-start-with-an-expired-history.md) | Restarts or an expired history erased the position |
 | A flood | The query could scan 4,096 index entries, and had no rate limit |
 
 The cause is the promise itself. A client that reaches no replica has no place in the order, and clocks can only estimate one.
@@ -37,7 +37,7 @@ changes, which it sends at the same time. Admission uses that method only to giv
 
 ## Sequence numbers without a cluster
 
-Replicas accepted such a position unless they knew of a restore, which [an earlier release may have left no trace of](callers-5-feed-after-earlier-restore.md). They now accept it only if
+Replicas accepted such a position unless they knew of a restore, which [an earlier release may have left no trace of](bugs/callers-5-feed-after-earlier-restore.md). They now accept it only if
 they know that their history began at request 1, and store that fact before they release the record. That entry rejected a refusal because it affects ordinary upgrades. It does, if the
 first record is gone, but the error names the position to pass, and a skipped change is worse. Refusing numbers in all clusters would have broken programs that cannot be affected.
 

@@ -1,7 +1,7 @@
 # One limit on the history, with and without an archiver
 
 **Problem.** A model tester stopped an attached archiver, and let eight clients read. None reached its share, a quarter of the size limit, so the replicas released a deposit that
-the archive lacked. Without an archiver, a second rule limited one flooding client, but not two ([K29](K29-history-flood-without-archiver.md)). Both rules ran only at admission, so a
+the archive lacked. Without an archiver, a second rule limited one flooding client, but not two ([K29](bugs/K29-history-flood-without-archiver.md)). Both rules ran only at admission, so a
 faulty leader could order the refused requests.
 
 **Choice.** `history/shares.rs` keeps one charge per client, and updates it once per checkpoint. The request path has one hash table update, and one lookup in a set that is normally empty.
@@ -24,7 +24,7 @@ Replicas report their refusals in their inventories. Admission follows f + 1 rep
 | A fixed quarter without an archiver | It limits only three floods, and refuses a firm with 39% of the traffic, as at a Zipf exponent of 1.5 |
 | Never release an unarchived record on any replica | A quorum can go on ordering without a replica whose disk is small, which then fills. So that replica releases its copy if f + 1 peers keep theirs, and else abstains |
 
-The earlier [limit on a group](K29-history-flood-without-archiver.md#several-clients) refused ordinary traffic because the group's *sum* was compared with the others' bytes. Each member now has that allowance.
+The earlier [limit on a group](bugs/K29-history-flood-without-archiver.md#several-clients) refused ordinary traffic because the group's *sum* was compared with the others' bytes. Each member now has that allowance.
 In `ordinary_heavy_traffic_is_not_limited`, 74 MB/s from 5, 30 or 3,000 firms pass unchanged, the last with exponents up to 1.5 or with 16 busy house identities.
 
 **Found on the way.** After a detachment, one replica that had missed it and f liars could attach the archiver again. That would now stop all clients, so a replica that has seen a detachment needs 2f + 1 peers
@@ -44,4 +44,4 @@ multiply the next one's allowance by four. One pass gives them no more than a fu
 
 **Cost.** A stopped archiver now stops the cluster. Two busy firms of weight 1 with next to no other traffic are limited like two floods, since replicas cannot tell them apart.
 
-**What remains.** Without an archiver, traffic within the allowances shortens the history, and so do more than K floods. [No admission rule can prevent that](K29-history-flood-without-archiver.md#several-clients) and serve every ordinary cluster.
+**What remains.** Without an archiver, traffic within the allowances shortens the history, and so do more than K floods. [No admission rule can prevent that](bugs/K29-history-flood-without-archiver.md#several-clients) and serve every ordinary cluster.

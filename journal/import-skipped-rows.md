@@ -5,9 +5,9 @@
 Release 0.4 decided from lists of several hundred words whether a row outside the data could be skipped. Over a dozen entries of this journal patch those lists,
 alternately for a misread file and for a refused ordinary one. Model testers still found these:
 
-- `GSI-HOUSE-01,-40,ESH7` and `FrontMonth,60` above the header were dropped silently ([integrators-2](integrators-2-data-above-the-header.md)).
+- `GSI-HOUSE-01,-40,ESH7` and `FrontMonth,60` above the header were dropped silently ([integrators-2](bugs/integrators-2-data-above-the-header.md)).
 - The 25 of `Total 8 Jan 2027:25` was taken for minutes, and not compared with the 6 rows.
-- `Summat tuhansina` was skipped without a word ([interfaces-2](interfaces-2-further-scales.md)), and a file cut between rows imported ([K8](K8-truncated-book.md)).
+- `Summat tuhansina` was skipped without a word ([interfaces-2](bugs/interfaces-2-further-scales.md)), and a file cut between rows imported ([K8](bugs/K8-truncated-book.md)).
 - A short lot whose average cost included the multiplier of 50 imported. Its owner then withdrew 100 times the collateral.
 
 Each exception in the lists existed because a refusal left the operator no way on but to edit the file.
@@ -23,7 +23,7 @@ Each exception in the lists existed because a refusal left the operator no way o
 | Missing rows and scales | Require totals; verify those supplied | The last. Requiring them refuses every ordinary file |
 | Implausible lot prices | The class's price band; a factor of 2; a third of the price, or a wider band | The last. A band limits one day's move (3% for rates), while lots are older, and a class may have none. A factor of 2 passes a cost with the multiplier 2 after any rise of the market. Exports are exempt, since a cluster can hold any price |
 
-A refused title no longer ends the reading of its file, which removes the needless currency error of [starts-4](starts-4-ordinary-titles-and-footers.md).
+A refused title no longer ends the reading of its file, which removes the needless currency error of [starts-4](bugs/starts-4-ordinary-titles-and-footers.md).
 
 ## What the first rule missed
 

@@ -1,7 +1,7 @@
 # Rejecting only the requests after a listed loss
 
 **Problem.** Beyond f faults, a request with a lost input could get a wrong answer in two ways. It was rejected although up to f replicas may have had its result
-([keys-1](keys-1-denied-result-of-a-lost-object.md)). And its rejection named an input that a worker had chosen, which changed when a copy returned ([returns-3](returns-3-rejection-names-another-object.md)).
+([keys-1](bugs/keys-1-denied-result-of-a-lost-object.md)). And its rejection named an input that a worker had chosen, which changed when a copy returned ([returns-3](bugs/returns-3-rejection-names-another-object.md)).
 Three expected-to-fail scenarios showed both.
 
 **Choice.** Only the order justifies a rejection: a block has listed an input before the request. Every other request gets an unknown outcome, which names no object.
@@ -16,7 +16,7 @@ The new `InputLost` has the digests of its inputs, key tables included, so it ca
 an unchanged `Digest::LOST` looks like a request that must be executed again.
 
 A rejection still reads the key tables, so that a repeat of an accepted call gets its reply. It now counts as the request's execution: without a table it waits, and the votes of all replicas replace it.
-The earlier attempt let a result count while a later block could still rename it ([rejections-1](rejections-1-repeat-after-name-votes.md)). Here each voter promises to take no result, as for any other request.
+The earlier attempt let a result count while a later block could still rename it ([rejections-1](bugs/rejections-1-repeat-after-name-votes.md)). Here each voter promises to take no result, as for any other request.
 
 **What failed.**
 

@@ -51,4 +51,4 @@ replicas and pauses of up to 60 s gave no figures, since they exceeded the time 
   which was fully busy already while they were paused. Building the batches was 3% of that thread, and no other function stood out.
 - A limit of 1,667 turns per second instead of 5,000 saved no CPU time (0.33 core against 0.31, one run each), and doubled the time to catch up.
 - **Connecting costs more than following.** 3,000 watchers that connected within about 3 s raised the live p99 to 0.3 to 2.2 s. In the run with 65% of the cores
-  taken, the cluster then needed 55 s to recover, with waits of up to 37 s. Handshakes have no rate limit, and are the suspected cause. [K21](K21-feeds-that-connect-at-once.md) has the fix.
+  taken, the cluster then needed 55 s to recover, with waits of up to 37 s. Handshakes have no rate limit, and are the suspected cause. [K21](bugs/K21-feeds-that-connect-at-once.md) has the fix.

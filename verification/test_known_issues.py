@@ -66,7 +66,7 @@ async def continue_archive_after_upgrade(cluster: Cluster, is_archive_complete: 
 
 
 GAP_MARK = pytest.mark.xfail(
-    raises=ArchiveGapError, strict=True, reason="journal/operator-2-archive-of-release-0-1.md"
+    raises=ArchiveGapError, strict=True, reason="journal/bugs/operator-2-archive-of-release-0-1.md"
 )
 
 

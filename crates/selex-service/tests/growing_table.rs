@@ -228,7 +228,7 @@ fn table_refuses_a_key_that_the_plan_does_not_name() {
     RetentionTable::find_value(&create_table_view(), Digest([1; 32]), Timestamp(0));
 }
 
-/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
+/// Shows the open part of journal/bugs/K28-keys-in-another-firms-table.md.
 #[test]
 #[should_panic(expected = "expired records keep their space")]
 fn space_of_expired_records_is_reused_by_records_of_other_tables() {

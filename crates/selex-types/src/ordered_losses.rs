@@ -121,7 +121,7 @@ mod tests {
         assert_eq!(losses.list_changes(quorums, votes.iter()), []);
     }
 
-    /// Shows the open part of journal/recovery-1-restarted-replica-does-not-know-a-loss.md.
+    /// Shows the open part of journal/bugs/recovery-1-restarted-replica-does-not-know-a-loss.md.
     #[test]
     #[should_panic(expected = "is not listed")]
     fn every_ordered_loss_suspends_later_requests() {

@@ -1,4 +1,4 @@
-//! Estimates a link's round trip without a queue (journal/drain-1-lost-objects-after-a-longer-round-trip.md).
+//! Estimates a link's round trip without a queue (journal/bugs/drain-1-lost-objects-after-a-longer-round-trip.md).
 //!
 //! A longer route and a queue both make round trips late. A sender reacts to a late one by sending less,
 //! which changes a queue of its own messages. So late round trips that then stay constant are the new base.

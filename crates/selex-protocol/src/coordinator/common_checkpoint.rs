@@ -1,5 +1,5 @@
 //! Finds a stable checkpoint that the voters have too. Each replica saves one at its own time, and
-//! checks a block's full table nodes against its own (journal/quota-1-hints-ahead-of-the-voters.md).
+//! checks a block's full table nodes against its own (journal/bugs/quota-1-hints-ahead-of-the-voters.md).
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Flow control for the messages that a timer repeats (journal/liars-9-repeats-saturate-links.md).
+//! Flow control for the messages that a timer repeats (journal/bugs/liars-9-repeats-saturate-links.md).
 //!
 //! Each heartbeat has its sender's time, and echoes that of the last one from its recipient. Links are
 //! ordered, so an echo acknowledges that the earlier messages and their answers have left both queues.

@@ -98,7 +98,7 @@ fn first_short_call_succeeds_once_a_report_has_shown_the_distant_link() {
     }
 }
 
-/// The link becomes distant after the last report. See journal/interfaces-1-occasional-short-calls.md.
+/// The link becomes distant after the last report. See journal/bugs/interfaces-1-occasional-short-calls.md.
 #[test]
 #[should_panic(expected = "the first call failed")]
 fn first_short_call_of_an_idle_client_succeeds() {
@@ -110,7 +110,7 @@ fn first_short_call_of_an_idle_client_succeeds() {
     }
 }
 
-/// Shows the open part of journal/interfaces-1-occasional-short-calls.md.
+/// Shows the open part of journal/bugs/interfaces-1-occasional-short-calls.md.
 #[test]
 #[should_panic(expected = "the first call failed")]
 fn first_call_with_a_timeout_of_50_ms_succeeds() {

@@ -11,14 +11,14 @@ use crate::slow_ordering::{
 use crate::stalls::expire_watchdogs;
 use crate::*;
 
-/// See journal/record6-1-changed-pages-saturate-a-refill.md.
+/// See journal/bugs/record6-1-changed-pages-saturate-a-refill.md.
 #[test]
 #[should_panic(expected = "has incomplete buckets after 150 s")]
 fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
     [200_000, 150_000].into_iter().for_each(crate::repair::refill_small_objects_under_write_load);
 }
 
-/// See journal/K27-stalled-repair.md.
+/// See journal/bugs/K27-stalled-repair.md.
 #[test]
 #[should_panic(expected = "times its share")]
 fn refill_on_a_slow_link_fetches_little_more_than_its_share() {
@@ -26,7 +26,7 @@ fn refill_on_a_slow_link_fetches_little_more_than_its_share() {
     assert!(ratio < 1.5, "the replica fetched {ratio:.1} times its share");
 }
 
-/// See journal/leads-5-new-request-after-start.md.
+/// See journal/bugs/leads-5-new-request-after-start.md.
 #[test]
 #[should_panic(expected = "the intact object gives Err(ObjectLost")]
 fn request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss() {
@@ -45,7 +45,7 @@ fn request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss()
     assert!(result.is_ok(), "the intact object gives {result:?}");
 }
 
-/// See journal/K17-hang-while-a-replica-is-down.md.
+/// See journal/bugs/K17-hang-while-a-replica-is-down.md.
 #[test]
 #[should_panic(expected = "the blocked request has no outcome")]
 fn blocked_request_is_aborted_while_a_replica_is_down() {
@@ -59,7 +59,7 @@ fn blocked_request_is_aborted_while_a_replica_is_down() {
     assert_eq!(*submission.get_result(), Err(Failure::Aborted));
 }
 
-/// See journal/disks-2-unreadable-copy-declared-lost.md.
+/// See journal/bugs/disks-2-unreadable-copy-declared-lost.md.
 #[test]
 #[should_panic(expected = "no checkpoint covers the request")]
 fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
@@ -73,7 +73,7 @@ fn checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector() {
     assert_eq!(sequence.0, 1, "no checkpoint covers the request");
 }
 
-/// See journal/delays-2-late-effect-of-abandoned-calls.md.
+/// See journal/bugs/delays-2-late-effect-of-abandoned-calls.md.
 #[test]
 #[should_panic(expected = "the call of a connecting client failed")]
 fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
@@ -88,7 +88,7 @@ fn call_of_a_connecting_client_on_slow_links_meets_the_default_timeout() {
     assert!(count_failures(&mut cluster) == 0, "the call of a connecting client failed");
 }
 
-/// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
+/// See journal/bugs/drain-1-lost-objects-after-a-longer-round-trip.md.
 #[test]
 #[should_panic(expected = "calls on lost objects timed out")]
 fn thirty_calls_per_second_on_lost_objects_are_answered_on_long_links() {
@@ -96,7 +96,7 @@ fn thirty_calls_per_second_on_lost_objects_are_answered_on_long_links() {
     assert!(timeout_count == 0, "{timeout_count} of 300 calls on lost objects timed out");
 }
 
-/// See journal/ordering-7-slow-log.md.
+/// See journal/bugs/ordering-7-slow-log.md.
 #[test]
 #[should_panic(expected = "every call succeeded, but the status was Some(Outage(NotOrdering))")]
 fn blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms() {
@@ -107,7 +107,7 @@ fn blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms() {
     assert!(outage.is_none(), "every call succeeded, but the status was {outage:?}");
 }
 
-/// See journal/liars-2-byte-window-with-slow-logs.md.
+/// See journal/bugs/liars-2-byte-window-with-slow-logs.md.
 #[test]
 #[should_panic(expected = "of 6000 calls failed")]
 fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
@@ -122,14 +122,14 @@ fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
     }
 }
 
-/// See journal/liars-2-byte-window-with-slow-logs.md.
+/// See journal/bugs/liars-2-byte-window-with-slow-logs.md.
 #[test]
 #[should_panic(expected = "calls in a row failed")]
 fn results_continue_while_logs_are_slow_and_links_are_overloaded() {
     assert_results_continue_on_overloaded_links(400 * MILLISECOND);
 }
 
-/// See journal/window-1-throttled-long-links.md.
+/// See journal/bugs/window-1-throttled-long-links.md.
 #[test]
 #[should_panic(expected = "no result for")]
 fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() {
@@ -152,7 +152,7 @@ fn backlog_drains_without_a_halt_while_logs_are_slow_and_links_are_overloaded() 
     }
 }
 
-/// See journal/window-1-throttled-long-links.md.
+/// See journal/bugs/window-1-throttled-long-links.md.
 #[test]
 #[should_panic(expected = "calls failed after the rise")]
 fn calls_succeed_in_the_first_10_s_after_the_link_delay_rises_to_600_ms() {
@@ -163,7 +163,7 @@ fn calls_succeed_in_the_first_10_s_after_the_link_delay_rises_to_600_ms() {
 }
 
 /// `load_is_accepted_after_the_round_trip_rises_by_a_second`, with pauses that model waits for a core.
-/// See journal/window-1-throttled-long-links.md.
+/// See journal/bugs/window-1-throttled-long-links.md.
 #[test]
 #[should_panic(expected = "calls failed on a shared core")]
 fn load_is_accepted_after_the_link_delay_rises_while_one_replica_runs_at_a_time() {
@@ -184,7 +184,7 @@ fn load_is_accepted_after_the_link_delay_rises_while_one_replica_runs_at_a_time(
     assert!(failure_count <= 300, "{failure_count} of 6000 calls failed on a shared core");
 }
 
-/// See journal/window-1-throttled-long-links.md.
+/// See journal/bugs/window-1-throttled-long-links.md.
 #[test]
 #[should_panic(expected = "calls failed with a constant delay")]
 fn load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links() {

@@ -126,7 +126,7 @@ pub(crate) fn count_timeouts_on_lost_objects(initial_delay: Duration, rate: u32)
     latencies.filter(|latency| latency.is_none_or(|latency| latency > TIMEOUT)).count()
 }
 
-/// See journal/drain-1-lost-objects-after-a-longer-round-trip.md.
+/// See journal/bugs/drain-1-lost-objects-after-a-longer-round-trip.md.
 #[test]
 fn calls_on_lost_objects_are_answered_in_time_20_s_after_a_rise_of_the_round_trip() {
     assert_eq!(count_timeouts_on_lost_objects(400 * MILLISECOND, 10), 0, "with a constant delay");

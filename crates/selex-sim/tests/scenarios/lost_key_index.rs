@@ -101,7 +101,7 @@ fn replica_that_alone_has_its_receipts_exits_and_the_object_survives() {
     }
 }
 
-/// Shows the open part of journal/objects-2-lost-key-index.md.
+/// Shows the open part of journal/bugs/objects-2-lost-key-index.md.
 #[test]
 #[should_panic(expected = "the intact object gives Err(ObjectLost")]
 fn object_survives_the_loss_of_a_key_index_and_of_all_fingerprints() {

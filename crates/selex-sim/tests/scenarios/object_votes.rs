@@ -383,7 +383,7 @@ fn request_with_votes_for_different_inputs_keeps_its_outcome_after_a_return() {
     }
 }
 
-/// Known issue: journal/rejections-2-backlog-on-a-lost-object.md.
+/// Known issue: journal/bugs/rejections-2-backlog-on-a-lost-object.md.
 #[test]
 #[should_panic(expected = "a write has no answer")]
 fn backlog_on_a_lost_object_is_rejected_although_a_replica_fails_meanwhile() {

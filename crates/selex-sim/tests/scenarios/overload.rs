@@ -426,7 +426,7 @@ fn limited_client_link_stays_useful_in_a_lasting_overload() {
     }
 }
 
-/// See journal/K19-keyed-retries-in-an-overload.md. A lack of CPU time appears as an execution that takes longer than admission
+/// See journal/bugs/K19-keyed-retries-in-an-overload.md. A lack of CPU time appears as an execution that takes longer than admission
 /// estimates. The call is repeated as an HTTP caller does, with timeouts that grow by 0.5 s.
 #[test]
 fn repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered() {

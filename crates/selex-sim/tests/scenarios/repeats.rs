@@ -1,4 +1,4 @@
-//! Flow control of the messages that replicas repeat. See journal/liars-9-repeats-saturate-links.md.
+//! Flow control of the messages that replicas repeat. See journal/bugs/liars-9-repeats-saturate-links.md.
 
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Conditions, Hardware};

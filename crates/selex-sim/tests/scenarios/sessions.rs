@@ -579,7 +579,7 @@ fn short_lived_writers_starve_no_older_session_and_keep_their_replies() {
     assert_eq!(*cluster.wait_for_answer(write).get_result(), expected);
 }
 
-/// Shows the open part of journal/overlap-1-ended-sessions-fill-the-quota.md.
+/// Shows the open part of journal/bugs/overlap-1-ended-sessions-fill-the-quota.md.
 #[test]
 #[should_panic(expected = "calls of the new session failed")]
 fn short_lived_writers_starve_no_new_session() {

@@ -201,7 +201,7 @@ fn count_table_bytes(fixture: &Fixture) -> usize {
     fixture.list_trade_tables().iter().map(|id| fixture.objects[id].len()).sum()
 }
 
-/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
+/// Shows the open part of journal/bugs/K28-keys-in-another-firms-table.md.
 #[test]
 #[should_panic(expected = "expired trades keep their space")]
 fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {

@@ -149,7 +149,7 @@ fn throttled_backlog_beyond_the_reply_quota_keeps_its_rate() {
     assert_backlog_keeps_its_rate(SECOND / 2);
 }
 
-/// Shows the open part of journal/K18-client-at-its-reply-quota.md.
+/// Shows the open part of journal/bugs/K18-client-at-its-reply-quota.md.
 #[test]
 #[should_panic(expected = "s below 100 answers/s")]
 fn throttled_backlog_keeps_its_rate_while_ordering_takes_2_s() {
@@ -172,7 +172,7 @@ fn throttled_request_defers_no_later_call_of_its_session() {
 }
 
 /// The retry budget needs about 100 s for the backlog's retries, since no request is answered.
-/// See journal/K18-client-at-its-reply-quota.md.
+/// See journal/bugs/K18-client-at-its-reply-quota.md.
 #[test]
 #[should_panic(expected = "no retry within 1 s")]
 fn retry_does_not_wait_for_the_backlog_of_another_client() {

@@ -499,7 +499,7 @@ mod tests {
         assert_eq!(pool.timers.len(), 0);
     }
 
-    /// See journal/K18-client-at-its-reply-quota.md.
+    /// See journal/bugs/K18-client-at-its-reply-quota.md.
     #[test]
     #[should_panic(expected = "ordered requests are from client 0")]
     fn client_keeps_its_share_while_its_oldest_requests_expire() {

@@ -1,7 +1,7 @@
 //! Delays the writes of an object's table that its nodes might have no space for.
 //!
 //! A node gets children only once a stable checkpoint shows that it is full, and an insertion beyond
-//! its largest size is a final rejection (journal/quota-2-source-fills-a-shared-table.md). An insertion
+//! its largest size is a final rejection (journal/bugs/quota-2-source-fills-a-shared-table.md). An insertion
 //! adds at most one page, so a node's certified size and its table's unfinished writes bound its size.
 //!
 //! A key index is exempt: it refuses only its own client's new keys, which can be sent again.

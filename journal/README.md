@@ -23,6 +23,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [admission](admission.md) | Admission under overload, and fairness between clients |
 | [admission-two-controllers](admission-two-controllers.md) | Admission with a window and a cost, hot objects, and refusals |
 | [flooding-clients](flooding-clients.md) | Bursts, floods with a high weight, and single long waits under overload |
+| [short-timeouts](short-timeouts.md) | Admission by the time until the reply |
 | [deadlines](deadlines.md) | Signed deadlines, and sessions without the client's clock |
 | [evicted-sessions](evicted-sessions.md) | Proving that a request in an evicted session was never ordered |
 | [client-retries](client-retries.md) | When the client polls and retries |

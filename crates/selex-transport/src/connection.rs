@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::Side;
-use selex_types::PublicKey;
 use selex_types::limits::MAX_TEXT_BYTES;
+use selex_types::{PROGRESS_TIMEOUT, PublicKey};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
 use crate::connection_limit::ConnectionPermit;
-use crate::endpoint::HANDSHAKE_TIMEOUT;
 use crate::liveness::Liveness;
 use crate::queue::{Overflow, Queue};
 use crate::socket::Socket;
@@ -39,7 +38,7 @@ pub struct Limits {
 
 impl Limits {
     pub const fn new(max_frame_bytes: usize, max_queue_bytes: usize) -> Self {
-        Self { max_frame_bytes, max_queue_bytes, idle_timeout: Duration::from_secs(3) }
+        Self { max_frame_bytes, max_queue_bytes, idle_timeout: PROGRESS_TIMEOUT }
     }
 }
 
@@ -73,7 +72,7 @@ impl Connection {
     pub fn refuse(mut self, reason: impl Into<String>) {
         let reason = reason.into();
         tracing::debug!(peer = %self.peer_address, reason, "refused a connection");
-        tokio::spawn(tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
+        tokio::spawn(tokio::time::timeout(PROGRESS_TIMEOUT, async move {
             let _permit = self.listener_permit;
             send_refusal(&mut self.stream, &reason).await
         }));

@@ -8,9 +8,7 @@ use tokio::time::Instant;
 use crate::{Connection, Endpoint, Purpose, TransportError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
-/// After a timeout, the next attempt allows a round trip as long as the idle timeout.
-pub(crate) const RETRY_TIMEOUT_SCALE: u32 = 2;
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub(crate) struct Dialer {
@@ -19,7 +17,6 @@ pub(crate) struct Dialer {
     key: PublicKey,
     purpose: Purpose,
     backoff: Backoff,
-    timeout_scale: u32,
     attempt_ended_at: Option<Instant>,
 }
 
@@ -31,7 +28,6 @@ impl Dialer {
             key,
             purpose,
             backoff: Backoff::new(MIN_BACKOFF, MAX_BACKOFF),
-            timeout_scale: 1,
             attempt_ended_at: None,
         }
     }
@@ -44,10 +40,7 @@ impl Dialer {
             }
             tokio::time::sleep(self.backoff.record_failure()).await;
         }
-        let Self { endpoint, address, key, purpose, timeout_scale, .. } = self;
-        let result = endpoint.connect_with_scale(address, *key, *purpose, *timeout_scale).await;
-        let has_timed_out = matches!(result, Err(TransportError::HandshakeTimeout(_)));
-        self.timeout_scale = if has_timed_out { RETRY_TIMEOUT_SCALE } else { 1 };
+        let result = self.endpoint.connect(&self.address, self.key, self.purpose).await;
         self.attempt_ended_at = Some(Instant::now());
         result
     }

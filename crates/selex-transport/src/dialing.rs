@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use selex_types::PROGRESS_TIMEOUT;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::TransportError;
 
-/// TCP retransmits a lost SYN after 1 s and then backs off, so a new attempt is faster.
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long an address is tried before the next one is tried too, as in RFC 8305.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
@@ -58,8 +57,9 @@ async fn connect_to_address(
     local_address: Option<IpAddr>,
     timeout: Duration,
 ) -> Result<TcpStream, TransportError> {
+    // TCP retransmits a lost SYN after 1 s and then backs off, so a new attempt is faster.
     let second_attempt = async {
-        sleep(CONNECT_TIMEOUT).await;
+        sleep(PROGRESS_TIMEOUT / 2).await;
         connect_socket(address, local_address).await
     };
     tokio::select! {

@@ -6,22 +6,19 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::pki_types::ServerName;
 use selex_types::limits::WIRE_VERSION;
-use selex_types::{ClusterId, PublicKey, SecretKey, encode};
+use selex_types::{ClusterId, PROGRESS_TIMEOUT, PublicKey, SecretKey, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::connection::Stream;
-use crate::dialing::{CONNECT_TIMEOUT, connect_to_any, resolve_address};
+use crate::dialing::{connect_to_any, resolve_address};
 use crate::socket::Socket;
 use crate::{Connection, TransportError, tls};
-
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a connection carries. One port can serve several purposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,52 +78,32 @@ impl Endpoint {
         self.sent_bytes.load(Ordering::Relaxed)
     }
 
-    /// Makes one attempt to connect to the holder of `expected_key` at `address` (`host:port`).
+    /// Makes one attempt to connect to the holder of the key `expected` at `address` (`host:port`).
+    /// Each of its three round trips has its own timeout.
     pub async fn connect(
         &self,
         address: &str,
-        expected_key: PublicKey,
-        purpose: Purpose,
-    ) -> Result<Connection, TransportError> {
-        self.connect_with_scale(address, expected_key, purpose, 1).await
-    }
-
-    /// Does what [`Self::connect`] does, with its timeouts multiplied by `timeout_scale`.
-    pub(crate) async fn connect_with_scale(
-        &self,
-        address: &str,
-        expected_key: PublicKey,
-        purpose: Purpose,
-        timeout_scale: u32,
-    ) -> Result<Connection, TransportError> {
-        let addresses = resolve_address(address).await?;
-        let socket =
-            connect_to_any(&addresses, self.local_address, CONNECT_TIMEOUT * timeout_scale).await?;
-        let timeout = HANDSHAKE_TIMEOUT * timeout_scale;
-        tokio::time::timeout(timeout, self.run_handshake(socket, expected_key, purpose))
-            .await
-            .map_err(|_| TransportError::HandshakeTimeout(timeout))?
-    }
-
-    async fn run_handshake(
-        &self,
-        socket: TcpStream,
         expected: PublicKey,
         purpose: Purpose,
     ) -> Result<Connection, TransportError> {
+        let addresses = resolve_address(address).await?;
+        let socket = connect_to_any(&addresses, self.local_address, PROGRESS_TIMEOUT).await?;
         let peer_address = socket.peer_addr()?;
         let name = ServerName::from(peer_address.ip());
         let mut stream: Stream =
-            self.connector.connect(name, prepare_socket(socket)?).await?.into();
+            await_progress(self.connector.connect(name, prepare_socket(socket)?)).await?.into();
         let actual = tls::get_peer_key(stream.get_ref().1).ok_or(TransportError::Closed)?;
         if actual != expected {
             return Err(TransportError::KeyMismatch { expected, actual });
         }
         let hello = Hello { version: WIRE_VERSION, cluster: self.cluster, purpose };
-        stream.write_all(&encode(&hello)).await?;
-        stream.flush().await?;
-        let mut reason = vec![0; stream.read_u16_le().await?.into()];
-        stream.read_exact(&mut reason).await?;
+        let reason = await_progress(async {
+            stream.write_all(&encode(&hello)).await?;
+            stream.flush().await?;
+            let mut reason = vec![0; stream.read_u16_le().await?.into()];
+            stream.read_exact(&mut reason).await.map(|_| reason)
+        })
+        .await?;
         if !reason.is_empty() {
             let reason = String::from_utf8_lossy(&reason).replace(char::is_control, " ");
             return Err(TransportError::Refused(reason));
@@ -141,6 +118,14 @@ impl Endpoint {
             sent_bytes: self.sent_bytes.clone(),
         })
     }
+}
+
+/// Runs one round trip of a handshake.
+async fn await_progress<T>(
+    step: impl Future<Output = std::io::Result<T>>,
+) -> Result<T, TransportError> {
+    let result = tokio::time::timeout(PROGRESS_TIMEOUT, step).await;
+    Ok(result.map_err(|_| TransportError::HandshakeTimeout(PROGRESS_TIMEOUT))??)
 }
 
 pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<Socket> {

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use selex_filesystem::limit_by_open_files;
 use selex_types::limits::WIRE_VERSION;
@@ -16,19 +15,14 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Stream, send_refusal};
 use crate::connection_limit::ConnectionLimit;
-use crate::dialer::RETRY_TIMEOUT_SCALE;
-use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
+use crate::dialer::MAX_BACKOFF;
+use crate::endpoint::{Hello, prepare_socket};
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 /// What the stores and the other ports can need of the limit on open files.
 const RESERVED_FILE_COUNT: usize = 9216;
-/// Equals a dialer's longest attempt. Behind a proxy, a connection is accepted up to a round trip before its
-/// first bytes arrive, so the handshake takes two round trips on this side too.
-const INBOUND_HANDSHAKE_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_mul(RETRY_TIMEOUT_SCALE);
-/// The pause after an error of `accept`, such as a lack of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The bounds of a listener. A low limit on open files lowers them, so that connections cannot take
 /// the descriptors that the stores need.
@@ -146,8 +140,11 @@ impl Listener {
         }
         let handshake = self.context.clone().run_handshake(socket);
         let task = self.handshakes.spawn(async {
-            let result = tokio::time::timeout(INBOUND_HANDSHAKE_TIMEOUT, handshake).await;
-            result.map_err(|_| TransportError::HandshakeTimeout(INBOUND_HANDSHAKE_TIMEOUT))?
+            // Behind a proxy, a connection is accepted up to a round trip before its first bytes
+            // arrive, so the handshake takes two round trips on this side too.
+            let timeout = 2 * selex_types::PROGRESS_TIMEOUT;
+            let result = tokio::time::timeout(timeout, handshake).await;
+            result.map_err(|_| TransportError::HandshakeTimeout(timeout))?
         });
         self.handshakes_by_age.push((peer_address.ip(), task));
     }
@@ -214,7 +211,7 @@ pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
             Ok((socket, _)) => return socket,
             Err(error) => {
                 tracing::warn!(%error, address = ?listener.local_addr().ok(), "accept failed");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                tokio::time::sleep(MAX_BACKOFF).await;
             }
         }
     }

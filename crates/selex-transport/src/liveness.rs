@@ -20,8 +20,6 @@ use crate::{Purpose, TransportError};
 
 /// A heartbeat that is due leaves after one to two intervals without a write.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// Keeps an unused connection in the tables of firewalls.
-const UNUSED_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(20);
 /// Frees an unused connection whose peer has vanished.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -123,7 +121,8 @@ impl Liveness {
             Monitoring::AfterFrames => is_reading && !self.is_acknowledgement_due.load(Relaxed),
             Monitoring::Rare => true,
         };
-        let interval = if is_unused { UNUSED_HEARTBEAT_INTERVAL } else { TICK_INTERVAL };
+        // The rare heartbeats also keep the connection in the tables of firewalls.
+        let interval = if is_unused { UNUSED_TIMEOUT / 3 } else { TICK_INTERVAL };
         self.since_write.count_tick() >= interval
     }
 
@@ -148,9 +147,9 @@ impl Liveness {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use selex_types::PROGRESS_TIMEOUT;
 
-    const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+    use super::*;
 
     /// Runs both ends for a minute, and returns the number of heartbeats from each.
     fn count_heartbeats(ends: [&Liveness; 2], is_second_reading: bool) -> [u32; 2] {
@@ -173,7 +172,8 @@ mod tests {
     }
 
     fn create_ends(purpose: Purpose) -> [Liveness; 2] {
-        [Side::Client, Side::Server].map(|side| Liveness::new(purpose, side, false, IDLE_TIMEOUT))
+        [Side::Client, Side::Server]
+            .map(|side| Liveness::new(purpose, side, false, PROGRESS_TIMEOUT))
     }
 
     #[test]
@@ -186,16 +186,16 @@ mod tests {
     fn client_has_rare_heartbeats_and_still_detects_a_silent_replica() {
         assert_eq!(count_heartbeats(create_ends(Purpose::Client).each_ref(), true), [2, 60]);
         let timeouts = create_ends(Purpose::Client).each_ref().map(measure_timeout);
-        assert_eq!(timeouts, [IDLE_TIMEOUT, UNUSED_TIMEOUT]);
+        assert_eq!(timeouts, [PROGRESS_TIMEOUT, UNUSED_TIMEOUT]);
     }
 
     #[test]
     fn anonymous_client_gets_rare_heartbeats_and_detects_silence_after_a_frame() {
         let ends = [Side::Client, Side::Server]
-            .map(|side| Liveness::new(Purpose::Client, side, true, IDLE_TIMEOUT));
+            .map(|side| Liveness::new(Purpose::Client, side, true, PROGRESS_TIMEOUT));
         assert_eq!(count_heartbeats(ends.each_ref(), true), [2, 2]);
         ends[0].record_write(true);
-        assert_eq!(measure_timeout(&ends[0]), IDLE_TIMEOUT);
+        assert_eq!(measure_timeout(&ends[0]), PROGRESS_TIMEOUT);
     }
 
     #[test]
@@ -216,7 +216,7 @@ mod tests {
         let [used, unused] = create_ends(Purpose::Fetch);
         (0..30).try_for_each(|_| used.handle_receiver_tick()).unwrap();
         used.record_write(true);
-        assert_eq!(measure_timeout(&used), IDLE_TIMEOUT);
+        assert_eq!(measure_timeout(&used), PROGRESS_TIMEOUT);
         assert_eq!(measure_timeout(&unused), UNUSED_TIMEOUT);
     }
 }

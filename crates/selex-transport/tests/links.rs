@@ -318,9 +318,9 @@ async fn forward_with_delay(
     }
 }
 
-/// A proxy connects to the listener before the dialer's first bytes arrive.
-#[tokio::test]
-async fn link_connects_through_a_proxy_with_a_long_round_trip() {
+/// Returns a server with a round trip of 2.2 s. Its proxy connects to the listener before the dialer's
+/// first bytes arrive.
+async fn start_distant_server() -> Server {
     const DELAY: Duration = Duration::from_millis(1100);
     let mut server = Server::start().await;
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -333,6 +333,17 @@ async fn link_connects_through_a_proxy_with_a_long_round_trip() {
             tokio::spawn(forward_with_delay(outbound.0, inbound.1, DELAY));
         }
     });
+    server
+}
+
+#[tokio::test]
+async fn first_attempt_connects_over_a_long_round_trip() {
+    start_distant_server().await.connect_pair(LIMITS).await;
+}
+
+#[tokio::test]
+async fn link_connects_through_a_proxy_with_a_long_round_trip() {
+    let mut server = start_distant_server().await;
     let (_sender, mut link) = server.dial_link(LIMITS);
     tokio::spawn(async move {
         let mut connections = Vec::new();

@@ -33,7 +33,6 @@ mod link_probe;
 mod link_queue;
 mod outbox;
 mod quota;
-mod round_trip;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};

@@ -12,11 +12,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use selex_types::{
     ClientId, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, RequestId, RequestNumber,
-    SessionId, Timestamp, encode,
+    RoundTripEstimator, SessionId, Timestamp, Window, encode,
 };
 
 use super::bandwidth::{Baseline, Burst};
-use super::round_trip::RoundTripFilter;
 use crate::identity::SHORT_ATTEMPT_LIFETIME;
 
 /// The initial and the least window. It takes a quarter of a second at 1 Mbit/s.
@@ -43,13 +42,14 @@ pub(super) struct Outbox {
     /// A frame counts once for each recipient.
     sent_bytes: u64,
     acknowledged_bytes: u64,
-    window_bytes: u64,
+    /// In bytes.
+    window: Window,
     /// The round trip without this client's queue.
     base_round_trip: Duration,
     /// `base_round_trip` can include the transfer of a whole window, so it cannot serve as this.
     baseline: Baseline,
     burst: Burst,
-    pub round_trip: RoundTripFilter,
+    pub round_trip: RoundTripEstimator<Instant>,
     /// The unanswered markers, oldest first.
     markers: VecDeque<Marker>,
     marker_sent_at: Instant,
@@ -73,11 +73,11 @@ impl Outbox {
             quorums,
             sent_bytes: 0,
             acknowledged_bytes: 0,
-            window_bytes: MIN_WINDOW_BYTES,
+            window: Window::new(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES),
             base_round_trip: Duration::MAX,
             baseline: Baseline { round_trip: Duration::MAX, byte_count: u64::MAX },
             burst: Burst::new(now),
-            round_trip: RoundTripFilter::default(),
+            round_trip: RoundTripEstimator::default(),
             markers: VecDeque::new(),
             marker_sent_at: now,
             is_measurement_due: false,
@@ -85,7 +85,7 @@ impl Outbox {
     }
 
     pub fn is_full(&self) -> bool {
-        self.sent_bytes - self.acknowledged_bytes >= self.window_bytes
+        self.window.is_full(self.sent_bytes - self.acknowledged_bytes)
     }
 
     /// Returns the round trip without this client's queue, or zero. A pause can raise it briefly.
@@ -109,7 +109,7 @@ impl Outbox {
         self.push_without_marker(recipients, frame);
         let marked =
             self.markers.back().map_or(0, |marker| marker.offset).max(self.acknowledged_bytes);
-        if self.sent_bytes - marked >= self.window_bytes / 4
+        if self.sent_bytes - marked >= self.window.get_limit() / 4
             && self.markers.len() < MAX_MARKER_COUNT
         {
             self.push_marker(now);
@@ -163,7 +163,7 @@ impl Outbox {
 
     /// Returns whether a marker has timed out, and lacks only the response of `entry`.
     pub fn is_entry_overdue(&self, entry: ReplicaId, now: Instant) -> bool {
-        let timeout = ENTRY_MARKER_TIMEOUT + 2 * self.round_trip.get_estimate();
+        let timeout = self.round_trip.get_timeout(ENTRY_MARKER_TIMEOUT);
         self.markers.iter().any(|Marker { responders, sent_at, .. }| {
             responders.len() >= self.quorums.weak()
                 && !responders.contains(entry)
@@ -192,23 +192,23 @@ impl Outbox {
         }
         let (queued_bytes, round_trip) = (marker.queued_bytes, now - marker.sent_at);
         let bandwidth = self.baseline.estimate_bandwidth(marker.burst, now);
-        self.round_trip.record_sample(marker.sent_at, now);
+        self.round_trip.record_sample(marker.sent_at, round_trip);
         self.markers.drain(..=index);
         // Only a further sample can raise the estimate.
         self.is_measurement_due |= round_trip > MAX_FAST_ROUND_TRIP
             && self.round_trip.get_estimate() <= MAX_FAST_ROUND_TRIP;
         self.acknowledge_bytes(offset);
         // A delay that persists at the least window is not this client's queue.
-        if round_trip < self.base_round_trip || self.window_bytes == MIN_WINDOW_BYTES {
+        if round_trip < self.base_round_trip || self.window.is_minimal() {
             self.base_round_trip = round_trip;
         }
         let queue_delay = TARGET_QUEUE_DELAY.max(self.base_round_trip / 2);
         let ratio = (self.base_round_trip + queue_delay).div_duration_f64(round_trip);
         let delivered_bytes = (queued_bytes as f64 * ratio) as u64;
-        self.window_bytes = match ratio >= 1.0 {
-            true => self.window_bytes.max(delivered_bytes.min(4 * queued_bytes)),
-            false => self.window_bytes.min(delivered_bytes).max(MIN_WINDOW_BYTES),
-        };
+        match ratio >= 1.0 {
+            true => self.window.grow_to(delivered_bytes.min(4 * queued_bytes)),
+            false => self.window.shrink_to(delivered_bytes),
+        }
         // A marker behind few bytes also shows that the link has become longer.
         if round_trip < self.baseline.round_trip || queued_bytes <= MIN_WINDOW_BYTES / 2 {
             let is_shorter = round_trip < self.baseline.round_trip;
@@ -220,7 +220,7 @@ impl Outbox {
             let duration = self.baseline.round_trip + TARGET_QUEUE_DELAY;
             let capacity_bytes = (bandwidth * duration.as_secs_f64()) as u64;
             let grown_bytes = capacity_bytes.min(MAX_GROWTH_FACTOR * queued_bytes);
-            self.window_bytes = self.window_bytes.max(grown_bytes);
+            self.window.grow_to(grown_bytes);
         }
     }
 }

@@ -1,30 +1,50 @@
-//! The link's round trip, as the least of the recent samples.
+//! The round-trip estimator and the progress timeout of all components.
 //!
-//! A pause of the replicas delays all messages that are on their way, but says nothing about the
+//! The estimate is the least of the recent samples.
+//! A pause of the peer delays all messages that are on their way, but says nothing about the
 //! link. So the estimate rises only if a message that was sent after a late response is late too.
 
-use std::time::{Duration, Instant};
+use std::ops::Add;
+use std::time::Duration;
 
-#[derive(Default)]
-pub(super) struct RoundTripFilter {
+use crate::LocalTime;
+
+/// A connection, and each step of its handshake, fails after this long without a byte from the peer.
+/// Restart it at each sign of progress, so that a slow link costs only time.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Estimates one link's round trip. `T` is any monotonic time.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundTripEstimator<T = LocalTime> {
     estimate: Duration,
     /// The least sample since an instant.
-    candidate: Option<(Duration, Instant)>,
+    candidate: Option<(Duration, T)>,
     /// When the last sample of over twice the estimate ended.
-    paused_until: Option<Instant>,
+    paused_until: Option<T>,
     /// When the message of the latest sample was sent, unless a pause has delayed it.
-    confirmed_at: Option<Instant>,
+    confirmed_at: Option<T>,
 }
 
-impl RoundTripFilter {
+impl<T> Default for RoundTripEstimator<T> {
+    fn default() -> Self {
+        Self { estimate: Duration::ZERO, candidate: None, paused_until: None, confirmed_at: None }
+    }
+}
+
+impl<T: Copy + Ord + Add<Duration, Output = T>> RoundTripEstimator<T> {
     /// Returns zero until two consecutive round trips have been measured.
     pub fn get_estimate(&self) -> Duration {
         self.estimate
     }
 
+    /// Returns how long to wait for a response that the peer sends within `max_response_delay`.
+    pub fn get_timeout(&self, max_response_delay: Duration) -> Duration {
+        max_response_delay + 2 * self.estimate
+    }
+
     /// Returns the estimate if a message that was sent at `since` or later has confirmed it, and
-    /// else zero. The link may have become fast, and the replicas silent, since an earlier one.
-    pub fn get_confirmed_estimate(&self, since: Instant) -> Duration {
+    /// else zero. The link may have become fast, and the peer silent, since an earlier one.
+    pub fn get_confirmed_estimate(&self, since: T) -> Duration {
         if self.confirmed_at >= Some(since) { self.estimate } else { Duration::ZERO }
     }
 
@@ -36,13 +56,15 @@ impl RoundTripFilter {
         }
     }
 
-    pub fn record_sample(&mut self, sent_at: Instant, now: Instant) {
-        self.record_upper_bound(now - sent_at);
+    /// Records a message that was answered `round_trip` after `sent_at`.
+    pub fn record_sample(&mut self, sent_at: T, round_trip: Duration) {
+        let now = sent_at + round_trip;
+        self.record_upper_bound(round_trip);
         if let Some((least, _)) = self.candidate.take_if(|(_, since)| *since <= sent_at) {
             self.estimate = least;
         }
-        self.candidate.get_or_insert((now - sent_at, now));
-        if now - sent_at > 2 * self.estimate {
+        self.candidate.get_or_insert((round_trip, now));
+        if round_trip > 2 * self.estimate {
             self.paused_until = Some(now);
         } else if self.paused_until <= Some(sent_at) {
             self.confirmed_at = Some(sent_at);
@@ -56,12 +78,12 @@ mod tests {
 
     #[test]
     fn estimate_rises_after_consecutive_late_responses_and_not_after_pauses() {
-        let (mut filter, start) = (RoundTripFilter::default(), Instant::now());
+        let (mut estimator, start) = (RoundTripEstimator::default(), LocalTime(0));
         let mut record_sample = |sent_at_ms, received_at_ms| {
             let [sent_at, now] =
                 [sent_at_ms, received_at_ms].map(|ms| start + Duration::from_millis(ms));
-            filter.record_sample(sent_at, now);
-            filter.get_estimate().as_millis()
+            estimator.record_sample(sent_at, now.duration_since(sent_at));
+            estimator.get_estimate().as_millis()
         };
         let pauses = [(0, 3000), (1000, 3000), (3000, 3010), (4000, 7000), (7000, 7010)];
         assert!(pauses.into_iter().all(|(sent, received)| record_sample(sent, received) <= 10));
@@ -70,11 +92,11 @@ mod tests {
 
     #[test]
     fn messages_that_a_pause_has_delayed_do_not_confirm_the_estimate() {
-        let (mut filter, start) = (RoundTripFilter::default(), Instant::now());
+        let (mut estimator, start) = (RoundTripEstimator::default(), LocalTime(0));
         let get_time = |seconds| start + Duration::from_secs(seconds);
         let confirmed = [(0, 1), (1, 2), (3, 8), (7, 8), (8, 9)].map(|(sent_at_s, now_s)| {
-            filter.record_sample(get_time(sent_at_s), get_time(now_s));
-            filter.get_confirmed_estimate(get_time(sent_at_s)).as_secs()
+            estimator.record_sample(get_time(sent_at_s), Duration::from_secs(now_s - sent_at_s));
+            estimator.get_confirmed_estimate(get_time(sent_at_s)).as_secs()
         });
         assert_eq!(confirmed, [0, 1, 0, 0, 1]);
     }

@@ -14,7 +14,7 @@ use selex_config::{ClusterDirectory, ProcessId};
 use selex_protocol::coordinator::list_block_tasks;
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
-use selex_types::{Block, BlockPayload, NoResultCause, Quorums, ReplicaSet, Revision, Sequence};
+use selex_types::{Block, BlockPayload, NoResultCause, Quorums, ReplicaSet, Sequence};
 
 use crate::coordinator::has_votes_of_release_0_4;
 use crate::creation::find_data_directories;
@@ -104,7 +104,8 @@ pub(crate) fn check_data(
             position.sequence
         );
     }
-    let may_have_aborts = !entries.is_empty() && snapshot.control().rules.revision < Revision::R3;
+    let may_have_aborts =
+        !entries.is_empty() && !snapshot.control().rules.revision.has_ordered_failures();
     let log_path = path.join(AGREEMENT_DIRECTORY);
     if !(may_have_aborts || has_votes) || !log_path.exists() {
         return Ok(());

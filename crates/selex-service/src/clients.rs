@@ -17,7 +17,7 @@ pub fn resolve_clients(
     revision: Revision,
     find_client: FindClient,
 ) -> Result<Option<Vec<u8>>, Failure> {
-    if revision < Revision::R4 || plan.accesses.iter().all(|it| it.mode != AccessMode::Create) {
+    if !revision.checks_owners() || plan.accesses.iter().all(|it| it.mode != AccessMode::Create) {
         return Ok(None);
     }
     call_service(|| service.resolve_clients(caller, payload, find_client)).map_err(Failure::Service)

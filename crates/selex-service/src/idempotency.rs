@@ -50,7 +50,7 @@ pub(crate) fn execute_once(
     let Some(request) = KeyedRequest::new(service, context, payload, service_plan, inputs) else {
         return execute();
     };
-    if context.revision < Revision::R4 {
+    if !context.revision.has_exact_keys() {
         return replay_request(&request, execute);
     }
     let Some((index, output_index)) = request.find_index_output() else { return execute() };
@@ -146,14 +146,11 @@ impl<'a> KeyedRequest<'a> {
     /// Returns whether the payload has `fingerprint` under this revision or an earlier one.
     pub fn has_fingerprint(&self, fingerprint: &[u8]) -> bool {
         let Self { service, context, payload, .. } = *self;
-        let earlier_revisions = Revision::R1..context.revision;
         self.fingerprint.starts_with(fingerprint)
-            || Revision::ALL.into_iter().filter(|it| earlier_revisions.contains(it)).any(
-                |revision| {
-                    compute_operation_fingerprint(service, context, payload, revision)
-                        .starts_with(fingerprint)
-                },
-            )
+            || context.revision.iter_earlier().filter(|it| it.has_deadlines()).any(|revision| {
+                compute_operation_fingerprint(service, context, payload, revision)
+                    .starts_with(fingerprint)
+            })
     }
 
     /// Returns whether `evidence` only reserves the key for this operation, which has no result yet.
@@ -232,7 +229,7 @@ impl<'a> KeyedRequest<'a> {
 
     pub fn encode_evidence(&self, result: &RequestResult) -> bytes::Bytes {
         let Context { sequence, revision, .. } = *self.context;
-        match revision >= Revision::R4
+        match revision.has_exact_keys()
             && *result == Err(Failure::IdempotencyKeyUnresolved { sequence })
         {
             // Nearly every entry of a key index has this form, and most executors must fetch it.
@@ -319,7 +316,7 @@ fn compute_operation_fingerprint(
     let canonicalize = || {
         call_service(|| Ok(service.canonicalize_for_revision(client, payload, revision))).ok()?
     };
-    let canonical = (revision >= Revision::R2).then(canonicalize).flatten();
+    let canonical = (revision.has_canonical_payloads()).then(canonicalize).flatten();
     compute_fingerprint(canonical.as_deref().unwrap_or(payload))
 }
 

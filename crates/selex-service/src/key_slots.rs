@@ -107,7 +107,7 @@ pub fn add_key_tables(
         return Ok(());
     }
     check_limit("reply size in bytes with an idempotency key", reply_bytes, MAX_KEYED_REPLY_BYTES)?;
-    if revision < Revision::R4 {
+    if !revision.has_exact_keys() {
         ReplayedSlots::new(plan, client, key, revision).add_tables(plan);
         return Ok(());
     }
@@ -139,7 +139,7 @@ pub fn restrict_to_key_tables(
     if is_scope_absent && plan.iter_writes().all(ObjectId::is_key_table) {
         return plan.accesses.clear();
     }
-    if revision < Revision::R4 {
+    if !revision.has_exact_keys() {
         let slots = ReplayedSlots::new(plan, client, key, revision);
         return slots.restrict_plan(plan, is_scope_absent);
     }

@@ -135,7 +135,7 @@ fn find_node_without_space(
     service_plan: &Plan,
     inputs: Inputs,
 ) -> Option<ObjectId> {
-    if context.revision < Revision::R3 {
+    if !context.revision.reports_full_table_nodes() {
         return None;
     }
     let tables = service_plan.iter_writes().filter(|object| object.is_object_table_node());
@@ -161,14 +161,14 @@ pub fn abort_request(
     // A service's failure without an execution is that of `Service::authorize_creation`.
     let is_rejection = !failure.is_from_execution() || matches!(failure, Failure::Service(_));
     let is_table_lost = matches!(failure, Failure::ObjectLost(object) if object.is_key_table());
-    let (result, outputs) = if is_table_lost || context.revision < Revision::R2 {
+    let (result, outputs) = if is_table_lost || !context.revision.retains_keyed_rejections() {
         fail()
     } else {
         let service_plan = recover_service_plan(service, context, payload, plan);
         match execute_once(service, context, payload, &service_plan, inputs, fail) {
             // Under this revision, only the result tells a replay that it must not execute the request.
             (Err(Failure::IdempotencyKeyQuotaExceeded), _)
-                if !is_rejection && context.revision == Revision::R2 =>
+                if !is_rejection && !context.revision.has_key_index() =>
             {
                 fail()
             }
@@ -190,7 +190,7 @@ pub fn find_loss_failure(
 ) -> Option<Failure> {
     // A lost key table takes precedence, because it also makes the key's outcome unknown.
     let is_preferred =
-        |object: &ObjectId| object.is_key_table() && context.revision >= Revision::R2;
+        |object: &ObjectId| object.is_key_table() && context.revision.retains_keyed_rejections();
     lost_objects.min_by_key(|object| !is_preferred(object)).map(Failure::ObjectLost)
 }
 
@@ -237,7 +237,7 @@ fn create_outcome(
     let nodes = outputs.iter().filter(|view| view.id().is_table_node());
     let node_sizes = nodes.map(|node| if node.is_resized() { node.len() } else { 0 });
     let mut size_classes = SizeClasses(node_sizes.map(SizeClass::from_byte_count).collect());
-    if result.is_ok() && context.revision >= Revision::R2 {
+    if result.is_ok() && context.revision.has_size_classes() {
         let mut written = outputs.iter();
         for (access, input) in inputs.plan.accesses.iter().zip(inputs.objects) {
             let output = access.is_write().then(|| written.next()).flatten();

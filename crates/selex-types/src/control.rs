@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortVote, FaultKind, Membership, ObjectStatement, OrderedLosses, Placement, PublicKey,
-    ReplicaId, ReplicaSet, Revision, Rules, Signed, Timestamp,
+    ReplicaId, ReplicaSet, Rules, Signed, Timestamp,
 };
 
 #[derive(
@@ -75,9 +75,9 @@ pub struct ControlState {
     /// One entry per replica.
     pub replicas: Vec<ReplicaRecord>,
     pub rules: Rules,
-    /// Empty before [`Revision::R3`].
+    /// Empty before [`crate::Revision::R3`].
     pub ordered_losses: OrderedLosses,
-    /// The keys of former members. Empty before [`Revision::R3`].
+    /// The keys of former members. Empty before [`crate::Revision::R3`].
     pub retired_keys: BTreeSet<PublicKey>,
 }
 
@@ -119,7 +119,7 @@ impl ControlState {
         &self,
         votes: impl Iterator<Item = &'a Signed<AbortVote>>,
     ) -> Vec<ObjectStatement> {
-        if self.rules.revision < Revision::R3 {
+        if !self.rules.revision.has_ordered_failures() {
             return Vec::new();
         }
         self.ordered_losses.list_changes(self.membership.quorums(), votes.map(|vote| &vote.body))

@@ -1,12 +1,12 @@
 //! The running hash of the history, and proofs of single records (journal/history-tree.md).
 //!
-//! The hash is a chain of *links*. A chunk that ends with a record of [`Revision::R4`] or later is one
+//! The hash is a chain of *links*. A chunk that ends with a record of [`crate::Revision::R4`] or later is one
 //! link, with the root of a Merkle tree over its records. In any other chunk, each record is a link.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{LENGTH_BYTES, split_records};
-use crate::{Digest, HistoryChunk, HistoryPosition, HistoryRecord, Revision, Sequence, decode};
+use crate::{Digest, HistoryChunk, HistoryPosition, HistoryRecord, Sequence, decode};
 
 /// The Merkle tree over one chunk. It does not depend on earlier chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +40,7 @@ fn compute_tree(records: &[u8], mut inspect_level: impl FnMut(&[Digest])) -> Opt
 /// Returns whether `records` are one link with a tree.
 fn has_tree(records: &[u8]) -> bool {
     let last = split_records(records).last().and_then(|last| decode::<HistoryRecord>(last).ok());
-    last.is_some_and(|last| last.request.body.get_revision() >= Revision::R4)
+    last.is_some_and(|last| last.request.body.get_revision().has_history_tree())
 }
 
 /// Extends the running hash by a record that is a link by itself.

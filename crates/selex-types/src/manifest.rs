@@ -71,7 +71,7 @@ impl BorshSerialize for Manifest {
         (version, self.position, self.history_digest).serialize(writer)?;
         (parameters, membership, next_membership, replicas).serialize(writer)?;
         rules.write_fields(writer)?;
-        if rules.revision >= Revision::R3 {
+        if rules.revision.has_retired_keys() {
             (ordered_losses, retired_keys).serialize(writer)?;
         }
         self.partitions.serialize(writer)
@@ -92,7 +92,7 @@ impl BorshDeserialize for Manifest {
         let (position, history_digest, parameters, membership, next_membership, replicas) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = Rules::read_fields(revision, reader)?;
-        let (ordered_losses, retired_keys) = match revision >= Revision::R3 {
+        let (ordered_losses, retired_keys) = match revision.has_retired_keys() {
             true => BorshDeserialize::deserialize_reader(reader)?,
             false => Default::default(),
         };

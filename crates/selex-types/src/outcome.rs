@@ -6,9 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{
-    Caller, Digest, ObjectId, Plan, Request, Revision, Sequence, SizeClass, SizeClasses, Timestamp,
-};
+use crate::{Caller, Digest, ObjectId, Plan, Request, Sequence, SizeClass, SizeClasses, Timestamp};
 
 /// Why an ordered request changed no object's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -35,7 +33,7 @@ pub enum Failure {
     /// The request crashed or hung the service, so no replica executes it again.
     #[error("the request crashed the service or never returned, and was aborted")]
     Aborted,
-    /// No replica has the object any more, which takes more than f faults. From [`Revision::R4`] on,
+    /// No replica has the object any more, which takes more than f faults. From [`crate::Revision::R4`] on,
     /// a block has listed that loss before the request.
     #[error("every copy of object {0} is lost; restore the cluster from a backup and its archive")]
     ObjectLost(ObjectId),
@@ -105,7 +103,7 @@ pub struct Outcome {
     pub write_digests: Vec<Digest>,
     /// The size after the request of each written table node, or [`SizeClass::UNKNOWN`] if it has not
     /// changed. Unless `result` is a failure, those of [`Plan::iter_ordinary_objects`] follow. Empty
-    /// before [`Revision::R2`].
+    /// before [`crate::Revision::R2`].
     pub size_classes: SizeClasses,
 }
 
@@ -138,7 +136,7 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     pub caller: Caller,
     pub request: R,
     pub outcome: O,
-    /// See [`crate::Rules::running_time`]. Before [`Revision::R2`] it is `time`, and not stored.
+    /// See [`crate::Rules::running_time`]. Before [`crate::Revision::R2`] it is `time`, and not stored.
     pub running_time: Timestamp,
     /// The one of its block's [`crate::SelectionHints::full_nodes`] to which the request added a child.
     pub full_node: Option<ObjectId>,
@@ -150,7 +148,7 @@ impl<R: Borrow<Request>, O: Borrow<Outcome>> BorshSerialize for HistoryRecord<R,
         let Outcome { result, write_digests, size_classes } = self.outcome.borrow();
         (self.sequence, self.time, self.caller, request, result, write_digests)
             .serialize(writer)?;
-        if request.body.get_revision() >= Revision::R2 {
+        if request.body.get_revision().has_size_classes() {
             (self.running_time, size_classes, self.full_node).serialize(writer)?;
         }
         Ok(())
@@ -162,12 +160,12 @@ impl BorshDeserialize for HistoryRecord {
         let (sequence, time, caller, request): (_, _, _, Request) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (result, write_digests) = BorshDeserialize::deserialize_reader(reader)?;
-        let (running_time, size_classes, full_node) = if request.body.get_revision() >= Revision::R2
-        {
-            BorshDeserialize::deserialize_reader(reader)?
-        } else {
-            (time, SizeClasses::default(), None)
-        };
+        let (running_time, size_classes, full_node) =
+            if request.body.get_revision().has_size_classes() {
+                BorshDeserialize::deserialize_reader(reader)?
+            } else {
+                (time, SizeClasses::default(), None)
+            };
         let outcome = Outcome { result, write_digests, size_classes };
         Ok(Self { sequence, time, caller, request, outcome, running_time, full_node })
     }

@@ -109,23 +109,11 @@ impl RequestBody {
     }
 }
 
-/// These precede [`RequestBody::terms`], where [`Revision::R0`] has the tag of its [`Command`].
-const R1_TAG: u8 = 0xFF;
-const R2_TAG: u8 = 0xFE;
-const R3_TAG: u8 = 0xFD;
-const R4_TAG: u8 = 0xFC;
-
 impl BorshSerialize for RequestBody {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.id, self.key, self.acknowledged).serialize(writer)?;
         if let Some(RequestTerms { revision, deadline, options }) = self.terms {
-            let tag = match revision {
-                Revision::R0 | Revision::R1 => R1_TAG,
-                Revision::R2 => R2_TAG,
-                Revision::R3 => R3_TAG,
-                Revision::R4 => R4_TAG,
-            };
-            (tag, deadline, options).serialize(writer)?;
+            (revision.get_request_tag(), deadline, options).serialize(writer)?;
         }
         self.command.serialize(writer)
     }
@@ -134,18 +122,12 @@ impl BorshSerialize for RequestBody {
 impl BorshDeserialize for RequestBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, key, acknowledged, tag) = BorshDeserialize::deserialize_reader(reader)?;
-        let (terms, command) = match tag {
-            R1_TAG | R2_TAG | R3_TAG | R4_TAG => {
-                let revision = match tag {
-                    R1_TAG => Revision::R1,
-                    R2_TAG => Revision::R2,
-                    R3_TAG => Revision::R3,
-                    _ => Revision::R4,
-                };
+        let (terms, command) = match Revision::from_request_tag(tag) {
+            Some(revision) => {
                 let (deadline, options, command) = BorshDeserialize::deserialize_reader(reader)?;
                 (Some(RequestTerms { revision, deadline, options }), command)
             }
-            tag => (None, Command::deserialize_variant(reader, tag)?),
+            None => (None, Command::deserialize_variant(reader, tag)?),
         };
         Ok(Self { id, key, acknowledged, terms, command })
     }

@@ -1,6 +1,6 @@
 //! The parts of a cluster's state that an export leaves out, and whose absence changes results.
 
-use selex_types::{Revision, Snapshot};
+use selex_types::Snapshot;
 use serde::{Deserialize, Serialize};
 
 /// What the exported cluster had. A manifest of release 0.4 or earlier does not say, so the default
@@ -22,8 +22,7 @@ impl Default for Omissions {
 /// Each key from revision 3 on is in a key index, whose nodes remain after their keys have expired.
 pub(crate) fn may_have_idempotency_keys(snapshot: &Snapshot) -> bool {
     let rules = &snapshot.control().rules;
-    let has_unindexed_keys =
-        rules.revision < Revision::R3 || rules.running_time < rules.unindexed_key_expiry;
+    let has_unindexed_keys = rules.has_unindexed_keys();
     snapshot.iter_objects().any(|entry| {
         entry.object.is_key_index_node() || has_unindexed_keys && entry.object.is_key_table()
     })

@@ -4,6 +4,7 @@
 use selex_service::{Caller, ClientId, Revision};
 
 use crate::owner::convert_owner;
+use crate::revision::MarginRevision;
 use crate::{
     MarginError, Operation, ROLE_CLEARING_HOUSE, ROLE_FIRM, ROLE_PRICES, ROLE_REDUCE_ONLY,
     ROLE_SUSPENDED, ROLE_TRADE_SOURCE,
@@ -32,7 +33,7 @@ pub(crate) fn check_roles(
             clearing_house
         }
         Operation::BookTrade { confirm: true, .. } => clearing_house,
-        Operation::BookTrade { .. } if revision >= Revision::R2 => {
+        Operation::BookTrade { .. } if revision.balances_book() => {
             ("trade_source", ROLE_TRADE_SOURCE | ROLE_CLEARING_HOUSE)
         }
         Operation::ClearTrade { .. }

@@ -5,6 +5,7 @@ use selex_service::{ClientId, Revision};
 use crate::decimal::MAX_SCALE;
 use crate::market::LINEAR_TYPES;
 use crate::owner::convert_owner;
+use crate::revision::MarginRevision;
 use crate::{Decimal, Name, Operation, get_portfolio_object};
 
 impl Operation {
@@ -12,7 +13,7 @@ impl Operation {
     /// executed: it lacks the decimal point that states the unit of an amount.
     pub(crate) fn canonicalize(mut self, client: ClientId, revision: Revision) -> Self {
         // `open_portfolio` stores the name, so its number is another request.
-        if revision >= Revision::R3 && !matches!(self, Self::OpenPortfolio { .. }) {
+        if revision.canonicalizes_notations() && !matches!(self, Self::OpenPortfolio { .. }) {
             for portfolio in self.list_portfolios_mut() {
                 *portfolio = get_portfolio_object(portfolio).0.into();
             }
@@ -33,7 +34,7 @@ impl Operation {
             }
             _ => {}
         }
-        if revision < Revision::R3 {
+        if !revision.canonicalizes_notations() {
             return self;
         }
         if let Self::UpdatePrices { prices, .. } = &mut self {

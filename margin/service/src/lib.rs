@@ -29,6 +29,7 @@ mod payload;
 mod plan;
 mod portfolio;
 mod reply;
+mod revision;
 mod risk;
 mod service;
 mod settings;

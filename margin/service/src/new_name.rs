@@ -4,6 +4,7 @@
 
 use selex_types::{Revision, is_invisible_character, is_space_character};
 
+use crate::revision::MarginRevision;
 use crate::{MarginError, Name};
 
 impl Name {
@@ -15,7 +16,7 @@ impl Name {
         revision: Revision,
     ) -> Result<(), MarginError> {
         match self {
-            Self::Text(text) if revision >= Revision::R3 => {
+            Self::Text(text) if revision.checks_new_names() => {
                 check_visible_ends(parameter, text)?;
                 match text.chars().next().filter(|&first| is_symbol_or_mark(first)) {
                     Some(first) => {

@@ -9,6 +9,7 @@ use selex_service::Revision;
 use selex_types::{decode, encode};
 
 use crate::error::check_version;
+use crate::revision::MarginRevision;
 use crate::{MarginError, Operation, legacy};
 
 const BASE_VERSION: u8 = 2;
@@ -73,7 +74,7 @@ impl Operation {
             | Self::ClearTrade { confirm, .. }
             | Self::CorrectTrade { confirm, .. } => *confirm = decode(extension)?,
             Self::FinishSettlement { confirm, .. }
-                if revision >= Revision::R3 && !extension.is_empty() =>
+                if revision.retains_settlements() && !extension.is_empty() =>
             {
                 *confirm = decode(extension)?
             }

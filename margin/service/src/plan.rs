@@ -8,6 +8,7 @@
 use selex_service::{Access, AccessMode, Plan, Revision};
 
 use crate::order_table::OrderKey;
+use crate::revision::MarginRevision;
 use crate::trade_table::TradeKey;
 use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object};
 
@@ -31,7 +32,7 @@ pub(crate) fn create_plan(
             let portfolio = accesses[index].object;
             let key = TradeKey::new(portfolio, trade_id);
             let mut legacy_table = Access { object: key.get_legacy_table(portfolio), mode };
-            if revision >= Revision::R2 {
+            if revision.has_trade_tables() {
                 let table = Access { object: key.get_table(portfolio), mode };
                 accesses.insert(portfolio_count + index, table);
                 legacy_table.mode = AccessMode::Read;
@@ -40,7 +41,7 @@ pub(crate) fn create_plan(
         }
     }
     for (index, order_id) in operation.list_order_ids().into_iter().enumerate() {
-        let Some(order_id) = order_id.filter(|_| revision >= Revision::R3) else { continue };
+        let Some(order_id) = order_id.filter(|_| revision.has_order_tables()) else { continue };
         let portfolio = accesses[index].object;
         let object = OrderKey::new(portfolio, order_id).get_table(portfolio);
         let mode = if operation.get_trade_id().is_some() { mode } else { AccessMode::Read };

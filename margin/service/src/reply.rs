@@ -11,6 +11,7 @@ use crate::limits::{
 use crate::optional_margin::{
     read_margin, read_trailing_margin, write_margin, write_trailing_margin,
 };
+use crate::revision::MarginRevision;
 use crate::trailing::{read_trailing, write_trailing};
 use crate::{
     Decimal, MarginError, Name, Operation, RiskClass, Settlement, get_portfolio_object, legacy,
@@ -72,7 +73,7 @@ pub enum ReplyDetail {
 pub(crate) fn may_state_names(operation: &Operation, revision: Revision) -> bool {
     let has_name_in_body =
         matches!(operation, Operation::SettlePortfolio { .. } | Operation::ReportSettlement { .. });
-    revision >= Revision::R3 && !operation.is_read() && !has_name_in_body
+    revision.states_portfolio_names() && !operation.is_read() && !has_name_in_body
 }
 
 /// With `insufficient_margin` or `reduce_only`, a margin is what the change would have led to.
@@ -405,7 +406,8 @@ impl Reply {
             }
             Operation::GetInstrument { .. } => 2 * SYMBOL_BYTES + 3 * DECIMAL_BYTES,
             Operation::GetMarket {} => {
-                let header_bytes = if revision >= Revision::R3 { MARKET_HEADER_BYTES } else { 0 };
+                let header_bytes =
+                    if revision.retains_settlements() { MARKET_HEADER_BYTES } else { 0 };
                 header_bytes + RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
             }
             Operation::SettlePortfolio { .. } => NAME_BYTES + DECIMAL_BYTES + MARGIN_BYTES,

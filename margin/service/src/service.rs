@@ -12,6 +12,7 @@ use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
 use crate::owner::{convert_owner, resolve_owner};
 use crate::plan::create_plan;
+use crate::revision::MarginRevision;
 use crate::{MAX_LOGIC_VERSION, MarginError, Name, Operation, Reply, Settings};
 
 /// The [`selex_service::ServiceFactory`] of the margin service. `settings` are encoded [`Settings`].
@@ -57,7 +58,7 @@ impl Service for MarginService {
             Operation::decode_for_revision(payload, revision).map_err(|error| error.to_string())?;
         operation.validate().map_err(|error| error.to_string())?;
         if let Operation::OpenPortfolio { owner: Some(owner), .. } = &operation
-            && revision < Revision::R4
+            && !revision.has_named_owners()
             && (matches!(owner, Name::Text(_)) || convert_owner(owner).is_err())
         {
             return Err(MarginError::UnknownOwner(owner.clone()).to_string());

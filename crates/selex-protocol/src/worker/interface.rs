@@ -6,8 +6,8 @@ use selex_service::{
 };
 use selex_types::{
     BucketId, CertifiedResult, Digest, DiskSpace, Failure, FetchMessage, IndexChange, Object,
-    ObjectEntry, ObjectId, ObjectPatch, ObjectVersion, Outcome, Plan, Revision, Sequence,
-    SizeClass, SizeClasses, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
+    ObjectEntry, ObjectId, ObjectPatch, ObjectVersion, Outcome, Plan, Sequence, SizeClass,
+    SizeClasses, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 use super::{TentativeJob, TentativeOutput};
@@ -263,7 +263,7 @@ impl Execution {
 
     /// Returns whether a key table is lost, and no other one has the reply to the request's key.
     fn may_lack_key(&self, service: &dyn Service, context: &Context) -> bool {
-        if context.revision < Revision::R3
+        if !context.revision.has_key_index()
             || !self.lost_inputs.iter().any(|(lost, _)| lost.is_key_table())
         {
             return false;

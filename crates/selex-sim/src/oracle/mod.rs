@@ -386,7 +386,7 @@ impl Oracle {
             return false;
         };
         let Command::Service(payload) = &request.body.command else { return false };
-        if request.body.get_revision() < selex_types::Revision::R3 {
+        if !request.body.get_revision().protects_unrepeatable_replies() {
             return false;
         }
         request.body.get_idempotency_key().is_some()

@@ -1,9 +1,8 @@
 //! Cancellations and corrections. They state what really happened, so no margin is checked.
 
-use selex_service::Revision;
-
 use super::trading::Order;
 use super::{Account, Execution};
+use crate::revision::MarginRevision;
 use crate::trade_table::TradeRecord;
 use crate::{Decimal, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
 
@@ -198,7 +197,7 @@ impl Execution<'_> {
             record.get_credit().filter(|credit| credit.contract_value > 0 || !is_imported);
         match lot.and_then(|(_, lot)| lot.credit).or(retained_credit) {
             Some(credit) => Ok(credit.get_pending_value(summary.settlement_count)),
-            None if self.revision >= Revision::R3 && portfolio.has_unattributed_credit() => {
+            None if self.revision.tracks_lot_credit() && portfolio.has_unattributed_credit() => {
                 let (trade_id, portfolio) = (trade_id.clone(), summary.name.clone());
                 Err(MarginError::UnknownCredit { trade_id, portfolio })
             }

@@ -1,10 +1,9 @@
 //! The operations that move money: deposits, withdrawals, close-out and porting.
 
-use selex_service::Revision;
-
 use super::{Account, Execution};
 use crate::authorization::is_reduce_only;
 use crate::limits::{MAX_COLLATERAL, MAX_RECORD_COUNT};
+use crate::revision::MarginRevision;
 use crate::risk::Balance;
 use crate::{Decimal, Margin, MarginError, ReplyBody, Status};
 
@@ -23,7 +22,7 @@ impl Execution<'_> {
         }
         let valuation = match self.compute_valuation(&balance) {
             // A deposit does not depend on the requirement, so it applies even if that overflows.
-            Err(_) if amount > 0 && self.revision >= Revision::R3 => None,
+            Err(_) if amount > 0 && self.revision.accepts_overflowing_deposits() => None,
             result => Some(result?),
         };
         let status = if amount < 0 && is_reduce_only(self.caller) {
@@ -97,7 +96,7 @@ impl Execution<'_> {
         }
         let source_margin = self.compute_margin(&source_balance)?;
         let destination_margin = match self.compute_margin(&destination_balance) {
-            Err(_) if self.revision >= Revision::R3 => None,
+            Err(_) if self.revision.accepts_overflowing_deposits() => None,
             result => Some(result?),
         };
         if !has_space {

@@ -11,6 +11,7 @@ use super::settlement::{finish_settlement, start_settlement};
 use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::market::{Quote, SavedValues, StoredMarket, encode_saved_values};
 use crate::operation::create_risk_class;
+use crate::revision::MarginRevision;
 use crate::{Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, Status};
 
 pub(super) fn execute_operation(
@@ -19,7 +20,7 @@ pub(super) fn execute_operation(
     context: &Context,
 ) -> Result<ReplyBody, MarginError> {
     // Requests of revision 1 keep the defaults that they got.
-    let is_strict = context.revision >= Revision::R2;
+    let is_strict = context.revision.balances_book();
     let max_bytes = if is_strict { MAX_SHARED_OBJECT_BYTES } else { MAX_OBJECT_BYTES };
     let market = MarketView::from_view(object)?;
     match operation {

@@ -17,6 +17,7 @@ use crate::cost::Filler;
 use crate::owner::convert_owner;
 use crate::portfolio::{PortfolioView, Summary};
 use crate::reply::{ReplyDetail, may_state_names};
+use crate::revision::MarginRevision;
 use crate::risk::{Balance, Funds, Valuation};
 use crate::{
     Lot, Margin, MarginError, MarketView, Name, Operation, Reply, ReplyBody, Settings, cost,
@@ -39,14 +40,14 @@ pub(crate) fn execute_operation(
         work_result,
         owners,
         body,
-        running_time: (context.revision >= Revision::R2).then_some(context.running_time.0),
+        running_time: (context.revision.counts_running_time()).then_some(context.running_time.0),
         detail: None,
     };
     if others.is_empty() {
         let body = market::execute_operation(operation, market, context)?;
         let market = MarketView::from_view(market)?;
         let has_settlement =
-            context.revision >= Revision::R3 && matches!(operation, Operation::GetMarket {});
+            context.revision.retains_settlements() && matches!(operation, Operation::GetMarket {});
         let reply = create_reply(get_price_version(&body, &market)?, 0, Vec::new(), body);
         return Ok(Reply {
             detail: has_settlement.then_some(ReplyDetail::Settlement(market.header.settlement)),
@@ -66,11 +67,12 @@ pub(crate) fn execute_operation(
         )
     });
     let detail = names.filter(|names| !names.is_empty()).map(ReplyDetail::PortfolioNames);
-    let record_counts =
-        accounts.iter().map(|Account { portfolio, .. }| match context.revision < Revision::R4 {
+    let record_counts = accounts.iter().map(|Account { portfolio, .. }| {
+        match !context.revision.has_position_subtotals() {
             true => portfolio.get_record_count(),
             false => portfolio.get_position_indexes().len(),
-        });
+        }
+    });
     let spent_ns = cost::estimate_execution_ns(operation, record_counts);
     let work_result = Filler::new(settings, payload).run_remaining_work(objects, spent_ns);
     Ok(Reply { detail, ..create_reply(price_version, work_result, owners, body) })
@@ -154,7 +156,7 @@ impl<'m> Execution<'m> {
     /// Returns whether the rules that balance the book apply. Requests of earlier releases keep the
     /// outcomes that they had without them.
     fn is_balanced(&self) -> bool {
-        self.revision >= Revision::R2
+        self.revision.balances_book()
     }
 
     fn open_accounts<'a>(

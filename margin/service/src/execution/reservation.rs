@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use selex_service::{Digest, Revision};
+use selex_service::Digest;
 
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::MAX_RESERVATION_COUNT;
 use crate::order_table::{OrderKey, has_lost_orders};
+use crate::revision::MarginRevision;
 use crate::risk::{Balance, Reservation, ReservationLimits, ReservationOrigin};
 use crate::{MarginError, Name, ReplyBody, Status};
 
@@ -66,7 +67,7 @@ impl Execution<'_> {
         balance: &mut Balance,
         order_id: Option<&Name>,
     ) -> Result<(), MarginError> {
-        let Some(order_id) = order_id.filter(|_| self.revision >= Revision::R3) else {
+        let Some(order_id) = order_id.filter(|_| self.revision.has_order_tables()) else {
             return Ok(());
         };
         let index = find_reservation(balance, order_id);
@@ -146,7 +147,7 @@ impl Execution<'_> {
         order_id.check_creation("order_id", self.revision)?;
         let is_reduce_only = is_reduce_only(self.caller);
         let may_raise_requirement = is_reduce_only
-            && self.revision >= Revision::R3
+            && self.revision.has_strict_reduce_only()
             && !self.lowers_requirement(balance.clone(), order)?;
         let reservations = &mut balance.funds.reservations;
         if reservations.len() >= MAX_RESERVATION_COUNT {
@@ -163,7 +164,7 @@ impl Execution<'_> {
         let expiry = self.now + duration;
         let limits =
             ReservationLimits { running_expiry: self.running_time + duration, is_reduce_only };
-        let limits = (self.revision >= Revision::R3).then_some(limits);
+        let limits = (self.revision.has_order_tables()).then_some(limits);
         let key = compute_key(order_id);
         let origin = self.is_balanced().then_some(origin);
         reservations.push(Reservation { key, instrument, quantity, value, expiry, origin, limits });
@@ -201,7 +202,7 @@ impl Execution<'_> {
         if !self.may_change(&balance.funds.reservations[index]) {
             return Err(MarginError::ReservedByClearingHouse(order_id.clone()));
         }
-        if self.revision >= Revision::R3
+        if self.revision.has_order_tables()
             && balance.funds.reservations[index].origin.is_none()
             && !is_clearing_house(self.caller)
         {

@@ -4,6 +4,7 @@ use selex_service::Revision;
 
 use crate::limits::RISK_CLASS_COUNT;
 use crate::market::StoredMarket;
+use crate::revision::MarginRevision;
 use crate::{MarginError, Name, RiskClass};
 
 /// Refuses to give `class` a default that would change a margin or remove a band. Its request has
@@ -74,7 +75,7 @@ pub(super) fn set_risk_class(
             sections.quotes.iter().fold(0u64, |mask, quote| mask | 1 << quote.risk_class);
         let is_unused = |index: usize| {
             used_mask >> index & 1 == 0
-                && (revision < Revision::R3 || count_scenarios(&classes[index]) == 0)
+                && (!revision.keeps_defined_risk_classes() || count_scenarios(&classes[index]) == 0)
         };
         let index = (0..RISK_CLASS_COUNT)
             .rfind(|&index| is_unused(index) && classes[index].name == Name::Number(index as u64));

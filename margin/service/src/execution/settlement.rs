@@ -9,6 +9,7 @@ use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Revision};
 use super::{Account, Execution};
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
 use crate::portfolio::PortfolioView;
+use crate::revision::MarginRevision;
 use crate::risk::Balance;
 use crate::{Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, Settlement, Status};
 
@@ -23,7 +24,11 @@ pub(super) fn start_settlement(
     let header = market.header;
     let latest = header.settlement;
     let next_id = latest.id.wrapping_add(1);
-    if settlement_id.is_none() && latest.id != 0 && !latest.is_open && revision >= Revision::R4 {
+    if settlement_id.is_none()
+        && latest.id != 0
+        && !latest.is_open
+        && revision.requires_settlement_id()
+    {
         return Err(MarginError::MissingSettlementId { latest_id: latest.id, next_id });
     }
     let settlement_id = settlement_id.unwrap_or(latest.get_pending_id());
@@ -48,7 +53,7 @@ pub(super) fn finish_settlement(
 ) -> Result<ReplyBody, MarginError> {
     let market = MarketView::from_view(object)?;
     let (header, settlement) = (market.header, market.find_settlement(settlement_id)?);
-    let keeps_prices = revision >= Revision::R3 && !is_confirmed;
+    let keeps_prices = revision.retains_settlements() && !is_confirmed;
     let frees_prices =
         is_confirmed && header.has_finished_prices && settlement == header.settlement;
     if !settlement.is_open && !frees_prices {
@@ -86,12 +91,12 @@ fn open_settlement(
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     let settlement = Settlement { id, price_version, is_open: true };
     let previous = std::mem::replace(&mut sections.header.settlement, settlement);
-    if revision >= Revision::R3 && previous.id != 0 {
+    if revision.retains_settlements() && previous.id != 0 {
         sections.earlier_price_versions.insert(0, previous.price_version);
         sections.earlier_price_versions.truncate(RETAINED_SETTLEMENT_COUNT as usize - 1);
     }
     sections.discard_settlement_prices();
-    if revision >= Revision::R3 {
+    if revision.retains_settlements() {
         sections.snapshot = sections.quotes.iter().map(|quote| quote.value).collect();
         if sections.write_object(object, MAX_SHARED_OBJECT_BYTES).is_ok() {
             return Ok(());
@@ -122,7 +127,7 @@ impl Execution<'_> {
             // The settlement's amount may cancel an unreported one, and its prices are discarded later.
             let has_changes = amount != 0
                 || portfolio.has_newly_settled_credit
-                || (portfolio.has_newly_settled_amount && self.revision >= Revision::R3);
+                || (portfolio.has_newly_settled_amount && self.revision.retains_settlements());
             self.write_settled_balance(account, balance, has_changes)
         };
         let amount = self.market.get_unit().format_amount(amount);

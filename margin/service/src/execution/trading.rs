@@ -1,12 +1,11 @@
 //! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
 
-use selex_service::Revision;
-
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
 use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
+use crate::revision::MarginRevision;
 use crate::risk::{Balance, Valuation};
 use crate::trade_table::{TradeKey, TradeRecord, has_lost_trades};
 use crate::{
@@ -99,7 +98,7 @@ impl Execution<'_> {
     pub(super) fn has_space(&self, account: &Account, lot_count: usize) -> bool {
         let lot_record_count = MAX_LOT_RECORD_COUNT
             + usize::from(self.is_balanced())
-            + usize::from(self.revision >= Revision::R3);
+            + usize::from(self.revision.tracks_lot_credit());
         self.fits_record_count(account, MAX_RECORD_COUNT - lot_count * lot_record_count)
     }
 
@@ -110,7 +109,7 @@ impl Execution<'_> {
     /// From revision 3 on, the records that netting would remove do not count.
     pub(super) fn fits_record_count(&self, account: &Account, max_count: usize) -> bool {
         account.portfolio.get_record_count() <= max_count
-            || self.revision >= Revision::R3
+            || self.revision.tracks_lot_credit()
                 && account.portfolio.count_netted_records(&self.market, self.running_time)
                     <= max_count
     }
@@ -220,7 +219,7 @@ impl Execution<'_> {
         let decisions = [first?, second?];
         let margins = decisions.each_ref().map(|decision| decision.margin);
         let mut statuses = decisions.each_ref().map(|decision| decision.status);
-        if self.revision >= Revision::R3 {
+        if self.revision.ranks_rejections() {
             statuses.sort_by_key(|status| {
                 REJECTION_PRECEDENCE.iter().position(|other| other == status)
             });
@@ -286,7 +285,8 @@ impl Execution<'_> {
     fn is_risk_lowered(&self, previous: &Balance, after: &Valuation) -> Result<bool, MarginError> {
         let before = self.compute_valuation(previous)?;
         Ok(after.get_committed() < before.get_committed()
-            && (self.revision < Revision::R3 || after.get_requirement() < before.get_requirement()))
+            && (!self.revision.has_strict_reduce_only()
+                || after.get_requirement() < before.get_requirement()))
     }
 
     pub(super) fn compute_current_margin(&self, account: &Account) -> Result<Margin, MarginError> {
@@ -344,7 +344,7 @@ impl Execution<'_> {
     ) -> Result<Lot, MarginError> {
         let state = if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
         self.retain_trade(account, trade_id, order, contract_credit, state)?;
-        let credit = (self.revision >= Revision::R3).then_some(LotCredit {
+        let credit = (self.revision.tracks_lot_credit()).then_some(LotCredit {
             contract_value: contract_credit,
             settlement_count: account.portfolio.summary.settlement_count,
         });

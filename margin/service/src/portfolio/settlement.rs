@@ -6,6 +6,7 @@ use selex_service::Revision;
 use super::PortfolioView;
 use crate::MarketView;
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
+use crate::revision::MarginRevision;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SettlementRecord {
@@ -41,7 +42,7 @@ impl SettlementRecord {
 
     /// Makes the unreported amount that of the latest settlement, and returns it.
     pub fn report_amount(&mut self, settlement_id: u32, revision: Revision) -> i128 {
-        if revision >= Revision::R3 {
+        if revision.retains_settlements() {
             self.earlier_reports.push((self.reported_id, self.reported_amount));
             self.earlier_reports.retain(|&(id, amount)| {
                 amount != 0 && settlement_id - id < RETAINED_SETTLEMENT_COUNT

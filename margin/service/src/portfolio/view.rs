@@ -12,6 +12,7 @@ use super::record::{
 };
 use super::summary::{StoredSummary, Summary};
 use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
+use crate::revision::MarginRevision;
 use crate::risk::{Exposure, Funds};
 use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name, Portfolio};
 
@@ -304,7 +305,7 @@ impl<'a> PortfolioView<'a> {
         self.object.append(records.as_flattened());
         self.record_count += records.len();
         let imported_count = self.summary.imported_record_count as usize;
-        if revision >= Revision::R4
+        if revision.has_position_subtotals()
             && self.summary.shortcuts.is_subtotal_due(self.record_count, imported_count)
         {
             self.append_subtotal(now);

@@ -380,7 +380,7 @@ fn find_ordered_request(
     let record = context.state.registry.get(id.client);
     // A request of release 0.1 has no deadline, so any remaining block of that release can order it.
     let may_be_in_legacy_block = deadline == Timestamp::default()
-        && context.state.control.rules.revision == Revision::R0
+        && !context.state.control.rules.revision.has_deadlines()
         && !context.has_applied_start_nonce;
     match find_request(record, id, digest, Some(deadline), context.state.position.time) {
         Disposition::Answered(Answer::Expired { .. }) if may_be_in_legacy_block => {

@@ -6,8 +6,7 @@ use selex_service::{Service, add_key_tables, call_service, plan_request_for_revi
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, CallProgress, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId,
-    Plan, Request, Revision, ServerMessage, Timestamp, compute_cost_us, get_encoded_length,
-    verify_batch,
+    Plan, Request, ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -78,14 +77,14 @@ impl PlannedRequest {
             )),
             Command::Admin(_)
                 if request.body.get_idempotency_key().is_some()
-                    && request.body.get_revision() >= Revision::R2 =>
+                    && request.body.get_revision().refuses_keyed_admin_commands() =>
             {
                 Err("an administrative command cannot have an idempotency key".into())
             }
             Command::Acknowledge if !request.body.is_legacy_format() => {
                 Err("only the legacy format has separate acknowledgements".into())
             }
-            Command::Barrier if revision < Revision::R4 => {
+            Command::Barrier if !revision.has_barriers() => {
                 Err(format!("revision {revision:?} has no barriers"))
             }
             Command::Barrier if request.body.get_idempotency_key().is_some() => {

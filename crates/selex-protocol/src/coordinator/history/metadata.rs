@@ -1,6 +1,6 @@
 //! Keeps what the history shows about its own past, after the items that showed it are gone.
 
-use selex_types::{CertificateCount, HistoryItem, HistoryMetadata, HistoryPosition, Revision};
+use selex_types::{CertificateCount, HistoryItem, HistoryMetadata, HistoryPosition};
 
 use super::History;
 
@@ -19,7 +19,7 @@ impl History {
         let epoch = certified.membership().epoch;
         if self.certificates.is_complete(&self.index, epoch) {
             self.metadata.certificates = Some(self.count_certificates(epoch));
-        } else if certified.manifest.control.rules.revision < Revision::R3 {
+        } else if !certified.manifest.control.rules.revision.has_history_metadata() {
             // An earlier release wrote no metadata.
             self.metadata.certificates.get_or_insert_default();
         }

@@ -47,7 +47,7 @@ pub fn apply_admin_command(
             require_client(registry, client)?.is_revoked = true
         }
         AdminCommand::RekeyClient { client, .. }
-            if control.rules.revision >= Revision::R4
+            if control.rules.revision.protects_revoked_keys()
                 && registry.get(client).is_some_and(|record| record.is_revoked) =>
         {
             return Err(format!(
@@ -157,7 +157,7 @@ fn add_client(
     if byte_count > MAX_TEXT_BYTES {
         return Err(format!("the name has {byte_count} bytes; the limit is {MAX_TEXT_BYTES}"));
     }
-    if revision >= Revision::R3 && registry.has_name(&profile.name) {
+    if revision.has_unique_client_names() && registry.has_name(&profile.name) {
         return Err(format!("another client has the name {:?}; choose a new one", profile.name));
     }
     registry.insert(client, ClientRecord::new(profile.clone()));
@@ -173,7 +173,7 @@ fn check_weight(weight: u16) -> Result<(), String> {
 
 /// Each epoch retires one key, which only [`Revision::R3`] and later record.
 fn has_unknown_retired_keys(control: &ControlState) -> bool {
-    control.rules.revision >= Revision::R4
+    control.rules.revision.protects_revoked_keys()
         && control.membership.epoch > control.retired_keys.len() as u64
 }
 

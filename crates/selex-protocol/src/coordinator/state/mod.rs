@@ -97,7 +97,7 @@ impl ReplicatedState {
     /// Returns whether only the last block's time shows when an earlier release has stopped. That is
     /// so after its restore, which keeps expiry times and drops the sessions, until the next request.
     pub fn needs_running_time(&self) -> bool {
-        self.control.rules.revision < Revision::R2
+        !self.control.rules.revision.has_running_time()
             && self.position.sequence > Sequence(0)
             && self.position.time > Timestamp(0)
             && self.registry.iter().all(|(_, record)| record.sessions.iter().next().is_none())
@@ -105,7 +105,7 @@ impl ReplicatedState {
 
     /// `revision` is that of the block's proposer, if the block shows it.
     pub fn begin_block(&mut self, block: &Block, revision: Option<Revision>) {
-        if revision >= Some(Revision::R3) && self.needs_running_time() {
+        if revision.is_some_and(Revision::has_key_index) && self.needs_running_time() {
             self.upgrade_rules(Revision::R2);
             // The first request sets it, since a replay of the history has no blocks.
             self.control.rules.legacy_key_expiry = Timestamp(u64::MAX);
@@ -213,22 +213,8 @@ impl ReplicatedState {
 
     /// Adopts the rules of `revision`, before the first request that has it.
     fn upgrade_rules(&mut self, revision: Revision) {
-        let rules = &mut self.control.rules;
-        if revision <= rules.revision {
-            return;
-        }
-        rules.logic_version = rules.logic_version.max(LogicVersion::INITIAL);
-        if rules.revision < Revision::R2 && revision >= Revision::R2 {
-            let clients = self.registry.iter().map(|(_, record)| record);
-            rules.running_time = rules.compute_upgraded_running_time(clients, self.position.time);
-            rules.legacy_key_expiry = rules.compute_key_expiry();
-        }
-        if rules.revision < Revision::R3 && revision >= Revision::R3 {
-            rules.unindexed_key_expiry = rules.compute_key_expiry();
-            rules.legacy_key_expiry = rules.legacy_key_expiry.min(rules.unindexed_key_expiry);
-        }
-        rules.has_unchecked_owners |= rules.revision < Revision::R4 && revision >= Revision::R4;
-        rules.revision = revision;
+        let clients = self.registry.iter().map(|(_, record)| record);
+        self.control.rules.adopt_revision(revision, clients, self.position.time);
     }
 
     /// Returns the running time of the last applied block's requests.
@@ -243,7 +229,7 @@ impl ReplicatedState {
         if let Some(membership) = next_membership.take_if(|next| next.first_height <= next_height) {
             let retained = membership.find_common_replicas(&self.control.membership);
             let previous = std::mem::replace(&mut self.control.membership, membership);
-            if self.control.rules.revision >= Revision::R3 {
+            if self.control.rules.revision.has_retired_keys() {
                 for replica in self.control.membership.quorums().all().difference(retained).iter() {
                     self.control.retired_keys.insert(previous.members[replica.index()].key);
                     demotion::demote_new_member(&mut self.control, replica, self.position.time);
@@ -281,9 +267,10 @@ impl ReplicatedState {
         let revision = request.request.body.get_revision();
         let is_named = |other| request.plan.accesses.iter().any(|access| access.object == other);
         let is_taken = |other| {
-            self.find_version(other).is_some() || (revision >= Revision::R2 && is_named(other))
+            self.find_version(other).is_some()
+                || (revision.checks_conflicts_within_plan() && is_named(other))
         };
-        revision >= Revision::R1
+        revision.checks_conflicting_ids()
             && object.is_ordinary()
             && object.iter_conflicting_ids().any(is_taken)
     }
@@ -311,7 +298,7 @@ impl ReplicatedState {
         if created_count > 0 {
             let revision = request.request.body.get_revision();
             if let Some(payload) = request.get_executed_payload()
-                && revision >= Revision::R3
+                && revision.authorizes_creation()
             {
                 call_service(|| service.authorize_creation(caller, payload, revision))
                     .map_err(Failure::Service)?;

@@ -15,7 +15,7 @@ use bytes::{Buf, Bytes};
 use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{
     BucketId, ControlState, ExecutionMode, ObjectId, Placement, Plan, ReplicaId, ReplicaSet,
-    Revision, SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
+    SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
 };
 use smallvec::SmallVec;
 
@@ -86,7 +86,7 @@ pub(super) struct Selector {
 impl Selector {
     /// Applies the proposer's corrections, for a block whose requests cost `block_cost_us`.
     pub fn new(control: &mut ControlState, hints: &SelectionHints, block_cost_us: u64) -> Self {
-        if control.rules.revision < Revision::R2 {
+        if !control.rules.revision.has_size_classes() {
             // Replicas stopped for the upgrade at different checkpoints, so each has balanced a
             // different part of the old requests by the old rules. Only these counters can differ.
             control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);

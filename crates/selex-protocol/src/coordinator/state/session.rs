@@ -90,7 +90,7 @@ fn find_in_session(
             Disposition::Duplicate(reply.sequence, reply.result.clone())
         }
         Some(_) => Disposition::Answered(Answer::NumberReused),
-        None if revision >= Revision::R3
+        None if revision.limits_session_numbers()
             && id.number.0.abs_diff(session.acknowledged.0) > MAX_NUMBER_DISTANCE =>
         {
             Disposition::Answered(Answer::NumberReused)
@@ -133,7 +133,7 @@ fn is_premature(rules: &SessionRules, body: &RequestBody, time: Timestamp) -> bo
     };
     let opened_at = get_opening_time(body.id.session);
     deadline.max(opened_at) > time + Duration::from_millis(rules.max_lead_ms.into())
-        || (body.get_revision() >= Revision::R3 && opened_at > time + MAX_SESSION_LEAD)
+        || (body.get_revision().limits_session_numbers() && opened_at > time + MAX_SESSION_LEAD)
 }
 
 /// Returns the block time at which the client claims to have opened `session`.
@@ -166,7 +166,8 @@ pub(super) fn record_request(
     let lead = body.id.number.0.abs_diff(session.acknowledged.0);
 
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
-    let max_weight = if body.get_revision() >= Revision::R3 { MAX_QUOTA_WEIGHT } else { u16::MAX };
+    let max_weight =
+        if body.get_revision().has_reply_reserve() { MAX_QUOTA_WEIGHT } else { u16::MAX };
     let quota = u64::from(record.profile.weight.min(max_weight)) * rules.reply_bytes_per_weight;
     let is_retained = is_reply_retained(rules, request);
     let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());
@@ -174,7 +175,7 @@ pub(super) fn record_request(
     let is_within_reserve = |record: &ClientRecord| {
         let session_age = time.duration_since(get_opening_time(body.id.session));
         let charged_bytes = reserve::sum_charged_bytes(rules, record, session_age, time);
-        body.get_revision() >= Revision::R3
+        body.get_revision().has_reply_reserve()
             && SessionRules::is_within_reserve(quota, charged_bytes, reserved_bytes.into(), lead)
     };
     if !evictor.evict_sessions(record, body.get_revision()) && !is_within_reserve(record) {
@@ -186,7 +187,7 @@ pub(super) fn record_request(
 
     let result = ResultSlot::default();
     let request_digest = request.digest;
-    let is_repeatable = body.get_revision() >= Revision::R3
+    let is_repeatable = body.get_revision().protects_unrepeatable_replies()
         && matches!(body.command, Command::Service(_) | Command::Barrier)
         && (body.get_idempotency_key().is_some() || request.plan.iter_writes().next().is_none());
     let reply = RetainedReply {

@@ -11,9 +11,7 @@ use selex_service::{
     Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
     restrict_to_key_tables,
 };
-use selex_types::{
-    Caller, Command, Failure, IdempotencyKey, ObjectId, Revision, Rules, Sequence, Snapshot,
-};
+use selex_types::{Caller, Command, Failure, IdempotencyKey, ObjectId, Rules, Sequence, Snapshot};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
@@ -53,7 +51,7 @@ pub(super) fn resolve_request(
 fn find_current_key(request: &PlannedRequest) -> Option<IdempotencyKey> {
     let body = &request.request.body;
     body.get_idempotency_key().filter(|_| {
-        body.get_revision() >= Revision::R4
+        body.get_revision().has_exact_keys()
             && request.plan.iter_writes().any(ObjectId::is_key_index_node)
     })
 }
@@ -148,8 +146,9 @@ impl ReplicatedState {
         result.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
             |failure| {
                 let body = &request.request.body;
-                let key =
-                    body.get_idempotency_key().filter(|_| body.get_revision() >= Revision::R2);
+                let key = body
+                    .get_idempotency_key()
+                    .filter(|_| body.get_revision().retains_keyed_rejections());
                 let Some(key) = key else { return Err(failure) };
                 let mut plan = request.plan.clone();
                 restrict_to_key_tables(&mut plan, caller.client, key, body.get_revision(), |id| {
@@ -208,6 +207,7 @@ impl ReplicatedState {
 
 #[cfg(test)]
 mod tests {
+    use selex_types::Revision;
     use std::time::Duration;
 
     use selex_service::{Context, ObjectView, add_key_tables};

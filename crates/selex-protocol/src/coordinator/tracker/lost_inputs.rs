@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Digest, Failure, LossEvidence, Object, ObjectId, Revision, Sequence, TaskMode};
+use selex_types::{Digest, Failure, LossEvidence, Object, ObjectId, Sequence, TaskMode};
 
 use super::log::{Execution, Purpose};
 use super::{RequestLog, RequestTracker, StoredRequest};
@@ -28,7 +28,7 @@ impl StoredRequest {
         let body = &self.request.request.body;
         // Before this revision, only an execution inserts a rejection into a key table.
         let needs_execution =
-            body.get_idempotency_key().is_some() && body.get_revision() < Revision::R2;
+            body.get_idempotency_key().is_some() && !body.get_revision().retains_keyed_rejections();
         match outcome.result {
             Ok(_) if lacks_service_input => None,
             Err(Failure::Service(_)) if lacks_service_input && needs_execution => None,

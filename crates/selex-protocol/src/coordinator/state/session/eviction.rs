@@ -82,7 +82,7 @@ impl Evictor<'_> {
         let is_over_count = record.sessions.len() > self.rules.max_count as usize;
         let is_idle = |session: &Session| session.last_used <= self.get_idle_before();
         let is_protected = |session: &Session| {
-            revision >= Revision::R3
+            revision.protects_unrepeatable_replies()
                 && session.unrepeatable_count > 0
                 && self.time < session.last_used + UNREPEATABLE_REPLY_TTL
         };
@@ -96,7 +96,7 @@ impl Evictor<'_> {
         let is_over_base = record.sessions.len() - extra_count > base_count;
         // Short-lived processes leave many sessions, which must not displace one that is in use.
         // Neither must the replies that the reserve has admitted.
-        let max_bytes = if revision >= Revision::R3 {
+        let max_bytes = if revision.has_reply_reserve() {
             MAX_QUOTA_MULTIPLE * self.quota
                 + SessionRules::get_reserve_bytes(self.quota)
                 + get_max_discount_bytes(self.rules)
@@ -106,7 +106,9 @@ impl Evictor<'_> {
         let is_over_limit = is_over_base && (is_over_count || byte_count > max_bytes);
         // Only new sessions supersede one, so neither a backlog nor a stall of the cluster does.
         let superseded_before = (record.sessions.iter().rev().take(base_count).last())
-            .filter(|_| revision >= Revision::R3 && record.sessions.len() > base_count)
+            .filter(|_| {
+                revision.protects_unrepeatable_replies() && record.sessions.len() > base_count
+            })
             .map_or(Timestamp(0), |(id, _)| get_opening_time(id));
         let is_superseded = |session: &Session| {
             session.last_used < superseded_before && is_inactive(session, self.time)
@@ -138,7 +140,7 @@ impl Evictor<'_> {
         let first_unused =
             last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
         // The checkpoints of earlier releases have no records.
-        let is_recorded = revision >= Revision::R3;
+        let is_recorded = revision.protects_unrepeatable_replies();
         if is_recorded {
             record.eviction_record_floor.get_or_insert(record.session_floor);
         }

@@ -1,0 +1,110 @@
+//! Which release's rules apply to a request, and everything in which the revisions differ.
+//!
+//! Other code never compares revisions. It asks a predicate of this module, which is false only
+//! in a replay of older requests: after a restart, in an audit or in a restore.
+
+mod state;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The generation of a request's format. A request is executed again after a restart and in an
+/// audit, possibly by a later release, which must then apply the rules that gave its outcome.
+/// Replicas order only requests of [`Self::CURRENT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Revision {
+    /// Release 0.1: no deadlines, idempotency keys or logic versions.
+    R0,
+    /// Retention counts in block time.
+    R1,
+    /// Retention counts in running time.
+    R2,
+    /// Release 0.4.
+    R3,
+    /// Release 0.5.
+    R4,
+}
+
+impl Revision {
+    pub const CURRENT: Self = Self::R4;
+    pub const ALL: [Self; 5] = [Self::R0, Self::R1, Self::R2, Self::R3, Self::R4];
+
+    /// Returns the format version of a replicated state whose newest request has this revision.
+    pub const fn get_state_version(self) -> u16 {
+        self as u16 + 2
+    }
+
+    /// Returns the revisions before this one, oldest first.
+    pub fn iter_earlier(self) -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().take(self as usize)
+    }
+
+    /// Returns the byte before a request's terms. [`Self::R0`] has its command's tag there instead.
+    pub(crate) fn get_request_tag(self) -> u8 {
+        u8::MAX - (self as u8).saturating_sub(1)
+    }
+
+    pub(crate) fn from_request_tag(tag: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(u8::MAX - tag) + 1).copied()
+    }
+}
+
+/// Defines for each `name: REVISION` a predicate that holds from that revision on.
+macro_rules! define_predicates {
+    ($($(#[$doc:meta])* $name:ident: $first:ident,)*) => {
+        impl Revision {$(
+            $(#[$doc])*
+            pub const fn $name(self) -> bool {
+                self as u8 >= Self::$first as u8
+            }
+        )*}
+    };
+}
+
+define_predicates! {
+    /// Requests have a deadline, and may have an idempotency key.
+    has_deadlines: R1,
+    /// An object cannot be created if its identifier conflicts with an existing one.
+    checks_conflicting_ids: R1,
+    /// Retention counts in [`crate::Rules::running_time`] instead of block time.
+    has_running_time: R2,
+    /// Outcomes state the sizes of objects, and selection uses them.
+    has_size_classes: R2,
+    /// The identifiers of one plan must not conflict with each other either.
+    checks_conflicts_within_plan: R2,
+    /// An administrative command cannot have an idempotency key.
+    refuses_keyed_admin_commands: R2,
+    /// An idempotency key also retains a failure that no execution produced.
+    retains_keyed_rejections: R2,
+    /// A key covers the canonical form of its payload instead of the bytes.
+    has_canonical_payloads: R2,
+    /// Each idempotency key is also in its client's key index.
+    has_key_index: R3,
+    /// The history store has metadata.
+    has_history_metadata: R3,
+    /// Blocks decide aborts and the losses of objects.
+    has_ordered_failures: R3,
+    /// The state has the keys of former members, and a new member starts demoted.
+    has_retired_keys: R3,
+    /// Two clients cannot have the same name.
+    has_unique_client_names: R3,
+    /// The service authorizes the creation of objects before it executes.
+    authorizes_creation: R3,
+    /// A request's number and its session's opening time have upper limits.
+    limits_session_numbers: R3,
+    /// The quota of reply bytes has an upper limit and a reserve.
+    has_reply_reserve: R3,
+    /// Eviction prefers sessions whose requests can be repeated, and leaves a record.
+    protects_unrepeatable_replies: R3,
+    /// A write to a full node of an object's table fails before its execution.
+    reports_full_table_nodes: R3,
+    /// [`crate::Command::Barrier`] exists.
+    has_barriers: R4,
+    /// An idempotency key is found only under its exact text, and expires by [`crate::KeyHorizon`].
+    has_exact_keys: R4,
+    /// An object's owner must be a registered client.
+    checks_owners: R4,
+    /// A revoked client or a former member gets access again only by an explicit command.
+    protects_revoked_keys: R4,
+    /// A chunk of the history is hashed as a Merkle tree.
+    has_history_tree: R4,
+}

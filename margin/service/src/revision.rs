@@ -1,0 +1,53 @@
+//! The margin rules that differ between revisions. Each predicate is false only in a replay of older
+//! requests. A rule that changes from now on gets a new logic version instead.
+
+use selex_service::Revision;
+
+/// Defines for each `name: REVISION` a predicate that holds from that revision on.
+macro_rules! define_predicates {
+    ($($(#[$doc:meta])* $name:ident: $first:ident,)*) => {
+        pub(crate) trait MarginRevision: Copy + Into<Revision> {$(
+            $(#[$doc])*
+            fn $name(self) -> bool {
+                self.into() >= Revision::$first
+            }
+        )*}
+    };
+}
+
+impl MarginRevision for Revision {}
+
+define_predicates! {
+    /// No operation of a firm changes the net positions, and input is checked strictly.
+    balances_book: R2,
+    /// Replies state the running time, by which trade identifiers expire.
+    counts_running_time: R2,
+    /// Trade identifiers are in a portfolio's growing table.
+    has_trade_tables: R2,
+    /// The canonical form also unifies names, amounts and lists.
+    canonicalizes_notations: R3,
+    /// A new name must start and end with a visible character.
+    checks_new_names: R3,
+    /// The reply to a write states the names of its portfolios.
+    states_portfolio_names: R3,
+    /// A lot stores its credit, and records that netting would remove do not count as used.
+    tracks_lot_credit: R3,
+    /// A deposit applies even if the requirement overflows.
+    accepts_overflowing_deposits: R3,
+    /// Fills consume reservations, which have limits and an origin.
+    has_order_tables: R3,
+    /// A reduce-only caller must also lower the requirement.
+    has_strict_reduce_only: R3,
+    /// A trade that both sides reject reports the more important status.
+    ranks_rejections: R3,
+    /// A risk class with scenarios is not reused for another name.
+    keeps_defined_risk_classes: R3,
+    /// Earlier settlements and a settlement's prices are retained.
+    retains_settlements: R3,
+    /// A further settlement needs its identifier.
+    requires_settlement_id: R4,
+    /// A portfolio has subtotals, so an operation's cost follows its positions.
+    has_position_subtotals: R4,
+    /// An owner may be given by name.
+    has_named_owners: R4,
+}

@@ -52,6 +52,7 @@ fn check_stored_objects(standby_count: Option<u8>, expected_copy_count: usize) {
         thread_count: 8,
         proof: selex_types::Signature([0; 64]),
         max_logic_version: selex_types::LogicVersion::INITIAL,
+        is_draining: false,
     });
     for replica in placement.quorums().all().iter() {
         for worker in &workers {
@@ -64,7 +65,7 @@ fn check_stored_objects(standby_count: Option<u8>, expected_copy_count: usize) {
                     .rank_replicas(bucket, ReplicaSet::EMPTY)
                     .take(expected_copy_count)
                     .any(|other| other == replica)
-                    && find_bucket_owner(bucket, &workers) == Some(worker.id);
+                    && find_bucket_owner(replica, bucket, &workers) == Some(worker.id);
                 assert_eq!(store.get_digests(&[entry.key()]), [is_owner.then_some(entry.digest)]);
             }
         }

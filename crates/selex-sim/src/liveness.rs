@@ -194,7 +194,7 @@ impl Cluster {
         let workers: Vec<_> = disks.stores.values().map(|store| store.info.clone()).collect();
         for bucket in self.placement.iter_standby_buckets(replica) {
             let store = &disks.stores
-                [&find_bucket_owner(bucket, &workers).expect("a replica has a worker")];
+                [&find_bucket_owner(replica, bucket, &workers).expect("a replica has a worker")];
             for entry in snapshot.iter_bucket(bucket).filter(|_| store.space != DiskSpace::Critical)
             {
                 let is_copy = |key: &ObjectVersion| {

@@ -130,29 +130,39 @@ impl Placement {
     }
 }
 
-/// Returns the owner of `bucket` among `workers`, by rendezvous hashing weighted by thread count.
-/// Adding or removing a worker moves only the buckets that it gains or loses.
-pub fn find_bucket_owner(bucket: BucketId, workers: &[WorkerInfo]) -> Option<WorkerId> {
+/// Returns the owner of `bucket` among the `workers` of `replica`, by rendezvous hashing weighted by
+/// thread count. Adding, draining or removing a worker moves only the buckets that it gains or loses.
+///
+/// The hash includes `replica`, so that workers with equal identifiers do not have all copies of a bucket.
+pub fn find_bucket_owner(
+    replica: ReplicaId,
+    bucket: BucketId,
+    workers: &[WorkerInfo],
+) -> Option<WorkerId> {
     let compute_score = |worker: &WorkerInfo| {
-        let [a, b, c, d, ..] = Digest::of_value("selex owner", &(bucket, worker.id)).0;
+        let [a, b, c, d, ..] = Digest::of_value("selex owner", &(replica, bucket, worker.id)).0;
         let uniform = (f64::from(u32::from_le_bytes([a, b, c, d])) + 0.5) / 2f64.powi(32);
         -f64::from(worker.thread_count) / uniform.ln()
     };
-    let scores = workers.iter().map(|worker| (compute_score(worker), worker.id));
-    scores.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, worker)| worker)
+    let scores = workers.iter().map(|info| (!info.is_draining, compute_score(info), info.id));
+    let best = scores.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    best.map(|(.., worker)| worker)
 }
 
 /// The owners of buckets among one replica's workers, each computed at its first use.
 #[derive(Clone, Debug)]
 pub struct OwnerTable {
+    replica: ReplicaId,
     workers: Vec<WorkerInfo>,
     owners: Vec<OnceCell<Option<WorkerId>>>,
 }
 
 impl OwnerTable {
-    /// Creates a table without workers.
-    pub fn new(bucket_count: u16) -> Self {
-        Self { workers: Vec::new(), owners: vec![OnceCell::new(); bucket_count.into()] }
+    /// Creates one table without workers for each replica.
+    pub fn create_tables(quorums: Quorums, bucket_count: u16) -> Vec<Self> {
+        let owners = vec![OnceCell::new(); bucket_count.into()];
+        let create_table = |replica| Self { replica, workers: Vec::new(), owners: owners.clone() };
+        quorums.all().iter().map(create_table).collect()
     }
 
     /// Replaces the workers, which costs little if they are the same.
@@ -165,6 +175,7 @@ impl OwnerTable {
 
     /// Returns the result of [`find_bucket_owner`].
     pub fn get_owner(&self, bucket: BucketId) -> Option<WorkerId> {
-        *self.owners[bucket.index()].get_or_init(|| find_bucket_owner(bucket, &self.workers))
+        *self.owners[bucket.index()]
+            .get_or_init(|| find_bucket_owner(self.replica, bucket, &self.workers))
     }
 }

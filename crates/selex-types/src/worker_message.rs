@@ -28,6 +28,8 @@ pub struct WorkerInfo {
     pub proof: Signature,
     /// The newest version that the worker's build implements. Only its own coordinator uses it.
     pub max_logic_version: LogicVersion,
+    /// Set by its coordinator. The worker serves fetches, but owns no bucket while another can.
+    pub is_draining: bool,
 }
 
 #[derive(BorshSerialize)]
@@ -59,6 +61,7 @@ impl WorkerInfo {
             thread_count,
             proof,
             max_logic_version,
+            is_draining: false,
         }
     }
 

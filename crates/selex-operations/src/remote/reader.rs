@@ -116,7 +116,7 @@ impl ObjectFetcher {
         let maintainers = self.placement.get_maintainers(bucket, self.demoted);
         let key = entry.key();
         let get_received_bytes = |replica: ReplicaId| {
-            let channel = self.workers[replica.index()].borrow().find_owner(bucket);
+            let channel = self.workers[replica.index()].borrow().find_owner(replica, bucket);
             channel.map_or(0, |channel| channel.get_received_bytes())
         };
         let lacking = watch::Sender::new(ReplicaSet::EMPTY);
@@ -224,13 +224,17 @@ impl ObjectFetcher {
     ) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
         let mut receiver = self.workers[replica.index()].clone();
         let announcement = receiver.wait_for(|workers| !workers.infos.is_empty());
-        timeout(HEDGE_DELAY, announcement).await.ok()?.ok()?.find_owner(bucket)
+        timeout(HEDGE_DELAY, announcement).await.ok()?.ok()?.find_owner(replica, bucket)
     }
 }
 
 impl Workers {
-    fn find_owner(&self, bucket: BucketId) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
-        let owner = find_bucket_owner(bucket, &self.infos)?;
+    fn find_owner(
+        &self,
+        replica: ReplicaId,
+        bucket: BucketId,
+    ) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
+        let owner = find_bucket_owner(replica, bucket, &self.infos)?;
         let index = self.infos.iter().position(|worker| worker.id == owner)?;
         Some(self.channels[index].clone())
     }

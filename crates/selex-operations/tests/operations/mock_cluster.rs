@@ -249,6 +249,7 @@ impl MockState {
                     thread_count: 1,
                     proof: selex_types::Signature([0; 64]),
                     max_logic_version: selex_types::LogicVersion::INITIAL,
+                    is_draining: false,
                 };
                 QueryResponse::Workers(
                     [worker].into_iter().chain(self.added_worker.clone()).collect(),

@@ -99,6 +99,7 @@ async fn backup_finds_versions_on_the_former_owners_of_their_buckets() {
         thread_count: 1000,
         proof,
         max_logic_version: selex_types::LogicVersion::INITIAL,
+        is_draining: false,
     });
     let remote = cluster.connect().with_timeout(Duration::from_secs(10));
     assert_eq!(run_backup(&remote, directory.path()).await.unwrap().lost_objects, []);

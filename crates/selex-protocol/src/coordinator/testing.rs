@@ -49,9 +49,10 @@ pub(super) fn create_context(worker_count: u16) -> Context {
             thread_count: 2,
             proof: Signature([0; 64]),
             max_logic_version: selex_types::LogicVersion::INITIAL,
+            is_draining: false,
         });
     }
-    context.workers.assign_buckets(&context.state.placement);
+    context.workers.assign_buckets(context.config.replica, &context.state.placement);
     for replica in context.quorums.all().iter() {
         context.peers.set_workers(replica, context.workers.list_infos());
     }

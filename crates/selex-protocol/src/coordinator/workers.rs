@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    Activity, ActivityHistograms, BucketId, DurationHistogram, Placement, WorkerCounters, WorkerId,
-    WorkerInfo, find_bucket_owner,
+    Activity, ActivityHistograms, BucketId, DurationHistogram, Placement, ReplicaId,
+    WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner,
 };
 
 struct Worker {
@@ -71,10 +71,11 @@ impl Workers {
     }
 
     /// Assigns the buckets to the live workers, and returns those whose owner changed.
-    pub fn assign_buckets(&mut self, placement: &Placement) -> Vec<BucketId> {
+    pub fn assign_buckets(&mut self, replica: ReplicaId, placement: &Placement) -> Vec<BucketId> {
         let infos = self.list_infos();
-        let owners =
-            placement.iter_buckets().filter_map(|bucket| find_bucket_owner(bucket, &infos));
+        let owners = placement
+            .iter_buckets()
+            .filter_map(|bucket| find_bucket_owner(replica, bucket, &infos));
         let previous = std::mem::replace(&mut self.owners, owners.collect());
         let has_moved =
             |bucket: &BucketId| previous.get(bucket.index()) != self.owners.get(bucket.index());

@@ -360,6 +360,9 @@ impl ObjectFetcher {
         if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
             context.outbox.counters.fetch_count += 1;
             context.outbox.counters.fetched_bytes += byte_count as u64;
+            if acquisition.producers.is_empty() {
+                self.sources.record_delivery(key, source);
+            }
             if is_new_base && let Progress::Verified { object, .. } = &verified {
                 self.share_base(key, object.clone());
             }
@@ -616,8 +619,10 @@ impl ObjectFetcher {
         } else {
             // What repair cannot find has usually been superseded and pruned everywhere.
             let remaining = self.sources.list_remaining_workers(asked);
-            acquisition.has_skipped_broadcast =
-                acquisition.is_repair && is_first_round && !remaining.is_empty();
+            acquisition.has_skipped_broadcast = acquisition.is_repair
+                && is_first_round
+                && !remaining.is_empty()
+                && !self.sources.begin_bucket_search(key);
             if remaining.is_empty() || acquisition.has_skipped_broadcast {
                 match acquisition.round_deadline.filter(|&round_deadline| round_deadline > now) {
                     Some(round_deadline) => deadline = deadline.min(round_deadline),

@@ -1,15 +1,16 @@
 //! Which worker to ask for a version, and how long to wait before asking the next.
 //!
-//! Producers come first, then the bucket's owner at each maintainer, then its owner at every other
-//! replica. Workers that have failed recently come after all of those, and the workers of demoted or
+//! Producers come first, then the bucket's owner at each maintainer, then a known former owner, then its
+//! owner at every other replica. A former owner precedes the owners while it delivers what they lack.
+//! Workers that have failed recently come after all of those, and the workers of demoted or
 //! suspected replicas come last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    Directory, LocalTime, ObjectVersion, OwnerTable, PeerRanking, Placement, ReplicaId, ReplicaSet,
-    WorkerAddress,
+    BucketId, BucketSet, Directory, LocalTime, ObjectVersion, OwnerTable, PeerRanking, Placement,
+    ReplicaId, ReplicaSet, WorkerAddress,
 };
 
 const MIN_FOREGROUND_TIMEOUT: Duration = Duration::from_millis(8);
@@ -28,11 +29,21 @@ struct SourceProgress {
     expires_at: LocalTime,
 }
 
+/// A worker that has delivered a version of a bucket, and is not its owner at a maintainer.
+struct FormerOwner {
+    address: WorkerAddress,
+    /// No owner has delivered a version since.
+    is_preferred: bool,
+}
+
 pub struct Sources {
     own_address: WorkerAddress,
     cluster: Option<(Directory, Placement)>,
     /// One per replica.
     owners: Vec<OwnerTable>,
+    former_owners: BTreeMap<BucketId, FormerOwner>,
+    /// The buckets for which all workers have been asked since the directory last changed.
+    searched_buckets: BucketSet,
     /// Indexed by whether the fetch is for repair.
     rankings: [PeerRanking<WorkerAddress>; 2],
     /// Has the responses of both, so that it is current whichever is in use.
@@ -52,6 +63,8 @@ impl Sources {
             own_address,
             cluster: None,
             owners: Vec::new(),
+            searched_buckets: BucketSet::default(),
+            former_owners: BTreeMap::new(),
             progress: BTreeMap::new(),
             rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(create_ranking),
             min_latency: MAX_TIMEOUT,
@@ -63,10 +76,12 @@ impl Sources {
         // The parameters and the replica count never change, and so neither does the placement.
         let placement = match self.cluster.take() {
             Some((_, placement)) => placement,
-            None => Placement::new(&directory.parameters, directory.membership.quorums()),
+            None => {
+                let (parameters, quorums) = (&directory.parameters, directory.membership.quorums());
+                self.owners = OwnerTable::create_tables(quorums, parameters.bucket_count);
+                Placement::new(parameters, quorums)
+            }
         };
-        self.owners
-            .resize_with(directory.workers.len(), || OwnerTable::new(placement.bucket_count()));
         self.owners
             .iter_mut()
             .zip(&directory.workers)
@@ -77,6 +92,7 @@ impl Sources {
             .chain([&mut self.combined_ranking])
             .for_each(|ranking| ranking.retain_peers(is_announced));
         self.progress.retain(|&source, _| is_announced(source));
+        self.searched_buckets = BucketSet::default();
         self.cluster = Some((directory, placement));
     }
 
@@ -105,6 +121,7 @@ impl Sources {
                 worker: self.owners.get(replica.index())?.get_owner(bucket)?,
             })
         };
+        let known = self.former_owners.get(&bucket);
         [(false, false), (false, true), (true, false), (true, true)].into_iter().find_map(|tier| {
             let is_candidate = |source: &WorkerAddress| {
                 let is_penalized =
@@ -118,14 +135,40 @@ impl Sources {
             };
             choose(producers.iter().copied().filter(is_candidate).collect())
                 .or_else(|| {
+                    Some(known.filter(|known| known.is_preferred)?.address).filter(is_candidate)
+                })
+                .or_else(|| {
                     let owners = maintainers.iter().filter_map(find_owner);
                     choose(owners.filter(is_candidate).collect())
                 })
+                .or_else(|| Some(known?.address).filter(is_candidate))
                 .or_else(|| {
                     let replicas = placement.rank_replicas(bucket, ReplicaSet::EMPTY);
                     replicas.filter_map(find_owner).find(is_candidate)
                 })
         })
+    }
+
+    /// Returns whether to ask all workers for `key`, in order to find its bucket's former owner.
+    pub fn begin_bucket_search(&mut self, key: ObjectVersion) -> bool {
+        let Some((_, placement)) = &self.cluster else { return false };
+        self.searched_buckets.insert(placement.get_bucket(key.object))
+    }
+
+    /// Records that `source` has delivered `key`, which it has not produced. No directory names
+    /// former owners, since a restart or an upgrade can change the owners too.
+    pub fn record_delivery(&mut self, key: ObjectVersion, source: WorkerAddress) {
+        let Some((_, placement)) = &self.cluster else { return };
+        let bucket = placement.get_bucket(key.object);
+        let owners = self.owners.get(source.replica.index());
+        let is_owner = owners.and_then(|owners| owners.get_owner(bucket)) == Some(source.worker);
+        if !is_owner
+            || !placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(source.replica)
+        {
+            self.former_owners.insert(bucket, FormerOwner { address: source, is_preferred: true });
+        } else if let Some(known) = self.former_owners.get_mut(&bucket) {
+            known.is_preferred = false;
+        }
     }
 
     /// Returns whether `source` belongs to another replica that is demoted or suspected.

@@ -264,6 +264,7 @@ fn assign_buckets(
         thread_count,
         proof: selex_types::Signature([0; 64]),
         max_logic_version: selex_types::LogicVersion::INITIAL,
+        is_draining: false,
     };
     let workers: Vec<Vec<_>> =
         workers.iter().map(|workers| workers.iter().map(create_info).collect()).collect();
@@ -271,7 +272,7 @@ fn assign_buckets(
         let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
         let owners =
             maintainers.union(placement.get_standbys(bucket)).iter().filter_map(|replica| {
-                let worker = find_bucket_owner(bucket, &workers[replica.index()])?;
+                let worker = find_bucket_owner(replica, bucket, &workers[replica.index()])?;
                 store_indexes.get(&WorkerAddress { replica, worker }).copied()
             });
         owners.collect()

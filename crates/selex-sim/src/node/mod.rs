@@ -147,8 +147,9 @@ impl Node {
     pub fn load_genesis(&mut self, genesis: &Genesis, placement: &Placement, is_cached: bool) {
         self.disks.checkpoint = Some(genesis.checkpoint.clone());
         let workers: Vec<_> = self.disks.stores.values().map(|store| store.info.clone()).collect();
-        let find_owner =
-            |bucket| find_bucket_owner(bucket, &workers).expect("the node has a worker");
+        let find_owner = |bucket| {
+            find_bucket_owner(self.replica, bucket, &workers).expect("the node has a worker")
+        };
         let owners: Vec<WorkerId> = placement.iter_buckets().map(find_owner).collect();
         for (id, object) in &genesis.objects {
             let bucket = placement.get_bucket(*id);

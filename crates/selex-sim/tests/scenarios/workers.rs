@@ -30,6 +30,30 @@ fn buckets_move_to_an_added_worker_and_survive_the_loss_of_the_first() {
     cluster.wait_until_settled();
 }
 
+#[test]
+fn workers_that_join_all_replicas_are_filled_as_fast_as_those_that_join_one() {
+    for added_count in [1, 3] {
+        let [one, all] = [1, 4].map(|replica_count| {
+            let mut options = Options { object_count: 20_000, ..Options::new(1) };
+            options.hardware.one_way_delay = MILLISECOND;
+            let mut cluster = Cluster::start(options);
+            cluster.wait_until_healthy();
+            for replica in (0..replica_count).map(ReplicaId) {
+                (0..added_count).for_each(|_| cluster.add_worker(replica));
+            }
+            cluster.run_for(100 * MILLISECOND);
+            cluster.run_until(100 * SECOND, |cluster| {
+                match cluster.sum_statuses(|status| status.incomplete_bucket_count.into()) {
+                    0 => Ok(()),
+                    count => Err(format!("{count} buckets are incomplete")),
+                }
+            })
+        });
+        println!("{added_count} workers: {one:?} for one replica, and {all:?} for all");
+        assert!(all < 2 * one, "{one:?} for one replica, and {all:?} for all");
+    }
+}
+
 fn count_backups(cluster: &Cluster) -> u64 {
     cluster.sum_statuses(|status| status.counters.backup_task_count)
 }

@@ -51,16 +51,13 @@ proptest! {
 
     #[test]
     fn removing_a_worker_moves_only_its_buckets(ids in btree_set(any::<u16>(), 2..6), bucket: u16) {
-        let create_worker = |id: u16| WorkerInfo {
-max_logic_version: selex_types::LogicVersion::INITIAL,
-            id: WorkerId(id),
-            key: PublicKey([0; 32]),
-            address: String::new(),
-            thread_count: id % 8 + 1, proof: selex_types::Signature([0; 64]) };
-        let workers: Vec<_> = ids.into_iter().map(create_worker).collect();
-        let owner = find_bucket_owner(BucketId(bucket), &workers);
-        let successor = find_bucket_owner(BucketId(bucket), &workers[1..]);
+        let mut workers: Vec<_> = ids.into_iter().map(create_worker).collect();
+        let (replica, bucket) = (ReplicaId(0), BucketId(bucket));
+        let owner = find_bucket_owner(replica, bucket, &workers);
+        let successor = find_bucket_owner(replica, bucket, &workers[1..]);
         prop_assert!(owner == successor || owner == Some(workers[0].id));
+        workers[0].is_draining = true;
+        prop_assert_eq!(find_bucket_owner(replica, bucket, &workers), successor);
     }
 
     #[test]
@@ -70,6 +67,30 @@ max_logic_version: selex_types::LogicVersion::INITIAL,
         prop_assert_eq!(set.len(), expected.clone().count());
         prop_assert!(set.iter().eq(expected));
     }
+}
+
+fn create_worker(id: u16) -> WorkerInfo {
+    WorkerInfo {
+        id: WorkerId(id),
+        key: PublicKey([0; 32]),
+        address: String::new(),
+        thread_count: id % 8 + 1,
+        proof: selex_types::Signature([0; 64]),
+        max_logic_version: selex_types::LogicVersion::INITIAL,
+        is_draining: false,
+    }
+}
+
+#[test]
+fn workers_with_equal_identifiers_share_few_buckets() {
+    let workers: Vec<_> = (0..10).map(|index| create_worker(index * 8)).collect();
+    let is_shared = |&bucket: &BucketId| {
+        let [first, second] =
+            [0, 1].map(|replica| find_bucket_owner(ReplicaId(replica), bucket, &workers));
+        first == second
+    };
+    let shared_count = (0..1000).map(BucketId).filter(is_shared).count();
+    assert!((50..150).contains(&shared_count), "{shared_count} of 1000 buckets");
 }
 
 #[test]

@@ -55,7 +55,8 @@ impl Prober {
             let bucket = BucketId((self.visited_bucket_count % bucket_count) as u16);
             if placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(peer)
                 && let Some(entry) = context.state.base.iter_bucket(bucket).next()
-                && let Some(worker) = find_bucket_owner(bucket, context.peers.get_workers(peer))
+                && let Some(worker) =
+                    find_bucket_owner(peer, bucket, context.peers.get_workers(peer))
                 && let Some(own_worker) = context.workers.get_owner(bucket)
             {
                 let source = WorkerAddress { replica: peer, worker };

@@ -7,7 +7,7 @@ use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
-use crate::coordinator::{Observation, TrackingHalf};
+use crate::coordinator::{Context, Observation, TrackingHalf};
 
 impl TrackingHalf {
     pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
@@ -149,7 +149,8 @@ impl TrackingHalf {
 
     fn handle_worker_change(&mut self) {
         if self.can_assign_buckets() {
-            for bucket in self.context.workers.assign_buckets(&self.context.state.placement) {
+            let Context { workers, config, state, .. } = &mut self.context;
+            for bucket in workers.assign_buckets(config.replica, &state.placement) {
                 self.replicator.invalidate_bucket(bucket);
             }
         }

@@ -94,7 +94,10 @@ impl RequestTracker {
             retained_tallies: VecDeque::new(),
             loads: loads::WorkerLoads::default(),
             mean_loads: balancing::MeanLoads::new(context),
-            owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
+            owners: OwnerTable::create_tables(
+                context.quorums,
+                context.config.parameters.bucket_count,
+            ),
             running: sequence_set::SequenceSet::default(),
             silent_workers: silent_workers::SilentWorkers::default(),
             speculations: speculation::Speculations::default(),

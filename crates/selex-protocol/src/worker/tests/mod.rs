@@ -52,6 +52,7 @@ fn create_directory(worker_count: u16) -> Directory {
         thread_count: 1,
         proof: selex_types::Signature([0; 64]),
         max_logic_version: selex_types::LogicVersion::INITIAL,
+        is_draining: false,
     };
     Directory {
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),

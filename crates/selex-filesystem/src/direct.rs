@@ -81,6 +81,11 @@ impl DeviceReader {
         Ok(Self { is_synced: true, ..reader })
     }
 
+    /// Returns another reader of the same file, whose first read starts at `offset`.
+    pub fn clone_at(&self, offset: u64) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, offset, buffer: Vec::new(), ..*self })
+    }
+
     /// Reads up to the end of the current block.
     fn read_synced_block(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         let block_end = (self.offset + 1).next_multiple_of(DIRECT_ALIGNMENT as u64);

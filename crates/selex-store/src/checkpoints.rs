@@ -4,15 +4,17 @@
 //! the previous save: the changed rows of object tables, and the diffs of client tables. A row
 //! is not written again when it moves from a bucket's delta table to its base table.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use selex_types::{
-    Certificate, ClusterId, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot,
-    StableCheckpoint, create_object_table, decode, iter_object_table, merge_object_tables,
+    Certificate, ClusterId, Manifest, ObjectEntry, ObjectId, Snapshot, StableCheckpoint,
+    create_object_table, iter_object_table, merge_object_tables,
 };
 
 use crate::diff::{apply_diff, compute_diff};
@@ -25,7 +27,7 @@ const FORMAT: Format = Format {
     earlier: &["selex checkpoints 2", "selex checkpoints 3"],
 };
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 struct Frame {
     certificate: Certificate,
     /// Its `partitions` are empty. Loading computes them, and the root verifies them.
@@ -34,7 +36,10 @@ struct Frame {
     updates: Vec<PartitionUpdate>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// The start of a [`Frame`], with the number of its updates.
+type FrameHeader = (Certificate, Manifest, u32);
+
+#[derive(Clone, BorshSerialize)]
 enum PartitionUpdate {
     Unchanged,
     /// Rows to insert into an object table, or to replace there.
@@ -120,10 +125,10 @@ impl CheckpointStore {
     /// yields the checkpoint before it.
     pub fn load(&self) -> Result<Option<StableCheckpoint>> {
         let result = self.writer.lock().apply_change(|writer| {
-            let mut replay = Replay::default();
-            let skipped_count =
-                writer.journal.replay_frames(|payload| replay.apply_frame(payload))?;
-            let result = replay.build_checkpoint(skipped_count);
+            let (result, skipped_count) =
+                writer.journal.replay_frames(|payloads, skipped_count| {
+                    (replay_checkpoint(&payloads, skipped_count), skipped_count)
+                })?;
             writer.saved = result.clone().ok().flatten();
             // A skipped frame may be readable at the next start, and would then precede the updates.
             writer.needs_rewrite = skipped_count > 0;
@@ -242,63 +247,82 @@ fn find_changed_rows(older: &[u8], table: &[u8]) -> Option<Bytes> {
     older_rows.next().is_none().then(|| changed_rows.into())
 }
 
-/// The state after the frames so far. It is verified only at the end: the first frames may update
-/// partitions whose earlier contents a rewrite has removed.
-#[derive(Default)]
-struct Replay {
-    header: Option<(Certificate, Manifest)>,
-    /// Each partition's last whole contents, and the rows that changed since, oldest first.
-    partitions: Vec<(Bytes, Vec<ObjectEntry>)>,
-    decode_error: Option<String>,
-}
-
-impl Replay {
-    fn apply_frame(&mut self, payload: &[u8]) {
-        let frame = decode::<Frame>(payload);
-        self.decode_error = frame.as_ref().err().map(ToString::to_string);
-        let Ok(Frame { certificate, manifest, updates }) = frame else { return };
-        self.header = Some((certificate, manifest));
-        self.partitions.resize_with(updates.len(), Default::default);
-        for (index, update) in updates.into_iter().enumerate() {
-            let (earlier, later) = self.partitions.split_at_mut(index + 1);
-            let partition = &mut earlier[index];
-            match update {
-                PartitionUpdate::Unchanged => {}
-                PartitionUpdate::Rows(rows) => partition.1.extend(iter_object_table(&rows)),
-                PartitionUpdate::DeltaAndRows(rows) => {
-                    if let Some((delta, delta_rows)) = later.first() {
-                        partition.1.extend(iter_object_table(delta).chain(delta_rows.clone()));
-                    }
-                    partition.1.extend(iter_object_table(&rows));
-                }
-                PartitionUpdate::Whole(bytes) => *partition = (bytes, Vec::new()),
-                PartitionUpdate::Diff(diff) => partition.0 = apply_diff(&partition.0, &diff).into(),
-            }
-        }
-    }
-
-    fn build_checkpoint(
-        self,
-        skipped_count: usize,
-    ) -> std::result::Result<Option<StableCheckpoint>, String> {
-        if let Some(cause) = self.decode_error {
-            return Err(cause);
-        }
-        let Some((certificate, mut manifest)) = self.header else {
-            return if skipped_count == 0 { Ok(None) } else { Err("no frame is intact".into()) };
+/// Returns the updates that change a partition, each with its index. They share the memory of `payload`.
+fn decode_updates(payload: &Bytes) -> io::Result<Vec<(usize, PartitionUpdate)>> {
+    let rest = &mut &payload[..];
+    let (_, _, partition_count) = FrameHeader::deserialize(rest)?;
+    let mut updates = Vec::new();
+    for index in 0..partition_count as usize {
+        let create_update = match u8::deserialize(rest)? {
+            0 => continue,
+            1 => PartitionUpdate::Rows,
+            2 => PartitionUpdate::DeltaAndRows,
+            3 => PartitionUpdate::Whole,
+            4 => PartitionUpdate::Diff,
+            tag => return Err(io::Error::other(format!("an update has the unknown tag {tag}"))),
         };
-        let partitions: Vec<Bytes> = self.partitions.into_iter().map(merge_rows).collect();
-        manifest.partitions =
-            partitions.iter().map(|bytes| PartitionInfo::compute(bytes)).collect();
-        let snapshot = Snapshot::from_parts(manifest, partitions).map_err(|e| e.to_string())?;
-        if snapshot.root() != certificate.root {
-            return Err(format!("its root is {}; expected {}", snapshot.root(), certificate.root));
-        }
-        let (snapshot, certificate) = (Arc::new(snapshot), Arc::new(certificate));
-        Ok(Some(StableCheckpoint { snapshot, certificate }))
+        let byte_count = u32::deserialize(rest)? as usize;
+        let bytes = rest.split_off(..byte_count).ok_or(io::ErrorKind::UnexpectedEof)?;
+        updates.push((index, create_update(payload.slice_ref(bytes))));
     }
+    Ok(updates)
 }
 
+/// Returns the checkpoint of the last frame. It is verified only at the end: the first frames may
+/// update partitions whose earlier contents a rewrite has removed.
+fn replay_checkpoint(
+    payloads: &[Bytes],
+    skipped_count: usize,
+) -> std::result::Result<Option<StableCheckpoint>, String> {
+    let Some(last) = payloads.last() else {
+        return if skipped_count == 0 { Ok(None) } else { Err("no frame is intact".into()) };
+    };
+    let header = decode_updates(last).and_then(|_| FrameHeader::deserialize(&mut &last[..]));
+    let (certificate, manifest, partition_count) = header.map_err(|error| error.to_string())?;
+    // An update depends only on its own partition, and for a base table on the next one.
+    let mut pairs = vec![Vec::new(); partition_count as usize / 2];
+    let frames: Vec<_> = payloads.par_iter().map(decode_updates).collect();
+    for (index, update) in frames.into_iter().flatten().flatten() {
+        if let Some(updates) = pairs.get_mut(index / 2) {
+            updates.push((index % 2, update));
+        }
+    }
+    let partitions = pairs.into_par_iter().flat_map_iter(replay_pair).map(Snapshot::hash_partition);
+    let snapshot = Snapshot::from_hashed_partitions(manifest, partitions.collect());
+    let snapshot = snapshot.map_err(|error| error.to_string())?;
+    if snapshot.root() != certificate.root {
+        return Err(format!("its root is {}; expected {}", snapshot.root(), certificate.root));
+    }
+    Ok(Some(StableCheckpoint { snapshot: Arc::new(snapshot), certificate: Arc::new(certificate) }))
+}
+
+/// Returns two adjacent partitions after `updates`, each of which has the index 0 or 1.
+fn replay_pair(updates: Vec<(usize, PartitionUpdate)>) -> [Bytes; 2] {
+    // Each partition's last whole contents, and the rows that changed since, oldest first.
+    let mut partitions = <[(Bytes, Vec<ObjectEntry>); 2]>::default();
+    for (index, update) in updates {
+        let (earlier, later) = partitions.split_at_mut(index + 1);
+        let partition = &mut earlier[index];
+        match update {
+            PartitionUpdate::Unchanged => {}
+            PartitionUpdate::Rows(rows) => partition.1.extend(iter_object_table(&rows)),
+            PartitionUpdate::DeltaAndRows(rows) => {
+                if let Some((delta, delta_rows)) = later.first() {
+                    partition.1.extend(iter_object_table(delta).chain(delta_rows.clone()));
+                }
+                partition.1.extend(iter_object_table(&rows));
+            }
+            PartitionUpdate::Whole(bytes) => *partition = (bytes, Vec::new()),
+            PartitionUpdate::Diff(diff) => partition.0 = apply_diff(&partition.0, &diff).into(),
+        }
+    }
+    partitions.map(merge_rows)
+}
+
+/// Always copies `table`, which would otherwise keep a whole journal file in memory.
 fn merge_rows((table, rows): (Bytes, Vec<ObjectEntry>)) -> Bytes {
-    if rows.is_empty() { table } else { merge_object_tables(&table, &create_object_table(rows)) }
+    if rows.is_empty() {
+        return Bytes::copy_from_slice(&table);
+    }
+    merge_object_tables(&table, &create_object_table(rows))
 }

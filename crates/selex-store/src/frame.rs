@@ -7,6 +7,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use borsh::BorshSerialize;
+use bytes::Bytes;
+use rayon::prelude::*;
 use selex_filesystem::DeviceReader;
 
 use crate::directory::AppendFile;
@@ -16,6 +18,8 @@ use crate::error::{IoContext, Result};
 pub(crate) const HEADER_BYTES: usize = 16;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 const READ_BUFFER_BYTES: u64 = 1 << 20;
+/// The part of a file that one thread loads at a time.
+const LOAD_CHUNK_BYTES: usize = if cfg!(test) { 5000 } else { 16 << 20 };
 
 /// A payload that is already encoded, and so gets no length prefix.
 pub(crate) struct EncodedPayload<'a>(pub &'a [u8]);
@@ -75,10 +79,41 @@ pub(crate) fn replay_file(
     length: u64,
     handle_frame: impl FnMut(u64, &[u8]),
 ) -> Result<usize> {
+    read_frames(open_file(path)?, length, handle_frame).add_context("read", path)
+}
+
+/// Like [`replay_file`], but reads the whole file into memory with the threads of `pool`.
+pub(crate) fn load_file(
+    pool: &rayon::ThreadPool,
+    path: &Path,
+    length: u64,
+    mut handle_frame: impl FnMut(u64, Bytes),
+) -> Result<usize> {
+    let (file, mut bytes) = (open_file(path)?, vec![0; length as usize]);
+    let read_chunk = |(index, chunk): (usize, &mut [u8])| {
+        file.clone_at((index * LOAD_CHUNK_BYTES) as u64)?.read_exact(chunk)
+    };
+    let chunks = bytes.par_chunks_mut(LOAD_CHUNK_BYTES).enumerate();
+    pool.install(|| chunks.try_for_each(read_chunk)).add_context("read", path)?;
+    let (mut rest, mut skipped_count) = (Bytes::from(bytes), 0);
+    while let Some((&header, tail)) = rest.split_first_chunk()
+        && let Some((payload_bytes, _)) = decode_header(header)
+        && payload_bytes <= tail.len() as u64
+    {
+        let offset = length - rest.len() as u64;
+        let frame = rest.split_to(HEADER_BYTES + payload_bytes as usize);
+        match extract_payload(&frame) {
+            Some(_) => handle_frame(offset, frame.slice(HEADER_BYTES..)),
+            None => skipped_count += 1,
+        }
+    }
+    Ok(skipped_count + usize::from(!rest.is_empty()))
+}
+
+fn open_file(path: &Path) -> Result<DeviceReader> {
     #[cfg(test)]
     crate::tests::disk::inject_read_error(path).add_context("read", path)?;
-    let file = DeviceReader::open_synced(path).add_context("sync", path)?;
-    read_frames(file, length, handle_frame).add_context("read", path)
+    DeviceReader::open_synced(path).add_context("sync", path)
 }
 
 /// Returns whether the device has only intact frames in `range` of `path`.

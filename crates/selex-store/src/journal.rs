@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use bytes::Bytes;
+use rayon::ThreadPoolBuilder;
 
 use crate::directory::{AppendFile, Directory, WriteMode};
-use crate::error::Result;
-use crate::frame::{HEADER_BYTES, append_frame, replay_file, verify_frames};
+use crate::error::{IoContext, Result};
+use crate::frame::{HEADER_BYTES, append_frame, load_file, verify_frames};
 
 const EXTENSION: &str = "journal";
 /// The least growth that starts a rewrite, and the least that a frame adds to one.
@@ -20,6 +22,8 @@ const MIN_REWRITE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 256 << 10 };
 const REWRITE_RATE: u64 = 2;
 /// A [`FrameRange`] of this length gets no further frames.
 const RANGE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 512 << 10 };
+/// A replay has one thread for each such part of the journal, up to one per core.
+const REPLAY_BYTES_PER_THREAD: u64 = 8 << 20;
 
 /// Consecutive frames that the next replay needs.
 #[derive(Clone, Debug)]
@@ -77,20 +81,31 @@ impl Journal {
         })
     }
 
-    /// Passes each intact frame to `handle_frame`, oldest first. Returns how many frames were
-    /// incomplete or damaged.
-    pub fn replay_frames(&mut self, mut handle_frame: impl FnMut(&[u8])) -> Result<usize> {
+    /// Calls `replay` with the payloads of the intact frames, oldest first, and the number of frames
+    /// that were incomplete or damaged.
+    ///
+    /// It runs in a thread pool that ends afterwards, since the allocator would not reuse the freed
+    /// memory of idle threads.
+    pub fn replay_frames<T: Send>(
+        &mut self,
+        replay: impl FnOnce(Vec<Bytes>, usize) -> T + Send,
+    ) -> Result<T> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = 1 + (self.get_byte_count() / REPLAY_BYTES_PER_THREAD) as usize;
+        let pool = ThreadPoolBuilder::new().num_threads(thread_count.min(core_count)).build();
+        let pool =
+            pool.map_err(std::io::Error::other).add_context("read", self.directory.path())?;
         self.ranges.clear();
-        let mut skipped_count = 0;
+        let (mut payloads, mut skipped_count) = (Vec::new(), 0);
         for &(number, length) in &self.files {
             let path = self.directory.get_file_path(number, EXTENSION);
-            skipped_count += replay_file(&path, length, |offset, payload| {
+            skipped_count += load_file(&pool, &path, length, |offset, payload| {
                 let end = offset + (HEADER_BYTES + payload.len()) as u64;
                 record_frame(&mut self.ranges, number, offset..end);
-                handle_frame(payload)
+                payloads.push(payload);
             })?;
         }
-        Ok(skipped_count)
+        Ok(pool.install(|| replay(payloads, skipped_count)))
     }
 
     pub fn list_ranges(&self) -> Vec<FrameRange> {

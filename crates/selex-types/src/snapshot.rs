@@ -44,6 +44,13 @@ pub enum SnapshotError {
     PartitionMismatch { index: usize },
 }
 
+/// A partition with its digest, and its index in case it is an object table.
+pub struct HashedPartition {
+    bytes: Bytes,
+    info: PartitionInfo,
+    index: TableIndex,
+}
+
 /// A manifest with partitions that match it.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
@@ -69,8 +76,7 @@ impl Snapshot {
             client_tables[get_client_partition(client)].insert(client, Arc::new(record));
         }
         let object_partitions = base_tables.flat_map(|base| [base, Bytes::new()]);
-        let partitions: Vec<Bytes> =
-            object_partitions.chain(client_tables.iter().map(encode)).collect();
+        let partitions = object_partitions.chain(client_tables.iter().map(encode));
         let manifest = Manifest {
             position: Position {
                 height: Height(0),
@@ -80,30 +86,51 @@ impl Snapshot {
             },
             history_digest: Digest::ZERO,
             control,
-            partitions: partitions.iter().map(|bytes| PartitionInfo::compute(bytes)).collect(),
+            partitions: Vec::new(),
         };
-        Self::from_verified_parts(manifest, partitions)
+        Self::from_hashed_partitions(manifest, partitions.map(Self::hash_partition).collect())
+            .expect("the manifest has the bucket count of the tables")
     }
 
     /// Checks `partitions` against `manifest`. The caller compares the root with a trusted one.
     pub fn from_parts(manifest: Manifest, partitions: Vec<Bytes>) -> Result<Self, SnapshotError> {
-        let expected = manifest.count_object_tables() + CLIENT_PARTITION_COUNT;
-        for actual in [manifest.partitions.len(), partitions.len()] {
-            if actual != expected {
-                return Err(SnapshotError::PartitionCount { expected, actual });
-            }
+        let expected = manifest.partitions.clone();
+        let partitions = partitions.into_iter().map(Self::hash_partition).collect();
+        let snapshot = Self::from_hashed_partitions(manifest, partitions)?;
+        let actual = &snapshot.manifest.partitions;
+        if expected.len() != actual.len() {
+            let (expected, actual) = (actual.len(), expected.len());
+            return Err(SnapshotError::PartitionCount { expected, actual });
         }
-        let mut pairs = partitions.iter().zip(&manifest.partitions);
-        match pairs.position(|(bytes, info)| PartitionInfo::compute(bytes) != *info) {
+        match expected.iter().zip(actual).position(|(expected, actual)| expected != actual) {
             Some(index) => Err(SnapshotError::PartitionMismatch { index }),
-            None => Ok(Self::from_verified_parts(manifest, partitions)),
+            None => Ok(snapshot),
         }
     }
 
-    fn from_verified_parts(manifest: Manifest, partitions: Vec<Bytes>) -> Self {
-        let tables = &partitions[..manifest.count_object_tables()];
-        let table_indexes = tables.iter().map(|table| TableIndex::new(table)).collect();
-        Self { root: manifest.compute_root(), manifest, partitions, table_indexes }
+    /// Does the work of [`Self::from_hashed_partitions`] that is linear, so that callers can run it in parallel.
+    pub fn hash_partition(bytes: Bytes) -> HashedPartition {
+        HashedPartition {
+            info: PartitionInfo::compute(&bytes),
+            index: TableIndex::new(&bytes),
+            bytes,
+        }
+    }
+
+    /// Lists `partitions` in `manifest`. The caller compares the root with a trusted one.
+    pub fn from_hashed_partitions(
+        mut manifest: Manifest,
+        partitions: Vec<HashedPartition>,
+    ) -> Result<Self, SnapshotError> {
+        let expected = manifest.count_object_tables() + CLIENT_PARTITION_COUNT;
+        if partitions.len() != expected {
+            return Err(SnapshotError::PartitionCount { expected, actual: partitions.len() });
+        }
+        manifest.partitions = partitions.iter().map(|partition| partition.info).collect();
+        let (partitions, mut table_indexes): (_, Vec<_>) =
+            partitions.into_iter().map(|partition| (partition.bytes, partition.index)).unzip();
+        table_indexes.truncate(manifest.count_object_tables());
+        Ok(Self { root: manifest.compute_root(), manifest, partitions, table_indexes })
     }
 
     /// Returns the snapshot of the next checkpoint, which shares every unchanged partition.

@@ -353,7 +353,7 @@ mod tests {
     #[test]
     fn session_reports_the_damage_that_a_job_of_an_earlier_session_found() {
         let directory = tempfile::tempdir().unwrap();
-        let store = ObjectStore::open(directory.path(), 1).unwrap();
+        let store = ObjectStore::open(directory.path(), 2).unwrap();
         let key = ObjectVersion { object: ObjectId(1), version: Sequence(1) };
         store.write_version(key, &Object::from_bytes(vec![7; 1000].into()).unwrap()).unwrap();
         std::fs::write(directory.path().join("0000000000.pages"), [8; 1000]).unwrap();
@@ -374,7 +374,7 @@ mod tests {
     fn verifying_write_does_not_reuse_the_damaged_page_of_an_outdated_copy() {
         for verifies_stored_pages in [false, true] {
             let directory = tempfile::tempdir().unwrap();
-            let store = ObjectStore::open(directory.path(), 1).unwrap();
+            let store = ObjectStore::open(directory.path(), 2).unwrap();
             let object = Object::from_bytes(vec![7; 1000].into()).unwrap();
             let write_version = |version, verifies_stored_pages| {
                 let key = ObjectVersion { object: ObjectId(1), version };

@@ -12,15 +12,15 @@ const WORKING_BYTES: u64 = 384 << 20;
 /// Larger ones would leave untouched huge pages in the gaps between them.
 const CHUNK_BYTES: usize = 1 << 20;
 const OS_PAGE_BYTES: usize = 4 << 10;
-/// Bounds the delay of a start.
-const TIMEOUT_PER_GIB: Duration = Duration::from_secs(2);
+/// Bounds the delay of a start, for which all clients wait when the whole cluster restarts.
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Touches and frees the memory that a worker with `stored_bytes` will use.
 pub fn prefault_memory(cache_bytes: u64, stored_bytes: u64, thread_count: usize) {
     // The cache also fills with objects that other replicas maintain.
     let byte_count = (cache_bytes + WORKING_BYTES).min(2 * stored_bytes) as usize;
     let chunk_count = byte_count / CHUNK_BYTES / thread_count;
-    let deadline = Instant::now() + TIMEOUT_PER_GIB * byte_count.div_ceil(1 << 30) as u32;
+    let deadline = Instant::now() + TIMEOUT;
     let allocate_chunks = || {
         let indexes = (0..chunk_count).take_while(|_| Instant::now() < deadline);
         indexes.map(|_| allocate_touched_chunk()).collect::<Vec<_>>()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use rayon::prelude::*;
 use selex_types::{BucketId, ObjectId, ObjectVersion, Sequence, get_bucket};
 
 use super::damage::UnreadablePages;
@@ -15,14 +16,17 @@ pub(super) struct SegmentUsage {
     pub live_bytes: u64,
 }
 
+/// The versions of each object, in ascending order. No list is empty.
+pub(super) type Bucket = BTreeMap<ObjectId, Vec<StoredVersion>>;
+
 pub(super) struct Index {
-    bucket_count: u16,
-    /// The versions of each object, in ascending order. No list is empty.
-    objects: BTreeMap<(BucketId, ObjectId), Vec<StoredVersion>>,
+    buckets: Vec<Bucket>,
+    object_count: usize,
     /// The objects that have more than one version, and so the only ones that pruning visits.
     multi_version_objects: BTreeSet<ObjectId>,
     segments: BTreeMap<SegmentId, SegmentUsage>,
     record_bytes: u64,
+    newest_sequence: Sequence,
     /// The newest version that the store had when it was bound to its cluster. The versions up to it
     /// may be another cluster's, so each supersedes older ones only once it is in `confirmed_keys`.
     adopted_sequence: Sequence,
@@ -31,35 +35,30 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// `files` has each segment's length. The pages of `objects` lie within them.
-    pub fn new(
-        bucket_count: u16,
-        files: impl IntoIterator<Item = (SegmentId, u64)>,
-        objects: impl IntoIterator<Item = (ObjectId, Vec<StoredVersion>)>,
-    ) -> Self {
+    /// `files` has each segment's length. The pages of `buckets` lie within them.
+    pub fn new(files: BTreeMap<SegmentId, u64>, buckets: Vec<Bucket>) -> Self {
         let create_usage = |(id, file_bytes)| (id, SegmentUsage { file_bytes, live_bytes: 0 });
-        let segments = files.into_iter().map(create_usage).collect();
         let mut index = Self {
-            bucket_count,
-            objects: BTreeMap::new(),
+            buckets: Vec::new(),
+            object_count: buckets.iter().map(Bucket::len).sum(),
             multi_version_objects: BTreeSet::new(),
-            segments,
+            segments: files.into_iter().map(create_usage).collect(),
             record_bytes: 0,
+            newest_sequence: Sequence(0),
             adopted_sequence: Sequence(0),
             confirmed_keys: BTreeSet::new(),
             unreadable_pages: UnreadablePages::default(),
         };
-        let objects = objects.into_iter().filter(|(_, versions)| !versions.is_empty());
-        let entries = objects.map(|(object, versions)| {
-            for (position, version) in versions.iter().enumerate() {
-                add_usage(&mut index.segments, version, &versions[..position]);
-                index.record_bytes += version.estimate_record_bytes();
+        let chunks = buckets.par_chunks(buckets.len().div_ceil(rayon::current_num_threads()));
+        for totals in chunks.map(Totals::sum_buckets).collect::<Vec<_>>() {
+            for (id, usage) in totals.segments {
+                index.segments.entry(id).or_default().live_bytes += usage.live_bytes;
             }
-            index.multi_version_objects.extend((versions.len() > 1).then_some(object));
-            ((get_bucket(object, bucket_count), object), versions)
-        });
-        index.objects = entries.collect();
-        index
+            index.record_bytes += totals.record_bytes;
+            index.newest_sequence = index.newest_sequence.max(totals.newest_sequence);
+            index.multi_version_objects.extend(totals.multi_version_objects);
+        }
+        Self { buckets, ..index }
     }
 
     pub fn segments(&self) -> &BTreeMap<SegmentId, SegmentUsage> {
@@ -67,7 +66,7 @@ impl Index {
     }
 
     pub fn object_count(&self) -> usize {
-        self.objects.len()
+        self.object_count
     }
 
     /// About how many bytes the records of all objects take.
@@ -83,7 +82,7 @@ impl Index {
     }
 
     pub fn get_versions(&self, object: ObjectId) -> &[StoredVersion] {
-        self.objects.get(&self.get_key(object)).map_or(&[], Vec::as_slice)
+        self.buckets[self.get_bucket_index(object)].get(&object).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the newest version that is not newer than `key`.
@@ -96,9 +95,11 @@ impl Index {
         &self,
         cursor: Option<ObjectId>,
     ) -> impl Iterator<Item = (ObjectId, &[StoredVersion])> {
-        let start = cursor.map_or(Bound::Unbounded, |object| Bound::Excluded(self.get_key(object)));
-        let entries = self.objects.range((start, Bound::Unbounded));
-        entries.map(|(&(_, object), versions)| (object, versions.as_slice()))
+        let first_index = cursor.map_or(0, |object| self.get_bucket_index(object));
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let first = self.buckets[first_index].range((start, Bound::Unbounded));
+        let entries = first.chain(self.buckets[first_index + 1..].iter().flatten());
+        entries.map(|(&object, versions)| (object, versions.as_slice()))
     }
 
     /// Lists the newest version up to `sequence` of each object that also has an older one.
@@ -111,10 +112,9 @@ impl Index {
         self.multi_version_objects.iter().filter_map(find_newest).collect()
     }
 
-    /// Returns 0 if there is no version.
+    /// Returns the newest version that the store has had since it was opened, or 0.
     pub fn find_newest_sequence(&self) -> Sequence {
-        let newest = self.objects.values().filter_map(|versions| versions.last());
-        newest.map(|stored| stored.sequence).max().unwrap_or(Sequence(0))
+        self.newest_sequence
     }
 
     pub fn set_adopted_sequence(&mut self, sequence: Sequence) {
@@ -134,17 +134,19 @@ impl Index {
     }
 
     pub fn list_bucket(&self, bucket: BucketId) -> Vec<ObjectId> {
-        let entries = self.objects.range((bucket, ObjectId(0))..=(bucket, ObjectId(u64::MAX)));
-        entries.map(|(&(_, object), _)| object).collect()
+        self.buckets[bucket.index()].keys().copied().collect()
     }
 
     /// Adds `version`, in place of any with the same sequence. Returns whether there was one.
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) -> bool {
         let replaced = self.remove_versions(object, |stored| stored.sequence == version.sequence);
-        let versions = self.objects.entry(self.get_key(object)).or_default();
+        let bucket_index = self.get_bucket_index(object);
+        let versions = self.buckets[bucket_index].entry(object).or_default();
+        self.object_count += usize::from(versions.is_empty());
         add_usage(&mut self.segments, &version, versions);
         self.record_bytes += version.estimate_record_bytes();
         let position = versions.partition_point(|stored| stored.sequence < version.sequence);
+        self.newest_sequence = self.newest_sequence.max(version.sequence);
         versions.reserve_exact(1);
         versions.insert(position, version);
         self.multi_version_objects.extend((versions.len() == 2).then_some(object));
@@ -158,8 +160,8 @@ impl Index {
         object: ObjectId,
         predicate: impl Fn(&StoredVersion) -> bool,
     ) -> Option<u64> {
-        let key = self.get_key(object);
-        let versions = self.objects.get_mut(&key)?;
+        let bucket_index = self.get_bucket_index(object);
+        let versions = self.buckets[bucket_index].get_mut(&object)?;
         let mut freed_bytes = None;
         while let Some(position) = versions.iter().position(&predicate) {
             let version = versions.remove(position);
@@ -176,7 +178,8 @@ impl Index {
             self.multi_version_objects.remove(&object);
         }
         if versions.is_empty() {
-            self.objects.remove(&key);
+            self.buckets[bucket_index].remove(&object);
+            self.object_count -= 1;
         }
         freed_bytes
     }
@@ -187,8 +190,32 @@ impl Index {
         unused.map(|(segment, _)| segment).collect()
     }
 
-    fn get_key(&self, object: ObjectId) -> (BucketId, ObjectId) {
-        (get_bucket(object, self.bucket_count), object)
+    fn get_bucket_index(&self, object: ObjectId) -> usize {
+        get_bucket(object, self.buckets.len() as u16).index()
+    }
+}
+
+/// What an [`Index`] derives from some of its buckets.
+#[derive(Default)]
+struct Totals {
+    segments: BTreeMap<SegmentId, SegmentUsage>,
+    record_bytes: u64,
+    newest_sequence: Sequence,
+    multi_version_objects: Vec<ObjectId>,
+}
+
+impl Totals {
+    fn sum_buckets(buckets: &[Bucket]) -> Self {
+        let mut totals = Self::default();
+        for (&object, versions) in buckets.iter().flatten() {
+            for (position, version) in versions.iter().enumerate() {
+                add_usage(&mut totals.segments, version, &versions[..position]);
+                totals.record_bytes += version.estimate_record_bytes();
+                totals.newest_sequence = totals.newest_sequence.max(version.sequence);
+            }
+            totals.multi_version_objects.extend((versions.len() > 1).then_some(object));
+        }
+        totals
     }
 }
 

@@ -1,13 +1,23 @@
 //! Builds the index from the journal when a store is opened.
+//!
+//! Frames are decoded in parallel, and then ranges of buckets apply their records in parallel.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use super::index::Index;
+use bytes::Bytes;
+use rayon::prelude::*;
+use selex_types::{ObjectId, get_bucket};
+
+use super::index::{Bucket, Index};
 use super::segments::{EXTENSION, SegmentId};
 use super::version::{Record, StoredVersion, decode_record};
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::journal::Journal;
+
+const SHARD_COUNT: usize = 128;
+/// Bounds the memory for decoded records.
+const BATCH_BYTES: usize = if cfg!(test) { 1 << 10 } else { 256 << 20 };
 
 /// Returns the index, and the first segment number that neither a file nor a record uses.
 ///
@@ -18,42 +28,88 @@ pub(super) fn recover_index(
     journal: &mut Journal,
     bucket_count: u16,
 ) -> Result<(Index, SegmentId)> {
-    let mut objects = HashMap::<_, Vec<StoredVersion>>::new();
-    let skipped_count = journal.replay_frames(|mut frame| {
-        while let Ok((object, record)) = decode_record(&mut frame) {
-            match record {
-                Record::Versions(versions) => drop(objects.insert(object, versions)),
-                Record::Addition(addition) => {
-                    let versions = objects.entry(object).or_default();
-                    versions.extend(versions.last().and_then(|base| addition.apply_to(base)));
-                }
-                Record::Pruning(oldest) => {
-                    // If the record with that version was lost, the older ones are still of use.
-                    let versions = objects.entry(object).or_default();
-                    let count = versions.iter().position(|stored| stored.sequence == oldest);
-                    versions.drain(..count.unwrap_or(0));
-                }
-            }
-        }
-    })?;
     let files: BTreeMap<SegmentId, u64> = directory.list_files(EXTENSION)?.into_iter().collect();
-    let mut last_segment = files.keys().copied().max();
-    let mut is_whole = |version: &StoredVersion| {
-        let extents = version.iter_extents();
-        last_segment = last_segment.max(extents.clone().map(|extent| extent.segment).max());
-        { extents }.all(|extent| files.get(&extent.segment) >= Some(&extent.get_end()))
+    journal.replay_frames(|frames, skipped_count| {
+        let mut buckets = vec![Bucket::new(); bucket_count.into()];
+        let mut batch_bytes = 0;
+        let is_batch_end = |frame: &Bytes| {
+            batch_bytes = batch_bytes % BATCH_BYTES + frame.len();
+            batch_bytes >= BATCH_BYTES
+        };
+        frames.split_inclusive(is_batch_end).for_each(|batch| apply_frames(&mut buckets, batch));
+        drop(frames);
+        let results = buckets.par_iter_mut().map(|bucket| remove_incomplete(bucket, &files));
+        let (incomplete_count, last_segment) = results
+            .reduce(|| (0, None), |left, right| (left.0 + right.0, left.1.max(right.1)));
+        if skipped_count + incomplete_count > 0 {
+            tracing::warn!(
+                "{}: skipped {skipped_count} torn or damaged journal frames, and {incomplete_count} \
+                 versions with missing pages",
+                directory.path().display()
+            );
+        }
+        let last_segment = last_segment.max(files.keys().copied().max());
+        let next_segment = last_segment.map_or(0, |segment| segment.saturating_add(1));
+        (Index::new(files, buckets), next_segment)
+    })
+}
+
+fn apply_frames(buckets: &mut [Bucket], frames: &[Bytes]) {
+    let (bucket_count, shard_length) = (buckets.len() as u16, buckets.len().div_ceil(SHARD_COUNT));
+    let decode_frame = |mut shards: Vec<Vec<(usize, ObjectId, Record)>>, frame: &Bytes| {
+        let mut rest = &frame[..];
+        while let Ok((object, record)) = decode_record(&mut rest) {
+            let index = get_bucket(object, bucket_count).index();
+            shards[index / shard_length].push((index % shard_length, object, record));
+        }
+        shards
     };
-    let mut incomplete_count = 0;
-    for versions in objects.values_mut() {
-        incomplete_count += versions.extract_if(.., |version| !is_whole(version)).count();
+    let create_shards = || Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::new()));
+    let runs: Vec<_> = frames.par_iter().fold(create_shards, decode_frame).collect();
+    // For each shard, its records of each run of frames, in order.
+    let mut shards = Vec::from_iter((0..SHARD_COUNT).map(|_| Vec::new()));
+    for run in runs {
+        shards.iter_mut().zip(run).for_each(|(shard, records)| shard.push(records));
     }
-    if skipped_count + incomplete_count > 0 {
-        tracing::warn!(
-            "{}: skipped {skipped_count} torn or damaged journal frames, and {incomplete_count} \
-             versions with missing pages",
-            directory.path().display()
-        );
+    buckets.par_chunks_mut(shard_length).zip(shards).for_each(|(buckets, runs)| {
+        for (index, object, record) in runs.into_iter().flatten() {
+            apply_record(buckets[index].entry(object).or_default(), record);
+        }
+    });
+}
+
+fn apply_record(versions: &mut Vec<StoredVersion>, record: Record) {
+    match record {
+        Record::Versions(all) => *versions = all,
+        Record::Addition(addition) => {
+            versions.extend(versions.last().and_then(|base| addition.apply_to(base)));
+        }
+        Record::Pruning(oldest) => {
+            // If the record with that version was lost, the older ones are still of use.
+            let count = versions.iter().position(|stored| stored.sequence == oldest);
+            versions.drain(..count.unwrap_or(0));
+        }
     }
-    let next_segment = last_segment.map_or(0, |segment| segment.saturating_add(1));
-    Ok((Index::new(bucket_count, files, objects), next_segment))
+}
+
+/// Removes the versions with a page outside `files`, and the objects without a version. Returns the
+/// number of such versions, and the last segment that any version has named.
+fn remove_incomplete(
+    bucket: &mut Bucket,
+    files: &BTreeMap<SegmentId, u64>,
+) -> (usize, Option<SegmentId>) {
+    let (mut incomplete_count, mut last_segment) = (0, None);
+    let mut is_whole = |version: &StoredVersion| {
+        version.iter_extents().fold(true, |is_whole, extent| {
+            last_segment = last_segment.max(Some(extent.segment));
+            is_whole & (files.get(&extent.segment) >= Some(&extent.get_end()))
+        })
+    };
+    bucket.retain(|_, versions| {
+        let version_count = versions.len();
+        versions.retain(&mut is_whole);
+        incomplete_count += version_count - versions.len();
+        !versions.is_empty()
+    });
+    (incomplete_count, last_segment)
 }

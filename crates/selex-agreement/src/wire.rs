@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use selex_types::limits::{SYNC_CHUNK_BYTES, WIRE_VERSION};
+use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{Digest, ReplicaSet};
 
 use crate::BlockId;
@@ -93,16 +93,19 @@ pub enum Message {
     CompressedProposal(CompressedBlock),
 }
 
+/// The tag of a frame. The transport converts frames of other wire versions to this format.
+const FRAME_FORMAT: u16 = 6;
+
 pub fn encode_frame(header: Header, messages: &[Message]) -> Bytes {
     assert!(messages.len() <= MAX_FRAME_MESSAGE_COUNT, "{} messages in a frame", messages.len());
-    selex_types::encode(&(WIRE_VERSION, header, messages))
+    selex_types::encode(&(FRAME_FORMAT, header, messages))
 }
 
 pub fn decode_frame(mut bytes: &[u8]) -> io::Result<(Header, Vec<Message>)> {
     let reject = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     let version = u16::deserialize(&mut bytes)?;
-    if version != WIRE_VERSION {
-        return reject(format!("wire version {version} is not {WIRE_VERSION}"));
+    if version != FRAME_FORMAT {
+        return reject(format!("frame format {version} is not {FRAME_FORMAT}"));
     }
     let (header, message_count) = <(Header, u32)>::deserialize(&mut bytes)?;
     if message_count as usize > MAX_FRAME_MESSAGE_COUNT {

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
 use crate::connection_limit::ConnectionPermit;
+use crate::conversion::FrameConverter;
 use crate::liveness::Liveness;
 use crate::queue::{Overflow, Queue};
 use crate::socket::Socket;
@@ -49,6 +50,7 @@ pub struct Connection {
     pub(crate) is_dialer_anonymous: bool,
     pub(crate) peer_address: SocketAddr,
     pub(crate) purpose: Purpose,
+    pub(crate) converter: FrameConverter,
     /// Present on the listener's side, which has yet to send its verdict.
     pub(crate) listener_permit: Option<ConnectionPermit>,
     pub(crate) sent_bytes: Arc<AtomicU64>,
@@ -66,6 +68,11 @@ impl Connection {
 
     pub fn purpose(&self) -> Purpose {
         self.purpose
+    }
+
+    /// Returns the newest wire version that both sides speak.
+    pub fn get_version(&self) -> u8 {
+        self.converter.version
     }
 
     /// Closes an accepted connection. The dialer's error includes `reason`.
@@ -121,15 +128,33 @@ impl Connection {
         let liveness = Arc::new(self.create_liveness(limits));
         let stream = Arc::new(Mutex::new(self.stream));
         let (failure_sender, failure_receiver) = oneshot::channel();
-        let receiver =
-            FrameReceiver::new(stream.clone(), limits, liveness.clone(), failure_receiver);
+        let receiver = FrameReceiver::new(
+            stream.clone(),
+            limits,
+            liveness.clone(),
+            failure_receiver,
+            self.converter,
+        );
         let permit = self.listener_permit;
-        (Writer::new(stream, queue, liveness, self.sent_bytes, permit, failure_sender), receiver)
+        (
+            Writer::new(
+                stream,
+                queue,
+                liveness,
+                self.sent_bytes,
+                permit,
+                failure_sender,
+                self.converter,
+            ),
+            receiver,
+        )
     }
 }
 
-/// The verdict that accepts a connection: an empty reason.
-pub(crate) const ACCEPTANCE: [u8; 2] = [0; 2];
+/// Returns the verdict that accepts a connection: an empty reason, and the wire version.
+pub(crate) fn encode_acceptance(version: u8) -> Vec<u8> {
+    vec![0, 0, version]
+}
 
 pub(crate) async fn send_refusal(stream: &mut Stream, reason: &str) -> std::io::Result<()> {
     let reason = if reason.is_empty() { "no reason given" } else { reason };

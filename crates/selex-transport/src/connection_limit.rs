@@ -31,6 +31,8 @@ pub(crate) struct ConnectionPermit {
     host: IpAddr,
     id: u64,
     eviction: Option<oneshot::Receiver<()>>,
+    /// See [`crate::Endpoint::find_oldest_client_version`].
+    pub client_token: Option<Arc<()>>,
 }
 
 impl ConnectionLimit {
@@ -53,7 +55,13 @@ impl ConnectionLimit {
         connections.by_host.entry(host).or_default().insert(id, sender);
         connections.next_id += 1;
         connections.total_count += 1;
-        Ok(ConnectionPermit { limit: self.clone(), host, id, eviction: Some(eviction) })
+        Ok(ConnectionPermit {
+            limit: self.clone(),
+            host,
+            id,
+            eviction: Some(eviction),
+            client_token: None,
+        })
     }
 }
 

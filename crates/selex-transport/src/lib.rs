@@ -17,6 +17,7 @@
 mod connection;
 mod connection_limit;
 mod connection_set;
+mod conversion;
 mod dialer;
 mod dialing;
 mod endpoint;
@@ -38,6 +39,7 @@ mod writer;
 
 pub use connection::{Connection, Limits};
 pub use connection_set::{ConnectionKey, ConnectionSet};
+pub use conversion::{Conversion, FrameOrigin, WireProtocol};
 pub use endpoint::{Endpoint, Purpose};
 pub use error::{SendError, TransportError};
 pub use link::{Link, LinkEvent};

@@ -6,8 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use selex_filesystem::limit_by_open_files;
-use selex_types::limits::WIRE_VERSION;
-use selex_types::{ClusterId, decode};
+use selex_types::{VersionRange, decode};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::task::{AbortHandle, JoinSet};
@@ -15,9 +14,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Stream, send_refusal};
 use crate::connection_limit::ConnectionLimit;
+use crate::conversion::FrameConverter;
 use crate::dialer::MAX_BACKOFF;
 use crate::endpoint::{Hello, prepare_socket};
-use crate::{Connection, Endpoint, Purpose, TransportError, tls};
+use crate::{Connection, Endpoint, FrameOrigin, Purpose, TransportError, tls};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -169,11 +169,16 @@ impl HandshakeContext {
         let mut stream: Stream = self.acceptor.accept(prepare_socket(socket)?).await?.into();
         let mut hello = [0; Hello::ENCODED_BYTES];
         stream.read_exact(&mut hello).await?;
-        let verdict = check_hello(&hello, self.endpoint.cluster)
-            .and_then(|purpose| Ok((purpose, self.limit.acquire_permit(peer_address.ip())?)));
+        let verdict = check_hello(&hello, &self.endpoint).and_then(|(purpose, converter)| {
+            let mut permit = self.limit.acquire_permit(peer_address.ip())?;
+            permit.client_token = (purpose == Purpose::Client)
+                .then(|| self.endpoint.acquire_client_token(converter.version));
+            Ok((purpose, converter, permit))
+        });
         let peer_key = tls::get_peer_key(stream.get_ref().1);
         match verdict {
-            Ok((purpose, permit)) => Ok(Connection {
+            Ok((purpose, converter, permit)) => Ok(Connection {
+                converter,
                 is_dialer_anonymous: peer_key.is_none(),
                 peer_key,
                 stream,
@@ -217,14 +222,11 @@ pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
     }
 }
 
-fn check_hello(bytes: &[u8; Hello::ENCODED_BYTES], cluster: ClusterId) -> Result<Purpose, String> {
-    let version = u16::from_le_bytes([bytes[0], bytes[1]]);
-    if version != WIRE_VERSION {
-        return Err(format!(
-            "the dialer has wire version {version} and the listener {WIRE_VERSION}; \
-             run the same release on both"
-        ));
-    }
+fn check_hello(
+    bytes: &[u8; Hello::ENCODED_BYTES],
+    endpoint: &Endpoint,
+) -> Result<(Purpose, FrameConverter), String> {
+    let cluster = endpoint.cluster;
     let hello: Hello = decode(bytes).map_err(|error| error.to_string())?;
     if hello.cluster != cluster {
         return Err(format!(
@@ -232,11 +234,22 @@ fn check_hello(bytes: &[u8; Hello::ENCODED_BYTES], cluster: ClusterId) -> Result
             hello.cluster
         ));
     }
-    Ok(hello.purpose)
+    let Hello { min_version: min, newer_version_count, purpose, .. } = hello;
+    let offered = VersionRange { min, max: min.saturating_add(newer_version_count) };
+    let protocol = (endpoint.select_protocol)(purpose);
+    let outbound = FrameOrigin { purpose, is_from_dialer: false };
+    let converter = protocol.negotiate_version(offered, outbound).ok_or_else(|| {
+        let own = protocol.get_versions();
+        let older = if offered.max < own.min { "dialer" } else { "listener" };
+        format!("the dialer has wire version {offered} and the listener {own}; upgrade the {older}")
+    })?;
+    Ok((purpose, converter))
 }
 
 #[cfg(test)]
 mod tests {
+    use selex_types::ClusterId;
+
     use super::*;
 
     #[tokio::test]
@@ -262,7 +275,11 @@ mod tests {
 
     #[test]
     fn other_wire_version_is_refused_by_number() {
-        let reason = check_hello(&[9; Hello::ENCODED_BYTES], ClusterId([9; 16])).unwrap_err();
-        assert!(reason.contains("wire version 2313"), "{reason}");
+        let endpoint = Endpoint::new(ClusterId([9; 16]), None);
+        // What release 0.4 sends.
+        let hello = selex_types::encode(&(5u16, endpoint.cluster, Purpose::Client));
+        let reason = check_hello(&hello[..].try_into().unwrap(), &endpoint).err().unwrap();
+        assert!(reason.contains("dialer has wire version 5 and"), "{reason}");
+        assert!(reason.ends_with("upgrade the dialer"), "{reason}");
     }
 }

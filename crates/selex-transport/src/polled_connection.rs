@@ -9,7 +9,8 @@ use selex_types::RateLimiter;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 
-use crate::connection::{ACCEPTANCE, Stream};
+use crate::connection::{Stream, encode_acceptance};
+use crate::conversion::FrameConverter;
 use crate::frame::{Decoder, HEADER_BYTES, SegmentKind, encode_header};
 use crate::liveness::Liveness;
 use crate::queue::{FULL_WRITE_BYTES, WRITE_BURST, WRITE_INTERVAL};
@@ -24,6 +25,7 @@ pub(crate) struct PolledConnection {
     pub liveness: Liveness,
     tls: rustls::Connection,
     decoder: Decoder,
+    converter: FrameConverter,
     max_frame_bytes: usize,
     write_rate: RateLimiter<Instant>,
     /// Segments, of which those before `output_offset` are encrypted.
@@ -53,7 +55,7 @@ impl PolledConnection {
             }
             Stream::Server(stream) => {
                 let (socket, tls) = stream.into_inner();
-                (socket, tls.into(), ACCEPTANCE.to_vec())
+                (socket, tls.into(), encode_acceptance(connection.converter.version))
             }
         };
         tls.set_buffer_limit(None);
@@ -63,6 +65,7 @@ impl PolledConnection {
             write_rate: RateLimiter::new(WRITE_BURST),
             tls,
             decoder: Decoder::default(),
+            converter: connection.converter,
             output,
             output_offset: 0,
             encrypted_bytes: 0,
@@ -96,7 +99,14 @@ impl PolledConnection {
                         let frame = self.decoder.decode_frame(&mut unread, self.max_frame_bytes)?;
                         self.liveness
                             .record_read(frame.is_some() || self.decoder.has_partial_frame());
-                        flow = frame.map_or(flow, |frame| handle_frame(&frame));
+                        flow = match frame {
+                            Some(frame) if self.converter.is_identity() => handle_frame(&frame),
+                            frame => frame
+                                .and_then(|it| {
+                                    self.converter.convert_inbound(it.into_owned().into())
+                                })
+                                .map_or(flow, |frame| handle_frame(&frame)),
+                        };
                     }
                     let consumed_bytes = available.len() - unread.len();
                     reader.consume(consumed_bytes);
@@ -134,6 +144,14 @@ impl PolledConnection {
         let start = self.output.len();
         self.output.extend_from_slice(&[0; HEADER_BYTES]);
         append_body(&mut self.output);
+        if !self.converter.is_identity() {
+            let frame = self.output.split_off(start + HEADER_BYTES);
+            let Some(frame) = self.converter.convert_outbound(frame.into()) else {
+                self.output.truncate(start);
+                return 0;
+            };
+            self.output.extend_from_slice(&frame);
+        }
         let frame_bytes = self.output.len() - start - HEADER_BYTES;
         self.output[start..][..HEADER_BYTES]
             .copy_from_slice(&encode_header(SegmentKind::Whole, frame_bytes));

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Interval;
 
 use crate::connection::Stream;
+use crate::conversion::FrameConverter;
 use crate::frame::Decoder;
 use crate::liveness::Liveness;
 use crate::{Limits, TransportError};
@@ -22,6 +23,7 @@ pub struct FrameReceiver(Option<Input>);
 struct Input {
     stream: Arc<Mutex<Stream>>,
     decoder: Decoder,
+    converter: FrameConverter,
     limits: Limits,
     writer_failure: oneshot::Receiver<TransportError>,
     idle_timer: Interval,
@@ -35,11 +37,13 @@ impl FrameReceiver {
         limits: Limits,
         liveness: Arc<Liveness>,
         writer_failure: oneshot::Receiver<TransportError>,
+        converter: FrameConverter,
     ) -> Self {
         let (decoder, idle_timer) = (Decoder::default(), liveness.create_timer());
         Self(Some(Input {
             stream,
             decoder,
+            converter,
             limits,
             writer_failure,
             idle_timer,
@@ -89,7 +93,7 @@ impl Input {
             let consumed_bytes = available.len() - unread.len();
             Pin::new(&mut *stream).consume(consumed_bytes);
             self.received_bytes += consumed_bytes as u64;
-            if let Some(frame) = frame {
+            if let Some(frame) = frame.and_then(|frame| self.converter.convert_inbound(frame)) {
                 return Poll::Ready(Ok(frame));
             }
             // Tokio's budget counts socket reads, each of which can hold thousands of records that

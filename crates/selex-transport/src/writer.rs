@@ -16,8 +16,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Interval, Sleep};
 
 use crate::TransportError;
-use crate::connection::{ACCEPTANCE, Stream};
+use crate::connection::{Stream, encode_acceptance};
 use crate::connection_limit::ConnectionPermit;
+use crate::conversion::FrameConverter;
 use crate::frame::{SegmentKind, encode_header};
 use crate::liveness::Liveness;
 use crate::queue::{Batch, Queue, QueueStatus};
@@ -37,7 +38,10 @@ struct Output {
     stream: Arc<Mutex<Stream>>,
     queue: Arc<Queue>,
     sent_bytes: Arc<AtomicU64>,
+    converter: FrameConverter,
     batch: Batch,
+    /// Whether the first fragment of `batch.bulk_frame` is written.
+    is_within_bulk_frame: bool,
     /// Headers and short bodies.
     buffer: Vec<u8>,
     /// Long bodies, each with the offset in `buffer` at which it belongs.
@@ -55,13 +59,20 @@ impl Writer {
         sent_bytes: Arc<AtomicU64>,
         listener_permit: Option<ConnectionPermit>,
         failure: oneshot::Sender<TransportError>,
+        converter: FrameConverter,
     ) -> Self {
         let output = Output {
             stream,
             queue,
             sent_bytes,
+            converter,
             batch: Batch::default(),
-            buffer: if listener_permit.is_some() { ACCEPTANCE.to_vec() } else { Vec::new() },
+            is_within_bulk_frame: false,
+            buffer: if listener_permit.is_some() {
+                encode_acceptance(converter.version)
+            } else {
+                Vec::new()
+            },
             long_bodies: Vec::new(),
             write_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             heartbeat_timer: liveness.create_timer(),
@@ -131,11 +142,16 @@ impl Output {
 
     fn append_batch(&mut self) {
         let mut frames = std::mem::take(&mut self.batch.frames);
-        for frame in frames.drain(..) {
+        let converter = self.converter;
+        for frame in frames.drain(..).filter_map(|frame| converter.convert_outbound(frame)) {
             self.append_segment(SegmentKind::Whole, frame);
         }
         self.batch.frames = frames;
-        match self.batch.bulk_frame.take() {
+        let mut bulk_frame = self.batch.bulk_frame.take();
+        if !self.is_within_bulk_frame {
+            bulk_frame = bulk_frame.and_then(|frame| converter.convert_outbound(frame));
+        }
+        match bulk_frame {
             Some(mut rest) if rest.len() > FRAGMENT_BYTES => {
                 self.append_segment(SegmentKind::Fragment, rest.split_to(FRAGMENT_BYTES));
                 self.batch.bulk_frame = Some(rest);
@@ -143,6 +159,7 @@ impl Output {
             Some(rest) => self.append_segment(SegmentKind::LastFragment, rest),
             None => {}
         }
+        self.is_within_bulk_frame = self.batch.bulk_frame.is_some();
     }
 
     fn append_segment(&mut self, kind: SegmentKind, body: Bytes) {

@@ -52,6 +52,7 @@ mod stage;
 mod status;
 mod time;
 mod trust;
+mod versions;
 mod window;
 mod worker_message;
 
@@ -104,5 +105,6 @@ pub use stage::*;
 pub use status::*;
 pub use time::*;
 pub use trust::*;
+pub use versions::*;
 pub use window::*;
 pub use worker_message::*;

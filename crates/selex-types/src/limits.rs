@@ -1,9 +1,7 @@
 //! Limits and format versions. They are part of the protocol: all replicas must agree on them.
 
-/// Version of every message on client, replica and worker links.
-pub const WIRE_VERSION: u16 = 6;
 /// Version of the replicated state inside a checkpoint.
-pub const STATE_VERSION: u16 = crate::Revision::CURRENT.get_state_version();
+pub const STATE_VERSION: u16 = crate::Revision::NEWEST.get_state_version();
 
 pub const MAX_REPLICA_COUNT: usize = 64;
 pub const MAX_WORKER_COUNT: usize = 256;

@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The generation of a request's format. A request is executed again after a restart and in an
 /// audit, possibly by a later release, which must then apply the rules that gave its outcome.
-/// Replicas order only requests of [`Self::CURRENT`].
+///
+/// The state has a revision too, which selects its encoding and the coordinator's rules. Up to
+/// [`Self::CURRENT`] it is that of the newest request. Only a command raises it further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Revision {
     /// Release 0.1: no deadlines, idempotency keys or logic versions.
@@ -25,7 +27,10 @@ pub enum Revision {
 }
 
 impl Revision {
+    /// The revision of the requests that clients sign and replicas order.
     pub const CURRENT: Self = Self::R4;
+    /// The newest revision that this build implements.
+    pub const NEWEST: Self = Self::ALL[Self::ALL.len() - 1];
     pub const ALL: [Self; 5] = [Self::R0, Self::R1, Self::R2, Self::R3, Self::R4];
 
     /// Returns the format version of a replicated state whose newest request has this revision.

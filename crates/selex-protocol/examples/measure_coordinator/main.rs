@@ -25,9 +25,9 @@ const THREAD_COUNT: u16 = 16;
 const LEADER: ReplicaId = ReplicaId(0);
 
 const STEP: Duration = Duration::from_millis(2);
-const REQUESTS_PER_STEP: usize = 200;
-const STEP_COUNT: usize = 2500;
-const WARM_UP_STEP_COUNT: usize = 1000;
+const REQUESTS_PER_STEP: usize = 400;
+const STEP_COUNT: usize = 1750;
+const WARM_UP_STEP_COUNT: usize = 750;
 const STEPS_PER_BLOCK: usize = 4;
 const STEPS_PER_TICK: usize = 5;
 const STEPS_PER_EXECUTION: usize = 3;
@@ -121,11 +121,7 @@ impl<'a> Replica<'a> {
             let started_at = get_thread_time();
             let events = self.run_ordering_step(step, batch, proposal.as_ref());
             let ordered_at = get_thread_time();
-            for input in inputs.into_iter().chain(events.map(Input::Ordering)) {
-                self.tracking.handle_input(get_time(step as u32), input);
-            }
-            self.tracking.handle_timeouts();
-            let actions = self.tracking.drain_actions();
+            let actions = self.run_tracking_step(step, inputs, events);
             self.cpu_times[0] += ordered_at - started_at;
             self.cpu_times[1] += get_thread_time() - ordered_at;
             actions.into_iter().for_each(|action| self.perform_action(step, action));
@@ -186,6 +182,20 @@ impl<'a> Replica<'a> {
             OrderingAction::SendToTracking(events) => Some(events),
             _ => None,
         })
+    }
+
+    #[inline(never)]
+    fn run_tracking_step(
+        &mut self,
+        step: usize,
+        inputs: Vec<Input>,
+        events: Option<OrderingEvents>,
+    ) -> Vec<Action> {
+        for input in inputs.into_iter().chain(events.map(Input::Ordering)) {
+            self.tracking.handle_input(get_time(step as u32), input);
+        }
+        self.tracking.handle_timeouts();
+        self.tracking.drain_actions()
     }
 
     fn get_block(&self) -> Block {

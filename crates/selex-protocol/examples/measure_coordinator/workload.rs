@@ -1,4 +1,4 @@
-//! The initial state and the requests, which resemble those of `workloads/many_objects.toml`.
+//! The initial state and the requests, which resemble those of `workloads/many_firms.toml`.
 
 use std::collections::VecDeque;
 
@@ -83,11 +83,14 @@ pub fn create_requests(request_count: usize) -> Vec<Request> {
         }
         let number = RequestNumber(sent_counts[client]);
         sent_counts[client] += 1;
+        let idempotency_key = (plan.iter_writes().next())
+            .map(|_| IdempotencyKey::from_text(&number.0.to_string()));
+        let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
         RequestBody {
             id: RequestId { client: ClientId(client as u32), session: SessionId(1), number },
             key: keys[client].public_key(),
             acknowledged: RequestNumber(acknowledged_counts[client]),
-            terms: Some(RequestTerms::new(deadline, RequestOptions::default())),
+            terms: Some(RequestTerms::new(deadline, options)),
             command: Command::Service(encode(&plan)),
         }
     };
@@ -113,5 +116,5 @@ fn draw_plan(random: &mut StdRng) -> Plan {
         }
     }
     accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
-    Plan { accesses, cost_us: random.random_range(2000..6000), max_reply_bytes: 128 }
+    Plan { accesses, cost_us: random.random_range(50..150), max_reply_bytes: 128 }
 }

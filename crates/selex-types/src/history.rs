@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::SYNC_CHUNK_BYTES;
 use crate::{
-    Caller, Certificate, ClientId, DecodeError, Digest, HistoryRecord, HistoryRefusals, Manifest,
-    Membership, Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
+    Certificate, DecodeError, Digest, HistoryRecord, HistoryRefusals, Manifest, Membership,
+    Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
     append_encoded, decode, get_encoded_length,
 };
 
@@ -78,15 +78,6 @@ impl HistoryChunk {
         sequences.zip(split_records(&self.records))
     }
 
-    /// Iterates over the caller and the encoded length of each record, without decoding the rest.
-    pub fn iter_sizes(&self) -> impl Iterator<Item = (ClientId, usize)> {
-        split_records(&self.records).filter_map(|record| {
-            let (_, _, caller) =
-                <(Sequence, Timestamp, Caller)>::deserialize_reader(&mut &*record).ok()?;
-            Some((caller.client, record.len()))
-        })
-    }
-
     /// Iterates over the decoded records.
     pub fn iter_records(&self) -> impl Iterator<Item = Result<HistoryRecord, DecodeError>> {
         split_records(&self.records).map(decode)
@@ -105,8 +96,7 @@ pub fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Encodes the records between two checkpoints. Hashing them is left to [`Self::finish`], which
-/// may run on another thread.
+/// Encodes the records between two checkpoints, and divides them into chunks.
 #[derive(Debug, Default)]
 pub struct ChunkBuilder {
     full_chunks: Vec<Vec<u8>>,
@@ -114,8 +104,8 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    /// Adds the next record.
-    pub fn push_record(&mut self, record: HistoryRecord<&Request, &Outcome>) {
+    /// Adds the next record, and returns the length of its encoding.
+    pub fn push_record(&mut self, record: HistoryRecord<&Request, &Outcome>) -> usize {
         let length = get_encoded_length(&record);
         let chunk = &mut self.current_chunk;
         if chunk.len() + LENGTH_BYTES + length > SYNC_CHUNK_BYTES && !chunk.is_empty() {
@@ -123,17 +113,26 @@ impl ChunkBuilder {
         }
         append_encoded(chunk, &(length as u32));
         append_encoded(chunk, &record);
+        length
     }
 
-    /// Returns the chunks of the records, which follow `base`, and the position after them.
-    pub fn finish(self, base: HistoryPosition) -> (Vec<HistoryChunk>, HistoryPosition) {
-        let mut end = base;
-        let parts = self.full_chunks.into_iter().chain([self.current_chunk]);
-        let chunks = parts.filter(|records| !records.is_empty()).map(|records| {
-            let chunk = HistoryChunk::from_records(end, records.into());
-            chunk.inspect(|chunk| end = chunk.range.end).expect("an encoded record is decodable")
+    /// Removes and returns the chunks that take no more records. The first follows `base`.
+    pub fn take_full_chunks(&mut self, mut base: HistoryPosition) -> Vec<HistoryChunk> {
+        let chunks = self.full_chunks.drain(..).map(|records| {
+            let chunk = HistoryChunk::from_records(base, records.into());
+            chunk.inspect(|chunk| base = chunk.range.end).expect("an encoded record is decodable")
         });
-        (chunks.collect(), end)
+        chunks.collect()
+    }
+
+    /// Returns the remaining chunks, which follow `base`, and the position after them.
+    pub fn finish(mut self, base: HistoryPosition) -> (Vec<HistoryChunk>, HistoryPosition) {
+        if !self.current_chunk.is_empty() {
+            self.full_chunks.push(std::mem::take(&mut self.current_chunk));
+        }
+        let chunks = self.take_full_chunks(base);
+        let end = chunks.last().map_or(base, |chunk| chunk.range.end);
+        (chunks, end)
     }
 }
 

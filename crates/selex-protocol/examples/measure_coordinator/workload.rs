@@ -83,8 +83,8 @@ pub fn create_requests(request_count: usize) -> Vec<Request> {
         }
         let number = RequestNumber(sent_counts[client]);
         sent_counts[client] += 1;
-        let idempotency_key = (plan.iter_writes().next())
-            .map(|_| IdempotencyKey::from_text(&number.0.to_string()));
+        let idempotency_key =
+            (plan.iter_writes().next()).map(|_| IdempotencyKey::from_text(&number.0.to_string()));
         let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
         RequestBody {
             id: RequestId { client: ClientId(client as u32), session: SessionId(1), number },

@@ -1,19 +1,20 @@
 //! What the coordinator's two halves tell each other.
 //!
 //! Each direction is reliable and ordered, and may have any delay. The halves share only immutable
-//! values, and each request's write-once [`ResultSlot`].
+//! values, and each request's write-once [`ResultSlot`] and outcome.
 
 use std::sync::Arc;
 
 use selex_types::{
     AbortVote, ClientId, ClientTable, ControlState, Digest, Height, ObjectId, PeerMessage,
-    Position, PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot,
-    StageHistograms, StartNonce,
+    PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot, StageHistograms,
+    StartNonce,
 };
 
 use super::admission::PendingCall;
+use super::descriptor::BlockDescriptors;
 use super::history::ChangeQuery;
-use super::state::{Cut, OrderedRequest, Prediction};
+use super::state::{Cut, Prediction};
 use super::{AgreementCommand, ConnectionId, PlannedRequest, Requester};
 use crate::PeerError;
 
@@ -49,10 +50,11 @@ pub(crate) enum OrderingEvent {
 
 /// A final block's effects.
 pub(crate) struct AppliedBlock {
-    /// These two are the state after the block.
-    pub position: Position,
+    pub descriptors: Arc<BlockDescriptors>,
+    /// One per descriptor.
+    pub calls: Vec<PendingCall>,
+    /// The state after the block.
     pub control: ControlState,
-    pub requests: Vec<(Arc<PlannedRequest>, OrderedRequest, PendingCall)>,
     pub start_nonces: Vec<StartNonce>,
     pub abort_votes: Vec<Signed<AbortVote>>,
     pub cut: Option<Cut>,

@@ -4,63 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::{
-    BucketId, ChunkBuilder, ClientTable, HistoryChunk, HistoryPosition, HistoryRecord, Manifest,
-    ObjectEntry, ObjectId, ObjectVersion, Outcome, Sequence, SizeClass, Snapshot, StableCheckpoint,
-    encode,
+    BucketId, ClientTable, Manifest, ObjectVersion, Sequence, Snapshot, StableCheckpoint,
 };
 
+use super::checkpointer::{BuiltSnapshot, Interval, IntervalHistory};
 use super::history::FetchedHistory;
-use super::state::Cut;
-use super::tracker::StoredRequest;
-
-/// What a checkpoint needs of the requests since the previous one. Each is added once its outcome
-/// is trusted, while it is probably still in the CPU's cache.
-pub(super) struct Interval {
-    next_sequence: Sequence,
-    records: ChunkBuilder,
-    writes: Vec<ObjectEntry>,
-    sizes: Vec<(ObjectId, SizeClass)>,
-}
-
-impl Interval {
-    pub fn new(first: Sequence) -> Self {
-        Self {
-            next_sequence: first,
-            records: ChunkBuilder::default(),
-            writes: Vec::new(),
-            sizes: Vec::new(),
-        }
-    }
-
-    pub fn get_next_sequence(&self) -> Sequence {
-        self.next_sequence
-    }
-
-    pub fn push(&mut self, stored: &StoredRequest, outcome: &Outcome) {
-        let &StoredRequest { sequence, block_time: time, caller, ref request, .. } = stored;
-        let writes = request.plan.iter_writes().zip(&outcome.write_digests);
-        self.writes.extend(
-            writes.map(|(object, &digest)| ObjectEntry::from_digest(object, sequence, digest)),
-        );
-        self.sizes.extend(outcome.iter_sizes(&request.plan));
-        let request = &request.request;
-        self.records.push_record(HistoryRecord {
-            sequence,
-            time,
-            caller,
-            request,
-            outcome,
-            running_time: stored.running_time,
-            full_node: stored.request.full_node,
-        });
-        self.next_sequence = sequence.next();
-    }
-
-    /// Returns the contents, and continues with the next request.
-    pub fn take_contents(&mut self) -> Self {
-        std::mem::replace(self, Self::new(self.next_sequence))
-    }
-}
 
 /// A snapshot's versions that are newer than an earlier stable checkpoint.
 #[derive(Debug)]
@@ -99,19 +47,10 @@ pub(crate) struct PreparedCheckpoint {
     pub client_tables: Option<Vec<ClientTable>>,
 }
 
-/// The snapshot that follows `previous`.
-#[derive(Debug)]
-pub(super) struct BuiltSnapshot {
-    pub previous: Arc<Snapshot>,
-    pub snapshot: Arc<Snapshot>,
-    /// The size of the client tables that it does not share with `previous`.
-    pub session_bytes: usize,
-}
-
 #[derive(Debug)]
 pub(super) enum Output {
-    /// With the history since the previous snapshot.
-    Built(BuiltSnapshot, Vec<HistoryChunk>),
+    Extended(Interval),
+    Built(BuiltSnapshot, IntervalHistory),
     /// An error means that a certified checkpoint is in a format that this release cannot read.
     Assembled(Result<PreparedCheckpoint, String>),
     Prepared(PreparedCheckpoint),
@@ -138,28 +77,6 @@ impl Job {
 
     pub fn run(self) -> JobOutput {
         JobOutput(self.0())
-    }
-
-    /// Builds the snapshot at `cut` from the one before it and the `interval` between them.
-    pub(super) fn build_snapshot(previous: Arc<Snapshot>, cut: Cut, interval: Interval) -> Self {
-        Self(Box::new(move || {
-            let Interval { records, writes, sizes, .. } = interval;
-            let (chunks, end) = records.finish(HistoryPosition::from_manifest(previous.manifest()));
-            let tables = cut.client_tables.into_iter();
-            let tables: Vec<_> = tables.map(|(index, table)| (index, encode(&table))).collect();
-            let session_bytes = tables.iter().map(|(_, table)| table.len()).sum();
-            let snapshot = previous.create_successor(
-                cut.position,
-                end.digest,
-                cut.control,
-                previous.add_size_classes(writes, sizes),
-                tables,
-            );
-            Output::Built(
-                BuiltSnapshot { previous, snapshot: Arc::new(snapshot), session_bytes },
-                chunks,
-            )
-        }))
     }
 
     /// Lists the changes of a checkpoint that this replica built.

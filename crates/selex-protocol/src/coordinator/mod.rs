@@ -27,6 +27,7 @@ mod checkpointer;
 mod clock;
 mod common_checkpoint;
 mod context;
+mod descriptor;
 mod detector;
 mod exchange;
 mod history;

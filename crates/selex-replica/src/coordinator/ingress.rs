@@ -84,7 +84,7 @@ impl PeerIngress {
         }
         let message = decode(bytes).map_err(PeerError::Malformed)?;
         if let PeerMessage::Receipts(batch) = &message {
-            batch.iter().try_for_each(|receipt| receipt.map(drop)).map_err(PeerError::Malformed)?;
+            batch.validate().map_err(PeerError::Malformed)?;
             self.rate.charge_cost(now, RECEIPT_COST * batch.get_receipt_count());
         }
         Ok(message)

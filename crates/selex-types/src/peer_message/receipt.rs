@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::codec::with_encoding;
-use crate::{DecodeError, Digest, Outcome, Sequence, WorkerId, append_encoded};
+use crate::{
+    DecodeError, Digest, Failure, Outcome, Sequence, SizeClasses, WorkerId, append_encoded,
+};
 
 /// The flags in the first byte of an encoded receipt.
 const IS_FULL: u8 = 1;
@@ -87,11 +89,30 @@ impl ReceiptBatch {
 
     /// Iterates over the receipts, and ends after the first error.
     pub fn iter(&self) -> impl Iterator<Item = Result<Receipt, DecodeError>> {
+        self.iter_as()
+    }
+
+    /// Like [`Self::iter`], with each outcome converted to `O`.
+    pub fn iter_as<O: From<Outcome>>(
+        &self,
+    ) -> impl Iterator<Item = Result<Receipt<O>, DecodeError>> {
+        self.read_receipts(|reader| Outcome::deserialize(reader).map(O::from))
+    }
+
+    /// Returns the error with which [`Self::iter`] would end. A success needs no allocation.
+    pub fn validate(&self) -> Result<(), DecodeError> {
+        self.read_receipts(skip_outcome).try_for_each(|receipt| receipt.map(drop))
+    }
+
+    fn read_receipts<O>(
+        &self,
+        read_outcome: impl Fn(&mut &[u8]) -> io::Result<O> + Copy,
+    ) -> impl Iterator<Item = Result<Receipt<O>, DecodeError>> {
         let (mut reader, mut previous) = (&self.bytes[..], Predecessor::default());
         let mut remaining_count = self.receipt_count;
         std::iter::from_fn(move || {
             remaining_count = remaining_count.checked_sub(1)?;
-            Some(read_receipt(&mut reader, &mut previous).map_err(|error| {
+            Some(read_receipt(&mut reader, &mut previous, read_outcome).map_err(|error| {
                 remaining_count = 0;
                 let (byte_count, cause) = (self.bytes.len(), error.to_string());
                 DecodeError { type_name: "ReceiptBatch", byte_count, cause }
@@ -108,7 +129,28 @@ impl FromIterator<Receipt> for ReceiptBatch {
     }
 }
 
-fn read_receipt(reader: &mut &[u8], previous: &mut Predecessor) -> io::Result<Receipt> {
+fn skip_outcome(reader: &mut &[u8]) -> io::Result<()> {
+    let skip_list = |reader: &mut &[u8], item_bytes: usize| {
+        let byte_count = (u32::deserialize(reader)? as usize).saturating_mul(item_bytes);
+        reader
+            .split_off(..byte_count)
+            .map(drop)
+            .ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
+    };
+    // `Result` has the tags of `bool`.
+    match bool::deserialize(reader)? {
+        true => skip_list(reader, 1)?,
+        false => drop(Failure::deserialize(reader)?),
+    }
+    skip_list(reader, size_of::<Digest>())?;
+    SizeClasses::deserialize(reader).map(drop)
+}
+
+fn read_receipt<O>(
+    reader: &mut &[u8],
+    previous: &mut Predecessor,
+    read_outcome: impl Fn(&mut &[u8]) -> io::Result<O>,
+) -> io::Result<Receipt<O>> {
     let flags = u8::deserialize(reader)?;
     if flags & !(IS_FULL | HAS_ABSOLUTE_SEQUENCE | HAS_WORKER) != 0 {
         return Err(io::Error::other(format!("receipt flags {flags:#x} are not defined")));
@@ -123,8 +165,8 @@ fn read_receipt(reader: &mut &[u8], previous: &mut Predecessor) -> io::Result<Re
     let content = match flags & IS_FULL {
         0 => ReceiptContent::Abbreviated(OutcomeDigest::deserialize(reader)?),
         _ => {
-            let (request_checksum, outcome) = BorshDeserialize::deserialize(reader)?;
-            ReceiptContent::Full { request_checksum, outcome }
+            let request_checksum = RequestChecksum::deserialize(reader)?;
+            ReceiptContent::Full { request_checksum, outcome: read_outcome(reader)? }
         }
     };
     Ok(Receipt { sequence: previous.sequence, content, worker: previous.worker })
@@ -226,6 +268,23 @@ mod tests {
             let results: Vec<_> = ReceiptBatch { receipt_count: u32::MAX, bytes }.iter().collect();
             let (last, earlier) = results.split_last().unwrap();
             assert!(last.is_err() && earlier.iter().all(Result::is_ok), "{byte_count} bytes");
+        }
+    }
+
+    #[test]
+    fn validation_agrees_with_decoding_after_any_changed_byte() {
+        let failure = Outcome::from_result(Err(Failure::Service("no".into())));
+        let content =
+            ReceiptContent::Full { request_checksum: Digest::LOST.into(), outcome: failure };
+        let failed = Receipt { content, ..create_receipt(2, None, true) };
+        let batch = ReceiptBatch::from_iter([create_receipt(1, Some(1), true), failed]);
+        assert_eq!(batch.validate(), Ok(()));
+        for (index, value) in itertools::iproduct!(0..batch.bytes.len(), [0, 1, 2, 3, 255]) {
+            let mut bytes = batch.bytes.to_vec();
+            bytes[index] = value;
+            let changed = ReceiptBatch { bytes: bytes.into(), ..batch };
+            let is_valid = changed.iter().all(|receipt| receipt.is_ok());
+            assert_eq!(changed.validate().is_ok(), is_valid, "byte {index} is {value}");
         }
     }
 

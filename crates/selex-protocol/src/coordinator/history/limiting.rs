@@ -8,13 +8,14 @@
 use std::time::Duration;
 
 use selex_types::{
-    ClientId, HistoryChunk, HistoryEntry, HistoryRefusals, HistorySummary, LocalTime, Sequence,
-    Snapshot, Timestamp,
+    ClientId, HistoryEntry, HistoryRefusals, HistorySummary, LocalTime, Sequence, Snapshot,
+    Timestamp,
 };
 
 use super::reading::{HistoryRead, Reader};
 use super::shares::HistorySpace;
 use super::{History, count_bytes};
+use crate::coordinator::checkpointer::IntervalHistory;
 use crate::coordinator::{Action, Outbox};
 
 /// A read of skipped calls ends after this many bytes. One starts per tick at most.
@@ -60,18 +61,14 @@ impl Limiter {
 }
 
 impl History {
-    /// Records an ordered request for the service.
-    pub fn record_call(&mut self, client: ClientId, sequence: Sequence) {
-        self.shares.record_call(client, sequence);
-    }
-
     pub fn get_limits(&self) -> &HistoryLimits {
         &self.limiter.limits
     }
 
-    /// Counts `chunks`, which end at `snapshot` and are about to be appended, against their clients.
-    pub fn charge_chunks(&mut self, chunks: &[HistoryChunk], snapshot: &Snapshot) {
-        let (byte_count, time) = (count_bytes(chunks), snapshot.control().rules.running_time);
+    /// Counts `history`, which ends at `snapshot` and is about to be appended, against its clients.
+    pub fn charge_interval(&mut self, history: &IntervalHistory, snapshot: &Snapshot) {
+        let (byte_count, time) =
+            (count_bytes(&history.chunks), snapshot.control().rules.running_time);
         let space = self.measure_space(byte_count as u64);
         let limiter = &mut self.limiter;
         let elapsed = time.duration_since(limiter.counted_at.replace(time).unwrap_or(time));
@@ -88,7 +85,10 @@ impl History {
         }
         let get_weight =
             |client| snapshot.decode_client(client).map_or(1, |record| record.profile.weight);
-        let records = chunks.iter().flat_map(HistoryChunk::iter_sizes);
+        for &(client, usage) in &history.usages {
+            usage.last_call.inspect(|&sequence| self.shares.record_call(client, sequence));
+        }
+        let records = history.usages.iter().map(|&(client, usage)| (client, usage.byte_count));
         self.shares.charge_records(records, elapsed, space, get_weight);
         self.update_own_refusals(space);
     }
@@ -187,7 +187,7 @@ impl History {
         calls: Vec<(ClientId, Sequence)>,
     ) {
         self.limiter.is_reading_calls = false;
-        calls.into_iter().for_each(|(client, sequence)| self.record_call(client, sequence));
+        calls.into_iter().for_each(|(client, sequence)| self.shares.record_call(client, sequence));
         // A state sync may have skipped further records meanwhile.
         if self.shares.unread_sequence == last {
             self.shares.unread_sequence = base;

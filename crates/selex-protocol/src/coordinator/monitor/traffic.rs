@@ -9,6 +9,7 @@ use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
 
 use super::STATUS_PERIOD;
 use crate::RandomHashMap;
+use crate::coordinator::descriptor::RequestDescriptor;
 use crate::coordinator::{Context, PlannedRequest};
 
 /// Bounds the labels of a metric.
@@ -47,20 +48,15 @@ impl TrafficMonitor {
         }
     }
 
-    /// Records a request that has just been ordered, and whose result will be in `result`.
-    pub fn record_request(
-        &mut self,
-        context: &Context,
-        request: &Arc<PlannedRequest>,
-        result: &ResultSlot,
-    ) {
-        *self.request_counts.entry(request.request.body.id.client).or_default() += 1;
-        if request.plan.iter_writes().any(|object| object.is_shared()) {
+    /// Records a request that has just been ordered.
+    pub fn record_request(&mut self, descriptor: &RequestDescriptor) {
+        *self.request_counts.entry(descriptor.caller.client).or_default() += 1;
+        if descriptor.assignment.is_shared_write {
             if self.pending_writes.len() == MAX_PENDING_WRITE_COUNT {
                 self.pending_writes.pop_front();
             }
-            let time = context.state.position.time;
-            self.pending_writes.push_back((time, request.clone(), result.clone()));
+            let RequestDescriptor { block_time, request, result_slot, .. } = descriptor;
+            self.pending_writes.push_back((*block_time, request.clone(), result_slot.clone()));
         }
     }
 

@@ -8,11 +8,12 @@ use selex_types::{
 
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
 use crate::coordinator::admission::{PendingCall, PlannedBlock};
+use crate::coordinator::descriptor::{BlockDescriptors, RequestDescriptor};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
 use crate::coordinator::monitor::compute_stall_threshold;
 use crate::coordinator::prefetching::GROUP_LENGTH;
-use crate::coordinator::state::{OrderedRequest, ReplicatedState};
-use crate::coordinator::{AgreementCommand, DecodedBlock, PlannedRequest};
+use crate::coordinator::state::ReplicatedState;
+use crate::coordinator::{AgreementCommand, DecodedBlock};
 
 /// A block is late if it is this far behind f + 1 peers, or older than the ordering delay explains.
 const MAX_HEIGHT_LAG: u64 = 32;
@@ -129,7 +130,7 @@ impl OrderingHalf {
             state.apply_report(self.context.config.cluster, report);
         }
         state.apply_hints(&planned.hints, planned.sum_cost_us());
-        let requests = self.apply_requests(&planned);
+        let (requests, calls) = self.apply_requests(&planned);
         let state = &mut self.context.state;
         state.apply_object_votes(self.context.config.cluster, &planned.abort_votes);
         if !had_next_membership && let Some(next) = state.control.next_membership.clone() {
@@ -137,9 +138,9 @@ impl OrderingHalf {
         }
         let applied = AppliedBlock {
             cut: state.end_block(),
-            position: state.position,
+            descriptors: Arc::new(BlockDescriptors { position: state.position, requests }),
             control: state.control.clone(),
-            requests,
+            calls,
             start_nonces: planned.start_nonces.clone(),
             abort_votes: planned.abort_votes.clone(),
             is_late,
@@ -153,9 +154,10 @@ impl OrderingHalf {
     fn apply_requests(
         &mut self,
         block: &PlannedBlock,
-    ) -> Vec<(Arc<PlannedRequest>, OrderedRequest, PendingCall)> {
+    ) -> (Vec<RequestDescriptor>, Vec<PendingCall>) {
         let Self { context, outbox, admission, .. } = self;
         let mut requests = Vec::with_capacity(block.requests.len());
+        let mut calls = Vec::with_capacity(block.requests.len());
         for group in block.requests.chunks(GROUP_LENGTH) {
             admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
             for mut request in group.iter().cloned() {
@@ -163,7 +165,9 @@ impl OrderingHalf {
                     Ok(ordered) => {
                         let call = admission
                             .handle_ordered_request(context, outbox, block, &request, &ordered);
-                        requests.push((request, ordered, call));
+                        calls.push(call);
+                        let time = context.state.position.time;
+                        requests.push(RequestDescriptor::new(request, ordered, time));
                     }
                     Err(disposition) => {
                         admission.handle_skipped_request(outbox, &request, &disposition)
@@ -171,6 +175,6 @@ impl OrderingHalf {
                 }
             }
         }
-        requests
+        (requests, calls)
     }
 }

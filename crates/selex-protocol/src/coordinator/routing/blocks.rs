@@ -1,6 +1,6 @@
 //! The ordering half's events, and the changes of membership and demotion that its blocks bring.
 
-use selex_types::{Command, Membership, ReplicaSet, StageHistograms};
+use selex_types::{Membership, ReplicaSet, StageHistograms};
 
 use crate::coordinator::exchange::{AppliedBlock, Conditions, OrderingEvent, TrackingEvent};
 use crate::coordinator::prefetching::handle_in_groups;
@@ -74,7 +74,7 @@ impl TrackingHalf {
     fn track_block(&mut self, block: AppliedBlock) {
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();
-        state.position = block.position;
+        state.position = block.descriptors.position;
         let has_loss_changes = state.control.ordered_losses != block.control.ordered_losses;
         state.control = block.control;
         self.replicator.datasets.record_state(&self.context);
@@ -84,35 +84,17 @@ impl TrackingHalf {
             self.loss_detector.update_listings(&self.context, &mut self.outbox);
             self.route_events();
         }
-        self.recovery.record_block(block.position.height, &block.start_nonces);
+        self.recovery.record_block(block.descriptors.position.height, &block.start_nonces);
         if self.recovery.has_own_nonce(&block.start_nonces) {
             self.tracker.record_ordered_start();
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);
-        let Self { context, outbox, tracker, traffic, history, .. } = self;
-        handle_in_groups(
-            tracker,
-            block.requests,
-            |tracker, group| {
-                let requests = group.iter().filter_map(|(request, ordered, _)| {
-                    Some((&**request, ordered.decision.as_ref().ok()?))
-                });
-                tracker.prefetch_tasks(context, requests)
-            },
-            |tracker, (request, ordered, call)| {
-                traffic.record_request(context, &request, &ordered.result_slot);
-                let body = &request.request.body;
-                if matches!(body.command, Command::Service(_)) && ordered.decision.is_ok() {
-                    history.record_call(body.id.client, ordered.sequence);
-                }
-                tracker.store_request(context, outbox, request, ordered, call, block.is_late)
-            },
-        );
+        let Self { context, outbox, tracker, traffic, .. } = self;
+        tracker.store_block(context, outbox, &block.descriptors, block.calls, block.is_late);
+        block.descriptors.requests.iter().for_each(|request| traffic.record_request(request));
         tracker.apply_abort_votes(context, outbox, &block.abort_votes);
-        if let Some(cut) = block.cut {
-            self.checkpointer.push_cut(cut);
-        }
+        self.checkpointer.push_block(block.descriptors, block.cut);
         self.update_membership();
         self.route_events();
         self.tracker.apply_early_receipts(&self.context, &mut self.outbox);

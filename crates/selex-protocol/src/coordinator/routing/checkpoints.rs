@@ -10,7 +10,7 @@ use crate::coordinator::{Action, Job, JobOutput, TrackedState, TrackingHalf};
 impl TrackingHalf {
     pub(crate) fn advance_checkpoints(&mut self) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
-        checkpointer.build_next_snapshot(context, outbox, tracker.get_log());
+        checkpointer.build_next_snapshot(outbox);
         let log = tracker.get_log();
         for (height, claims) in
             replicator.advance_flushes(context, outbox, log, checkpointer.get_pending())
@@ -40,10 +40,14 @@ impl TrackingHalf {
     pub(crate) fn handle_job_output(&mut self, output: JobOutput) {
         let Self { context, outbox, checkpointer, replicator, .. } = self;
         match output.0 {
-            Output::Built(built, chunks) => {
+            Output::Extended(interval) => {
+                checkpointer.return_interval(interval);
+                checkpointer.build_next_snapshot(outbox);
+            }
+            Output::Built(built, history) => {
                 if let Some(checkpoint) = checkpointer.add_snapshot(context, outbox, built) {
-                    self.history.charge_chunks(&chunks, &checkpoint.snapshot);
-                    self.history.append_chunks(outbox, chunks);
+                    self.history.charge_interval(&history, &checkpoint.snapshot);
+                    self.history.append_chunks(outbox, history.chunks);
                     replicator.start_flush(context, checkpoint);
                     self.advance_checkpoints();
                 }

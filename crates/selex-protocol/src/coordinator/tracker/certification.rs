@@ -1,13 +1,16 @@
 //! Receipts: trusting an outcome and certifying it.
 
+use std::sync::Arc;
+
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
-    Answer, Failure, FaultKind, Outcome, OutcomeDigest, Plan, Receipt, ReceiptBatch,
-    ReceiptContent, ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
+    Answer, Failure, FaultKind, Outcome, OutcomeDigest, Plan, ReceiptBatch, ReceiptContent,
+    ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
 };
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use super::receipts::SharedReceipt;
 use super::tally::Tally;
 use crate::PeerError;
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
@@ -23,7 +26,7 @@ impl RequestTracker {
         batch: &ReceiptBatch,
     ) -> Result<(), PeerError> {
         let mut result = Ok(());
-        let receipts = batch.iter().map_while(|receipt| {
+        let receipts = batch.iter_as().map_while(|receipt| {
             receipt.map_err(|error| result = Err(PeerError::Malformed(error))).ok()
         });
         self.handle_receipts(context, outbox, sender, receipts);
@@ -35,7 +38,7 @@ impl RequestTracker {
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        mut receipts: impl Iterator<Item = Receipt>,
+        mut receipts: impl Iterator<Item = SharedReceipt>,
     ) {
         let mut group = Group::new();
         loop {
@@ -43,7 +46,10 @@ impl RequestTracker {
             if group.is_empty() {
                 return;
             }
-            self.prefetch_tallies(group.iter().map(|receipt| (receipt.sequence, None)));
+            self.prefetch_tallies(group.iter().map(|receipt| match &receipt.content {
+                ReceiptContent::Full { outcome, .. } => (receipt.sequence, Some(&**outcome)),
+                ReceiptContent::Abbreviated(_) => (receipt.sequence, None),
+            }));
             for receipt in group.drain(..) {
                 self.handle_receipt(context, outbox, sender, receipt);
             }
@@ -55,13 +61,13 @@ impl RequestTracker {
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: Receipt,
+        receipt: SharedReceipt,
     ) {
         if receipt.sequence > context.state.position.sequence {
             return self.early_receipts.insert(sender, receipt);
         }
         let Some(stored) = self.log.get(receipt.sequence) else { return };
-        if stored.assignment.executors.is_empty() {
+        if stored.executors.is_empty() {
             return;
         }
         let is_possible = match &receipt.content {
@@ -104,14 +110,15 @@ impl RequestTracker {
         sequence: Sequence,
         sender: ReplicaId,
         worker: Option<WorkerId>,
-        content: ReceiptContent,
+        content: ReceiptContent<Arc<Outcome>>,
     ) {
         let stored = &mut self.log[sequence];
         let claim = match content {
             ReceiptContent::Abbreviated(digest) => (digest, None),
-            ReceiptContent::Full { outcome, .. } => {
-                (OutcomeDigest::compute(&stored.block_digest, sequence, &outcome), Some(outcome))
-            }
+            ReceiptContent::Full { outcome, .. } => (
+                OutcomeDigest::compute(stored.descriptor.get_block_digest(), sequence, &outcome),
+                Some(outcome),
+            ),
         };
         let tally = &mut stored.tally;
         let (was_trusted, was_certified) = (tally.get_trusted().is_some(), tally.is_certified());
@@ -229,8 +236,11 @@ impl RequestTracker {
                  logic has changed without a new logic version; start the previous binary"
             )));
         }
-        let result = stored.result_slot.0.get_or_init(|| outcome.result.clone());
-        let executors = stored.assignment.executors;
+        let result = stored.descriptor.result_slot.0.get_or_init(|| outcome.result.clone());
+        let shared = stored.tally.get_first_outcome().expect("the outcome is trusted");
+        // Last, since a job that finds it reads the result slot too.
+        stored.descriptor.outcome.get_or_init(|| shared.clone());
+        let executors = stored.executors;
         let is_replier = executors.is_empty()
             || executors.contains(context.config.replica)
             || stored.execution != Execution::NotStarted
@@ -238,7 +248,10 @@ impl RequestTracker {
         for (connection, has_polled) in std::mem::take(&mut stored.subscribers.0) {
             if is_replier || has_polled {
                 let answer = Answer::Ordered { sequence, result: result.clone() };
-                let reply = ServerMessage::Reply { request_digest: stored.request.digest, answer };
+                let reply = ServerMessage::Reply {
+                    request_digest: stored.descriptor.request.digest,
+                    answer,
+                };
                 outbox.send_to_client(connection, reply);
             }
         }
@@ -262,9 +275,9 @@ impl RequestTracker {
         }
         outbox.counters.certified_request_count += 1;
         outbox.counters.certification_wait_us += wait.as_micros() as u64;
-        if let Some(ordering_wait) = stored.timing.ordering_wait {
+        if let Some(ordering_wait_us) = stored.timing.ordering_wait_us {
             outbox.counters.timed_call_count += 1;
-            outbox.counters.call_wait_us += (ordering_wait + wait).as_micros() as u64;
+            outbox.counters.call_wait_us += u64::from(ordering_wait_us) + wait.as_micros() as u64;
         }
         if let Some(received_at) = stored.request.received_at {
             match stored

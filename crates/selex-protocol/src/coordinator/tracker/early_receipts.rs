@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Receipt, ReceiptContent, ReplicaId, Sequence, get_encoded_length};
+use selex_types::{Outcome, ReceiptContent, ReplicaId, Sequence, get_encoded_length};
+
+use super::receipts::SharedReceipt;
 
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
 const GROUP_LENGTH: u64 = 256;
@@ -10,7 +12,7 @@ const GROUP_LENGTH: u64 = 256;
 #[derive(Clone, Default)]
 struct Buffer {
     /// By sequence divided by [`GROUP_LENGTH`].
-    groups: BTreeMap<u64, Vec<Receipt>>,
+    groups: BTreeMap<u64, Vec<SharedReceipt>>,
     byte_count: usize,
 }
 
@@ -27,7 +29,7 @@ impl EarlyReceipts {
     }
 
     /// Keeps a receipt until its block is applied. A dropped one is asked for later.
-    pub fn insert(&mut self, sender: ReplicaId, receipt: Receipt) {
+    pub fn insert(&mut self, sender: ReplicaId, receipt: SharedReceipt) {
         let buffer = &mut self.0[sender.index()];
         let byte_count = get_buffered_bytes(&receipt);
         if buffer.byte_count + byte_count <= MAX_BYTES_PER_PEER {
@@ -41,9 +43,9 @@ impl EarlyReceipts {
     }
 
     /// Removes and returns the sender's receipts for the requests through `last`.
-    pub fn take_through(&mut self, sender: ReplicaId, last: Sequence) -> Vec<Receipt> {
+    pub fn take_through(&mut self, sender: ReplicaId, last: Sequence) -> Vec<SharedReceipt> {
         let (buffer, mut taken) = (&mut self.0[sender.index()], Vec::new());
-        let take_from_group = |_: &u64, group: &mut Vec<Receipt>| {
+        let take_from_group = |_: &u64, group: &mut Vec<SharedReceipt>| {
             taken.extend(group.extract_if(.., |receipt| receipt.sequence <= last));
             group.is_empty()
         };
@@ -53,9 +55,11 @@ impl EarlyReceipts {
     }
 }
 
-fn get_buffered_bytes(receipt: &Receipt) -> usize {
+fn get_buffered_bytes(receipt: &SharedReceipt) -> usize {
     match &receipt.content {
-        ReceiptContent::Full { outcome, .. } => size_of::<Receipt>() + get_encoded_length(outcome),
-        ReceiptContent::Abbreviated(_) => size_of::<Receipt>(),
+        ReceiptContent::Full { outcome, .. } => {
+            size_of::<(SharedReceipt, Outcome)>() + get_encoded_length(&**outcome)
+        }
+        ReceiptContent::Abbreviated(_) => size_of::<SharedReceipt>(),
     }
 }

@@ -125,7 +125,11 @@ impl RequestTracker {
             return 0;
         };
         let cost = Duration::from_micros(stored.get_charged_cost_us());
-        let timeout = context.suspicion.receipt_timeout + 2 * cost + stored.timing.queue_time;
+        let queue_us = u64::from(stored.timing.queued_cost_us)
+            * (1 + u64::from(stored.timing.has_low_priority))
+            / context.peers.get_median_thread_count();
+        let timeout =
+            context.suspicion.receipt_timeout + 2 * cost + Duration::from_micros(queue_us);
         let unanswered = || context.now.duration_since(ready_at) / UNANSWERED_TIMEOUT_FACTOR;
         stored.timing.get_lag(context.now).unwrap_or_else(unanswered).div_duration_f32(timeout)
             as u32

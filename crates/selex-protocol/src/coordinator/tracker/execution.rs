@@ -190,7 +190,7 @@ impl RequestTracker {
         self.cancel_backup(outbox, sequence);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
         let request_checksum = self.log[sequence].request.digest.into();
-        let content = ReceiptContent::Full { request_checksum, outcome };
+        let content = ReceiptContent::Full { request_checksum, outcome: outcome.into() };
         self.count_receipt(
             context,
             outbox,

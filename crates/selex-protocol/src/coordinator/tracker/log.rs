@@ -1,15 +1,14 @@
 //! The ordered requests that no stable checkpoint covers yet.
 //!
-//! Requests are stored by value in chunks, and each has its short lists inline. Storing one thus
+//! Their mutable state is stored by value in chunks, with its short lists inline. Storing one thus
 //! needs no allocation, and neighbors in the order are neighbors in memory.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    Caller, Digest, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion,
-    ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
+    LocalTime, Location, ObjectEntry, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence,
+    WorkerId,
 };
 use smallvec::SmallVec;
 
@@ -17,8 +16,8 @@ use super::exceptions::{LazyExceptions, PreservedObjects};
 use super::sequence_set::SequenceSet;
 use super::tally::Tally;
 use crate::coordinator::Context;
-use crate::coordinator::admission::{Charge, PlannedRequest, Subscribers};
-use crate::coordinator::state::Assignment;
+use crate::coordinator::admission::{Charge, Subscribers};
+use crate::coordinator::descriptor::{RequestDescriptor, SharedDescriptor};
 
 const CHUNK_LENGTH: usize = 256;
 
@@ -39,28 +38,31 @@ pub(super) enum Execution {
     Finished(WorkerId),
 }
 
+/// It dereferences to its [`RequestDescriptor`]. The fields that each receipt needs come first.
+#[repr(C)]
 pub(crate) struct StoredRequest {
-    pub sequence: Sequence,
-    pub(super) block_digest: Digest,
-    pub block_time: Timestamp,
-    pub running_time: Timestamp,
-    pub caller: Caller,
-    pub logic_version: LogicVersion,
-    pub(super) exceptions: LazyExceptions,
-    pub request: Arc<PlannedRequest>,
-    /// A copy, so that scans of the log need not read `request`.
-    pub charge: Charge,
-    /// It has no executors if the order alone decided the outcome.
-    pub assignment: Assignment,
-    pub(super) result_slot: ResultSlot,
     pub tally: Tally,
+    pub(super) timing: Timing,
+    /// These two are copies, so that a receipt need not load `descriptor`.
+    pub(super) executors: ReplicaSet,
+    pub charge: Charge,
+    pub sequence: Sequence,
+    pub(super) descriptor: SharedDescriptor,
     pub(super) execution: Execution,
+    pub(super) exceptions: LazyExceptions,
     pub(super) subscribers: Subscribers,
     /// Local workers with a task that needs an output of this request.
     pub(super) waiting_workers: Vec<(WorkerId, ObjectId)>,
     /// Executors of later requests that need this one certified.
     pub(super) waiting_peers: ReplicaSet,
-    pub(super) timing: Timing,
+}
+
+impl std::ops::Deref for StoredRequest {
+    type Target = RequestDescriptor;
+
+    fn deref(&self) -> &RequestDescriptor {
+        &self.descriptor
+    }
 }
 
 /// The progress of a request on the coordinator's local clock.
@@ -72,7 +74,7 @@ pub(super) struct Timing {
     /// until it is overdue.
     pub has_low_priority: bool,
     /// The time from the call to `ordered_at`, if this replica has measured it.
-    pub ordering_wait: Option<Duration>,
+    pub ordering_wait_us: Option<u32>,
     pub ordered_at: LocalTime,
     pub dispatched_at: LocalTime,
     /// When this replica had its own outcome.
@@ -82,8 +84,8 @@ pub(super) struct Timing {
     pub first_receipt_at: Option<LocalTime>,
     /// The failure detector knows which receipts missed the hedge delay.
     pub has_reported_lateness: bool,
-    /// How long the busiest executor needs for the work that was ahead of the request.
-    pub queue_time: Duration,
+    /// The cost of the busiest executor's work that was ahead of the request.
+    pub queued_cost_us: u32,
     /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
     pub expected: ReplicaSet,
 }
@@ -136,6 +138,8 @@ pub(crate) struct RequestLog {
     discarded_count: usize,
     /// Requests that are uncertified, or whose executors' receipts are still expected.
     pub(super) open: SequenceSet,
+    /// The part of `open` that is uncertified. A lookup here loads no request.
+    uncertified: SequenceSet,
     pub uncertified_count: u64,
     pub uncertified_cost_us: u64,
     pub stored_cost_us: u64,
@@ -152,6 +156,7 @@ impl RequestLog {
             chunks: VecDeque::new(),
             discarded_count: 0,
             open: SequenceSet::default(),
+            uncertified: SequenceSet::default(),
             uncertified_count: 0,
             uncertified_cost_us: 0,
             stored_cost_us: 0,
@@ -204,6 +209,7 @@ impl RequestLog {
         self.stored_bytes += stored.charge.byte_count as usize;
         if !stored.tally.is_certified() {
             self.open.insert(stored.sequence);
+            self.uncertified.insert(stored.sequence);
             self.uncertified_count += 1;
             self.uncertified_cost_us += stored.get_charged_cost_us();
         }
@@ -244,6 +250,7 @@ impl RequestLog {
     }
 
     pub(super) fn record_certification(&mut self, sequence: Sequence) {
+        self.uncertified.remove(&sequence);
         self.uncertified_count -= 1;
         self.uncertified_cost_us -= self[sequence].get_charged_cost_us();
     }
@@ -300,8 +307,7 @@ impl RequestLog {
     }
 
     pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {
-        let mut producers = stored.assignment.inputs.iter().filter_map(|&input| self.get(input?));
-        producers.all(|producer| producer.tally.is_certified())
+        !stored.assignment.inputs.iter().flatten().any(|&input| self.uncertified.contains(input))
     }
 }
 

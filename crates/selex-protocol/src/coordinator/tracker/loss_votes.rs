@@ -9,15 +9,17 @@
 //! docs/poison-requests.md has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use selex_types::LossEvidence::{Answered, Certified, Suspended, Unanswered, Unexecuted};
 use selex_types::{
     AbortVote, CertifiedResult, Failure, IndexChange, LocalTime, LossEvidence, NoResultCause,
-    ObjectId, Outcome, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode,
+    ObjectId, Outcome, ReceiptContent, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode,
     Timestamp,
 };
 
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
+use super::receipts::SharedReceipt;
 use super::statements::REPEAT_INTERVAL;
 use super::tally::Tally;
 use super::{PreservedObjects, RequestTracker, StoredRequest};
@@ -53,7 +55,7 @@ impl LossDecision {
     }
 
     /// Returns whether a correct replica may have sent `content` for a result that this replaces.
-    fn may_replace(self, content: &ReceiptContent) -> bool {
+    fn may_replace(self, content: &ReceiptContent<Arc<Outcome>>) -> bool {
         match content {
             _ if self == Self::Skip(IndexChange::Keep) => false,
             ReceiptContent::Full { outcome, .. } => self.replaces_outcome(outcome),
@@ -139,7 +141,7 @@ pub(super) struct LossVotes {
     sent_statements: Vec<(Sequence, NoResultCause)>,
     next_repeat_at: LocalTime,
     /// Each peer's first receipt that has arrived during a promise.
-    deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt>,
+    deferred_receipts: BTreeMap<(Sequence, ReplicaId), SharedReceipt>,
     /// See [`RequestTracker::count_lost_outcome`].
     lost_outcome_senders: BTreeMap<Sequence, ReplicaSet>,
 }
@@ -290,8 +292,8 @@ impl RequestTracker {
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: Receipt,
-    ) -> Option<Receipt> {
+        receipt: SharedReceipt,
+    ) -> Option<SharedReceipt> {
         match self.aborts.find_decision(receipt.sequence) {
             Some(Decision::Loss(decision)) if decision.may_replace(&receipt.content) => None,
             Some(Decision::Loss(_)) => self.count_lost_outcome(context, outbox, sender, receipt),
@@ -312,8 +314,8 @@ impl RequestTracker {
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: Receipt,
-    ) -> Option<Receipt> {
+        receipt: SharedReceipt,
+    ) -> Option<SharedReceipt> {
         let is_lost = |outcome: &Outcome| outcome.result == Err(Failure::OutcomeLost);
         if !matches!(&receipt.content, ReceiptContent::Full { outcome, .. } if is_lost(outcome))
             || self.log[receipt.sequence].tally.get_trusted().is_none_or(is_lost)

@@ -1,5 +1,7 @@
 //! Creates this replica's receipts, and decides which receipts may be abbreviated.
 
+use std::sync::Arc;
+
 use selex_types::{
     Outcome, Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, WorkerId,
 };
@@ -7,6 +9,9 @@ use selex_types::{
 use super::StoredRequest;
 use super::log::Execution;
 use crate::coordinator::{Context, Outbox};
+
+/// A receipt whose outcome moves into a tally without a copy.
+pub(super) type SharedReceipt = Receipt<Arc<Outcome>>;
 
 impl StoredRequest {
     /// Returns this replica's full receipt, if it trusts the outcome.
@@ -43,7 +48,7 @@ impl StoredRequest {
         context: &Context,
         sender: ReplicaId,
     ) -> ReplicaSet {
-        select_recipients(context.quorums, self.sequence, self.assignment.executors, sender)
+        select_recipients(context.quorums, self.sequence, self.executors, sender)
     }
 
     fn get_finished_worker(&self) -> Option<WorkerId> {

@@ -1,5 +1,7 @@
 //! Counts the receipts for one request, and holds the outcome that this replica trusts.
 
+use std::sync::Arc;
+
 use selex_types::{Outcome, OutcomeDigest, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
 use smallvec::{SmallVec, smallvec};
 
@@ -7,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 struct Claim {
     digest: OutcomeDigest,
     /// `None` while all its receipts are abbreviated, which at most f are.
-    outcome: Option<Outcome>,
+    outcome: Option<Arc<Outcome>>,
     senders: ReplicaSet,
     producers: SmallVec<[WorkerAddress; 4]>,
 }
@@ -36,7 +38,7 @@ pub(crate) struct Contradiction;
 
 impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
-    pub fn from_order(outcome: Outcome) -> Self {
+    pub fn from_order(outcome: Arc<Outcome>) -> Self {
         let (digest, outcome, senders) =
             (OutcomeDigest::default(), Some(outcome), ReplicaSet::EMPTY);
         let claims = smallvec![Claim { digest, outcome, senders, producers: SmallVec::new() }];
@@ -49,7 +51,7 @@ impl Tally {
         &mut self,
         sender: ReplicaId,
         worker: Option<WorkerId>,
-        (digest, outcome): (OutcomeDigest, Option<Outcome>),
+        (digest, outcome): (OutcomeDigest, Option<Arc<Outcome>>),
         is_own: bool,
         quorum: usize,
     ) -> Result<(), Contradiction> {
@@ -69,7 +71,9 @@ impl Tally {
             claim.outcome = outcome;
         }
         if let Some(worker) = worker {
-            claim.producers.retain(|producer| producer.replica != sender);
+            if is_repeated {
+                claim.producers.retain(|producer| producer.replica != sender);
+            }
             claim.producers.push(WorkerAddress { replica: sender, worker });
         }
         let certainty = match is_own {
@@ -86,14 +90,14 @@ impl Tally {
     }
 
     pub fn get_trusted(&self) -> Option<&Outcome> {
-        self.get_first_outcome().filter(|_| self.is_trusted())
+        self.get_first_outcome().filter(|_| self.is_trusted()).map(Arc::as_ref)
     }
 
     pub fn get_trusted_digest(&self) -> Option<OutcomeDigest> {
         self.is_trusted().then(|| self.claims[0].digest)
     }
 
-    pub fn get_first_outcome(&self) -> Option<&Outcome> {
+    pub fn get_first_outcome(&self) -> Option<&Arc<Outcome>> {
         self.claims.first()?.outcome.as_ref()
     }
 
@@ -112,7 +116,7 @@ impl Tally {
     /// Returns the senders of the outcomes that `is_selected` accepts.
     pub fn find_senders(&self, is_selected: impl Fn(&Outcome) -> bool) -> ReplicaSet {
         let claims =
-            self.claims.iter().filter(|claim| claim.outcome.as_ref().is_some_and(&is_selected));
+            self.claims.iter().filter(|claim| claim.outcome.as_deref().is_some_and(&is_selected));
         claims.flat_map(|claim| claim.senders.iter()).collect()
     }
 
@@ -159,7 +163,7 @@ mod tests {
     ) -> Result<(), Contradiction> {
         let outcome = Outcome::from_result(Ok(reply.into()));
         let digest = OutcomeDigest::compute(&Digest::ZERO, Sequence(1), &outcome);
-        tally.add_receipt(ReplicaId(sender), None, (digest, Some(outcome)), sender == 0, 2)
+        tally.add_receipt(ReplicaId(sender), None, (digest, Some(outcome.into())), sender == 0, 2)
     }
 
     #[test]

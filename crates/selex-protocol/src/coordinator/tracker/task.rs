@@ -6,6 +6,7 @@ use selex_types::{Caller, LogicVersion, Sequence, Task, TaskInput, TaskMode, Tim
 
 use super::StoredRequest;
 use crate::coordinator::admission::PlannedRequest;
+use crate::coordinator::descriptor::RequestDescriptor;
 use crate::coordinator::state::Inputs;
 
 /// What the order adds to a request.
@@ -72,7 +73,9 @@ impl TaskDefinition {
 
 impl StoredRequest {
     pub(super) fn define_task(&self) -> TaskDefinition {
-        let Self { sequence, block_time: time, running_time, caller, logic_version, .. } = *self;
+        let RequestDescriptor { block_time: time, running_time, caller, logic_version, .. } =
+            **self;
+        let sequence = self.sequence;
         let inputs = Inputs::from_slice(&self.assignment.inputs);
         let parameters =
             TaskParameters { sequence, time, running_time, caller, logic_version, inputs };

@@ -1,37 +1,53 @@
 //! Adds ordered requests to the log, and starts this replica's part in them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use selex_types::{Command, Outcome, ReplicaSet, Sequence};
+use selex_types::{Command, ReplicaSet, Sequence};
 
 use super::RequestTracker;
 use super::exceptions::LazyExceptions;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::tally::Tally;
-use crate::coordinator::admission::{PendingCall, PlannedRequest};
-use crate::coordinator::state::{Assignment, OrderedRequest};
+use crate::coordinator::admission::PendingCall;
+use crate::coordinator::descriptor::{BlockDescriptors, SharedDescriptor};
+use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::{Context, Outbox};
 
 impl RequestTracker {
-    pub fn store_request(
+    /// Stores the requests of a final block, each with one of `calls`.
+    pub fn store_block(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        request: Arc<PlannedRequest>,
-        ordered: OrderedRequest,
+        block: &Arc<BlockDescriptors>,
+        calls: Vec<PendingCall>,
+        is_late: bool,
+    ) {
+        let mut requests = block.iter_shared().zip(calls);
+        for group in block.requests.chunks(GROUP_LENGTH) {
+            self.prefetch_tasks(context, group.iter().map(|it| (&*it.request, &it.assignment)));
+            for ((sequence, descriptor), call) in requests.by_ref().take(group.len()) {
+                self.store_request(context, outbox, sequence, descriptor, call, is_late);
+            }
+        }
+    }
+
+    fn store_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        descriptor: SharedDescriptor,
         call: PendingCall,
         is_late: bool,
     ) {
-        let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
-            ordered;
-        if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision) {
+        let (assignment, decided) = (&descriptor.assignment, descriptor.outcome.get());
+        if decided.is_some_and(|outcome| outcome.result.is_ok())
+            && let Command::Admin(command) = &descriptor.request.request.body.command
+        {
             self.apply_abort_command(command);
         }
-        let (assignment, tally) = match decision {
-            Ok(assignment) => (assignment, Tally::default()),
-            Err(result) => (Assignment::default(), Tally::from_order(Outcome::from_result(result))),
-        };
+        let tally = decided.cloned().map_or_else(Tally::default, Tally::from_order);
         outbox.counters.ordered_request_count += 1;
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
         outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);
@@ -43,36 +59,28 @@ impl RequestTracker {
         let expected = if is_each_expected { executors } else { ReplicaSet::EMPTY };
         let queued_us = (expected.difference(context.suspicion.suspected).iter())
             .map(|executor| self.log.get_expected_cost_us(executor));
-        let has_low_priority = request.request.body.has_low_priority();
-        let queue_time = Duration::from_micros(
-            queued_us.max().unwrap_or(0) / context.peers.get_median_thread_count(),
-        ) * (1 + u32::from(has_low_priority));
+        let saturate = |value: u128| u32::try_from(value).unwrap_or(u32::MAX);
+        let timing = Timing {
+            is_late,
+            has_low_priority: descriptor.has_low_priority,
+            ordering_wait_us: call.ordering_wait.map(|wait| saturate(wait.as_micros())),
+            ordered_at: context.now,
+            queued_cost_us: saturate(queued_us.max().unwrap_or(0).into()),
+            expected,
+            ..Timing::default()
+        };
         self.log.push(StoredRequest {
-            sequence,
-            block_digest: context.state.position.block_digest,
-            block_time: context.state.position.time,
-            running_time,
-            caller,
-            exceptions: LazyExceptions::default(),
-            logic_version,
-            charge: request.get_charge(assignment.input_bytes),
-            request,
-            assignment,
-            result_slot,
             tally,
+            timing,
+            executors,
+            charge: descriptor.charge,
+            sequence,
+            descriptor,
             execution: Execution::NotStarted,
+            exceptions: LazyExceptions::default(),
             subscribers: call.subscribers,
             waiting_workers: Vec::new(),
             waiting_peers: ReplicaSet::EMPTY,
-            timing: Timing {
-                is_late,
-                has_low_priority,
-                ordering_wait: call.ordering_wait,
-                ordered_at: context.now,
-                queue_time,
-                expected,
-                ..Timing::default()
-            },
         });
         if executors.is_empty() || is_late {
             self.discard_speculation(context, outbox, sequence);
@@ -89,7 +97,7 @@ impl RequestTracker {
     /// Starts this replica's part in a request that has just been ordered.
     fn begin_request(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         let stored = &self.log[sequence];
-        let executors = stored.assignment.executors;
+        let executors = stored.executors;
         if self.log.are_inputs_certified(stored) {
             self.log[sequence].timing.ready_at = Some(context.now);
         } else {
@@ -108,13 +116,13 @@ impl RequestTracker {
 
     /// Makes sure that the executors of a request get this replica's receipts for its inputs early.
     fn register_waiting_peers(&mut self, sequence: Sequence) {
-        let executors = self.log[sequence].assignment.executors;
+        let executors = self.log[sequence].executors;
         for index in 0..self.log[sequence].assignment.inputs.len() {
             let version = self.log[sequence].assignment.inputs[index];
             let Some(producer) = version.and_then(|version| self.log.get_mut(version)) else {
                 continue;
             };
-            let waiting_peers = executors.difference(producer.assignment.executors);
+            let waiting_peers = executors.difference(producer.executors);
             producer.waiting_peers = producer.waiting_peers.union(waiting_peers);
         }
     }

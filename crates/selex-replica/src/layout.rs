@@ -7,4 +7,5 @@ pub(crate) const OBJECT_DIRECTORY: &str = "objects";
 pub(crate) const DATASET_DIRECTORY: &str = "datasets";
 pub(crate) const CRASH_LOG_FILE: &str = "crashed-requests";
 pub(crate) const RUNNING_TASKS_FILE: &str = "running-requests";
+pub(crate) const REVISION_FILE: &str = "revision";
 pub(crate) const ABORT_VOTES_FILE: &str = "abort-votes";

@@ -13,6 +13,7 @@ mod listening;
 mod migration;
 mod monitoring;
 mod process;
+mod revision_file;
 mod supervisor;
 mod threads;
 pub mod worker;

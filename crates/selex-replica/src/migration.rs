@@ -45,6 +45,9 @@ pub fn migrate_process(
     directory.load_process_key(process)?;
     let [coordinator_path, worker_path] =
         find_data_directories(directory, process, data_directory)?;
+    for path in coordinator_path.iter().chain(&worker_path) {
+        crate::revision_file::load_revision(path)?;
+    }
     let mut checkpoint_path = coordinator_path.map(|path| path.join(CHECKPOINT_DIRECTORY));
     let mut object_path = worker_path.map(|path| path.join(OBJECT_DIRECTORY));
     let absent_paths =

@@ -21,8 +21,10 @@ pub const MAX_BLOCK_TIME_LAG: Duration = Duration::from_secs(2);
 /// The part of [`crate::ControlState`] that state version 3 added.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rules {
-    /// That of the newest request. It selects the state's encoding.
+    /// The revision in force. It selects the state's encoding.
     pub revision: Revision,
+    /// A command has activated this revision, so this build can apply nothing more. Never stored.
+    pub unimplemented_revision: Option<u8>,
     /// The clock for retention. It advances only while blocks are ordered, and not faster than real
     /// time. It starts at 0 in a new cluster, and at the last request's block time after an upgrade.
     pub running_time: Timestamp,
@@ -138,6 +140,7 @@ impl Rules {
     /// never change.
     pub const UNVERSIONED: &Self = &Self {
         revision: Revision::R0,
+        unimplemented_revision: None,
         running_time: Timestamp(0),
         legacy_key_expiry: Timestamp(0),
         unindexed_key_expiry: Timestamp(0),
@@ -223,7 +226,7 @@ impl Rules {
 impl Default for Rules {
     fn default() -> Self {
         Self {
-            revision: Revision::CURRENT,
+            revision: Revision::NEWEST,
             logic_version: LogicVersion::INITIAL,
             ..Self::UNVERSIONED.clone()
         }

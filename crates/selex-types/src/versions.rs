@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Revision;
+use crate::{LogicVersion, Revision, WorkerId};
 
 /// Consecutive wire versions of one protocol.
 #[derive(
@@ -60,4 +60,28 @@ impl Default for SupportedVersions {
     fn default() -> Self {
         Self::BUILD
     }
+}
+
+/// The newest versions that a coordinator and all its expected workers are known to implement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommonVersions {
+    pub logic: LogicVersion,
+    /// The number of a [`Revision`].
+    pub revision: u8,
+}
+
+/// A replica's part of [`crate::ReplicaStatus`] about versions.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct VersionStatus {
+    /// The number of the revision in force.
+    pub revision: u8,
+    /// See [`CommonVersions`].
+    pub common_revision: u8,
+    pub coordinator: SupportedVersions,
+    /// The connected workers.
+    pub workers: Vec<(WorkerId, SupportedVersions)>,
+    /// The oldest wire version of a connected client.
+    pub oldest_client_version: Option<u8>,
 }

@@ -153,8 +153,7 @@ pub(crate) struct Conditions {
     pub history: super::history::HistoryLimits,
     /// No block has had this process's start nonce, so it would not know a new request as new.
     pub is_starting: bool,
-    /// See [`super::Context::find_common_logic_version`].
-    pub common_logic_version: selex_types::LogicVersion,
+    pub common_versions: selex_types::CommonVersions,
     /// Totals since the start.
     pub certified_count: u64,
     pub certification_wait_us: u64,

@@ -109,6 +109,7 @@ async fn start_drivers(
         .map(|worker| process.directory.resolve_path(process.id, &worker.data_directory));
     let agreement_directory = (settings.agreement_directory.as_ref())
         .map(|path| process.directory.resolve_path(process.id, path));
+    crate::revision_file::load_revision(&data_directory)?;
     link_log(&data_directory, agreement_directory.as_deref())?;
     check_data(
         &process.directory,

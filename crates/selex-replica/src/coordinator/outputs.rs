@@ -17,6 +17,7 @@ use super::peers::PeerLinks;
 use super::vote_file::VoteFile;
 use super::workers::WorkerTable;
 use crate::process::{CriticalTasks, Process};
+use crate::revision_file::record_revision;
 
 pub(super) struct Outputs {
     pub peers: PeerLinks,
@@ -115,8 +116,9 @@ impl Outputs {
     }
 
     fn save_checkpoint(&mut self, checkpoint: StableCheckpoint) {
-        let store = self.store.clone();
+        let (store, data_directory) = (self.store.clone(), self.data_directory.clone());
         self.tasks.spawn_blocking(move || {
+            record_revision(&data_directory, checkpoint.snapshot.control().rules.revision)?;
             store.save(&checkpoint)?;
             Ok(ControlEvent::Input(Input::CheckpointSaved(checkpoint.snapshot.position().height)))
         });

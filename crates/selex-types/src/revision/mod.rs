@@ -38,6 +38,17 @@ impl Revision {
         self as u16 + 2
     }
 
+    /// Fails, with the reason why the process must stop, if this build lacks the revision.
+    pub fn from_number(number: u8) -> Result<Self, String> {
+        Self::ALL.get(usize::from(number)).copied().ok_or_else(|| {
+            format!(
+                "revision {number} is in force, and this build of selex implements only revisions up \
+                 to {}; install a newer build",
+                Self::NEWEST as u8
+            )
+        })
+    }
+
     /// Returns the revisions before this one, oldest first.
     pub fn iter_earlier(self) -> impl Iterator<Item = Self> {
         Self::ALL.into_iter().take(self as usize)

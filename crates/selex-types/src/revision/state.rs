@@ -13,6 +13,26 @@ use crate::{
 const VERSION_3_SELECTION_RULES: [u64; 7] = [4_000, 4096, 128, 12_000, 100_000, 40, 20_000];
 
 impl Rules {
+    /// Applies [`crate::AdminCommand::SetRevision`].
+    pub fn activate_revision(&mut self, number: u8) -> Result<(), String> {
+        let current = self.revision as u8;
+        if number < current {
+            return Err(format!(
+                "revision {current} is in force, and revision {number} cannot read what it wrote"
+            ));
+        }
+        match Revision::from_number(number) {
+            Ok(revision) => self.revision = revision,
+            Err(_) => self.unimplemented_revision = Some(number),
+        }
+        Ok(())
+    }
+
+    /// Fails if a command has activated a revision that this build lacks.
+    pub fn check_revision(&self) -> Result<(), String> {
+        self.unimplemented_revision.map_or(Ok(()), |number| Revision::from_number(number).map(drop))
+    }
+
     /// Adopts `revision` if it is newer, in a state with `clients` whose last block has `block_time`.
     pub fn adopt_revision<'a>(
         &mut self,

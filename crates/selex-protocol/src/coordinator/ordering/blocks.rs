@@ -132,6 +132,9 @@ impl OrderingHalf {
         state.apply_hints(&planned.hints, planned.sum_cost_us());
         let (requests, calls) = self.apply_requests(&planned);
         let state = &mut self.context.state;
+        if let Err(reason) = state.control.rules.check_revision() {
+            return self.outbox.push(OrderingAction::Halt(reason));
+        }
         state.apply_object_votes(self.context.config.cluster, &planned.abort_votes);
         if !had_next_membership && let Some(next) = state.control.next_membership.clone() {
             self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(next));

@@ -21,7 +21,7 @@ impl Context {
         if let Command::Admin(command) = &body.command
             && let AdminCommand::SetLogicVersion { version } = **command
         {
-            return version <= self.conditions.common_logic_version || !is_administrator();
+            return version <= self.conditions.common_versions.logic || !is_administrator();
         }
         let in_force = self.state.control.rules.logic_version.max(LogicVersion::INITIAL);
         !self.has_state || request.required_logic_version <= in_force

@@ -61,7 +61,7 @@ impl TrackingHalf {
             common_checkpoint: self.common_checkpoint.get_snapshot(),
             history: self.history.get_limits().clone(),
             is_starting: !self.tracker.is_start_ordered(),
-            common_logic_version: context.find_common_logic_version(),
+            common_versions: context.find_common_versions(),
             certified_count: outbox.counters.certified_request_count,
             certification_wait_us: outbox.counters.certification_wait_us,
         }));

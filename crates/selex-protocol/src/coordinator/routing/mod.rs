@@ -5,4 +5,5 @@ mod checkpoints;
 mod history;
 mod peers;
 mod scrubs;
+mod versions;
 mod workers;

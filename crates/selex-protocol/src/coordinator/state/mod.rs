@@ -160,6 +160,9 @@ impl ReplicatedState {
         service: &dyn Service,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<OrderedRequest, Disposition> {
+        if self.control.rules.unimplemented_revision.is_some() {
+            return Err(Disposition::Refused(selex_types::Refusal::NotReady));
+        }
         self.selector.begin_request(&request.plan);
         let (sequence, time) = (self.position.sequence.next(), self.position.time);
         let client = request.request.body.id.client;

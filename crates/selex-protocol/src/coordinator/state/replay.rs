@@ -61,6 +61,7 @@ impl RecordReplayer {
             (record.time, record.running_time);
         state.selector.full_nodes = Vec::from_iter(record.full_node);
         let decision = state.decide_request(service, record.caller, &mut planned);
+        state.control.rules.check_revision()?;
         let logic_version = state.control.rules.logic_version;
         if logic_version > service.get_max_logic_version() {
             return Err(format!(

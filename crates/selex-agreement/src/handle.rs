@@ -65,6 +65,7 @@ pub enum Command {
     SetBlockInterval(Duration),
     SetAvoidedLeaders(ReplicaSet),
     SetQuorumDelay(Duration),
+    SetDraining(bool),
     SetEquivocating(bool),
     StartLogSegment,
 }
@@ -129,6 +130,11 @@ impl Handle {
     /// Asks that `replicas` be skipped as leaders, as they are once f + 1 replicas ask.
     pub fn set_avoided_leaders(&self, replicas: ReplicaSet) {
         self.mailbox.push_command(Command::SetAvoidedLeaders(replicas));
+    }
+
+    /// While `is_draining` holds, this replica votes, but asks its peers to skip its terms.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.mailbox.push_command(Command::SetDraining(is_draining));
     }
 
     /// Reports the ordering delay of the slowest replica that a quorum needs. It only affects how long

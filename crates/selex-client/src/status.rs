@@ -4,11 +4,11 @@
 //! (f + 1)-th highest reported value, which some correct replica has reached.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
+    BucketId, BucketSet, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
     ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
@@ -27,8 +27,16 @@ pub struct ClusterStatus {
     pub health: Health,
     /// f.
     pub max_fault_count: usize,
-    /// Replicas in a state for which [`ReplicaState::is_faulty`] holds.
+    /// The tolerated faults that are in use: `faulty_replica_count`, and the most other replicas that
+    /// may lack one and the same bucket.
     pub faulty_count: usize,
+    /// Replicas in a state for which [`ReplicaState::is_faulty`] holds, except those that only repair
+    /// some buckets after a change of their workers.
+    pub faulty_replica_count: usize,
+    /// A lower bound of the holders of any bucket. It is f + 1 without a fault.
+    pub min_holder_count: usize,
+    /// The buckets that no running worker holds. Their requests are refused.
+    pub buckets_without_holder: Vec<BucketId>,
     /// How many more replicas may fail.
     pub tolerated_fault_count: Option<usize>,
     /// f + 1 replicas report that blocks are being ordered.
@@ -123,6 +131,8 @@ pub struct ReplicaReport {
     pub demotion: Option<FaultKind>,
     /// The replica's own, unverified report.
     pub status: Option<ReplicaStatus>,
+    /// The buckets that it may lack, if it is repairing nothing else. It is faulty only for those.
+    pub unrecovered_bucket_count: Option<usize>,
     /// Why there is no report.
     pub error: Option<String>,
 }
@@ -148,6 +158,8 @@ pub enum ReplicaState {
     /// It does not yet hold its objects, the history and the certificates of a stable checkpoint from
     /// after its latest start.
     Repairing,
+    /// It takes no new work, since it is about to stop. Its disks are current.
+    Draining,
     /// It works, but f + 1 replicas do not wait for it.
     Suspected,
     /// None of the above. Its disks are current, so other replicas may lose theirs.
@@ -155,9 +167,9 @@ pub enum ReplicaState {
 }
 
 impl ReplicaState {
-    /// Returns whether the replica uses up one of the f tolerated faults.
+    /// Returns whether the replica may use up one of the f tolerated faults, at least for some buckets.
     pub fn is_faulty(self) -> bool {
-        !matches!(self, Self::Healthy | Self::Suspected)
+        !matches!(self, Self::Healthy | Self::Suspected | Self::Draining)
     }
 }
 
@@ -172,7 +184,9 @@ impl ReplicaReport {
             ReplicaState::NotVoting => "not voting",
             ReplicaState::NoWorker => "no worker",
             ReplicaState::Demoted => "demoted",
+            ReplicaState::Repairing if self.unrecovered_bucket_count == Some(0) => "rebalancing",
             ReplicaState::Repairing => "repairing",
+            ReplicaState::Draining => "draining",
             ReplicaState::Suspected => "suspected",
             ReplicaState::Healthy => "healthy",
         };
@@ -202,8 +216,13 @@ impl ClusterStatus {
             .zip(&results)
             .map(|(id, result)| reports.evaluate_replica(id, result))
             .collect();
-        let faulty_count = replicas.iter().filter(|report| report.state.is_faulty()).count();
-        let health = reports.evaluate_health();
+        let (partial, whole): (Vec<_>, Vec<_>) = (replicas.iter())
+            .filter(|report| report.state.is_faulty())
+            .partition(|report| report.unrecovered_bucket_count.is_some());
+        let faulty_replica_count = whole.len();
+        let faulty_count = faulty_replica_count + count_max_bucket_faults(&partial);
+        let buckets_without_holder = reports.list_buckets_without_holder();
+        let health = reports.evaluate_health(&buckets_without_holder);
         let tolerated_fault_count = match health {
             Health::Unknown => None,
             Health::Outage(_) | Health::PartialOutage(PartialOutage::NoHolder) => Some(0),
@@ -213,6 +232,12 @@ impl ClusterStatus {
             health,
             max_fault_count: quorums.max_faults(),
             faulty_count,
+            faulty_replica_count,
+            min_holder_count: match buckets_without_holder.is_empty() {
+                true => quorums.weak().saturating_sub(faulty_count),
+                false => 0,
+            },
+            buckets_without_holder,
             tolerated_fault_count,
             has_quorum: reports.is_confirmed(is_ordering),
             epoch: reports.get_confirmed_value(|status| status.epoch),
@@ -286,15 +311,15 @@ impl ClusterStatus {
 
     /// Returns the health and the remaining tolerance in one sentence.
     pub fn describe_health(&self) -> String {
-        let (replica_count, faulty_count) = (self.replicas.len(), self.faulty_count);
+        let (replica_count, faulty_count) = (self.replicas.len(), self.faulty_replica_count);
+        let cause = match self.faulty_count > faulty_count {
+            true => "Some buckets have lost a holder".into(),
+            false => format!("{faulty_count} of {replica_count} replicas are faulty"),
+        };
         let faults = match self.tolerated_fault_count {
-            _ if faulty_count == 0 => format!("All {replica_count} replicas are working."),
-            Some(0) => format!(
-                "{faulty_count} of {replica_count} replicas are faulty, and no further fault is tolerated."
-            ),
-            _ => format!(
-                "{faulty_count} of {replica_count} replicas are faulty, which is tolerated."
-            ),
+            _ if self.faulty_count == 0 => format!("All {replica_count} replicas are working."),
+            Some(0) => format!("{cause}, and no further fault is tolerated."),
+            _ => format!("{cause}, which is tolerated."),
         };
         let faults = match self.lost_object_count {
             Some(count @ 1..) => {
@@ -336,6 +361,15 @@ impl ClusterStatus {
     }
 }
 
+/// Returns the most of `reports` that list one and the same bucket as unrecovered.
+fn count_max_bucket_faults(reports: &[&ReplicaReport]) -> usize {
+    let sets =
+        reports.iter().filter_map(|report| report.status.as_ref()?.unrecovered_buckets.as_ref());
+    let mut counts = BTreeMap::<_, usize>::new();
+    sets.flat_map(BucketSet::iter).for_each(|bucket| *counts.entry(bucket).or_default() += 1);
+    counts.into_values().max().unwrap_or(0)
+}
+
 fn is_ordering(status: &ReplicaStatus) -> bool {
     status.progress.outage != Some(Outage::NotOrdering)
 }
@@ -373,7 +407,7 @@ impl Reports<'_> {
 
     /// One correct replica that sees progress proves it. One that sees none may itself be cut off,
     /// so an outage is reported only if progress is not.
-    fn evaluate_health(&self) -> Health {
+    fn evaluate_health(&self, buckets_without_holder: &[BucketId]) -> Health {
         if self.is_confirmed(|status| status.progress.outage.is_none()) {
             // A client sends no call without the block times of 2f + 1 voting replicas. One that
             // applies blocks also stops voting for moments, whenever it has to fetch one.
@@ -381,7 +415,7 @@ impl Reports<'_> {
             if self.count_claims(is_available) < self.quorums.strong() {
                 return Health::Unknown;
             }
-            if self.has_bucket_without_holder() {
+            if !buckets_without_holder.is_empty() {
                 return Health::PartialOutage(PartialOutage::NoHolder);
             }
             if self.is_confirmed(|status| status.history.is_full) {
@@ -403,15 +437,19 @@ impl Reports<'_> {
     }
 
     /// A liar can deny only its own copy. One that claims a false copy leaves an overdue request.
-    fn has_bucket_without_holder(&self) -> bool {
+    fn list_buckets_without_holder(&self) -> Vec<BucketId> {
         // A replica that only this observer does not reach may hold any bucket.
         let is_hidden = |replica| {
             self.count_claims(|status| status.replica == replica) == 0
                 && self.is_confirmed(|status| status.progress.voters.contains(replica))
         };
-        let is_absent =
-            |bucket| self.statuses.iter().all(|status| status.absent_buckets.contains(bucket));
-        !self.quorums.all().iter().any(is_hidden) && (0..=u16::MAX).map(BucketId).any(is_absent)
+        if self.statuses.len() < self.quorums.strong() || self.quorums.all().iter().any(is_hidden) {
+            return Vec::new();
+        }
+        let is_absent = |&bucket: &BucketId| {
+            self.statuses.iter().all(|status| status.absent_buckets.contains(bucket))
+        };
+        self.statuses[0].absent_buckets.iter().filter(is_absent).collect()
     }
 
     fn list_events(&self) -> Vec<DemotionEvent> {
@@ -455,13 +493,17 @@ impl Reports<'_> {
             }
             Ok(_) if is_repairing && !has_lied => ReplicaState::Repairing,
             Ok(_) if demotion.is_some() => ReplicaState::Demoted,
+            Ok(own) if own.is_draining => ReplicaState::Draining,
             Ok(_) if self.is_confirmed(|other| other.suspected.contains(replica)) => {
                 ReplicaState::Suspected
             }
             Ok(_) => ReplicaState::Healthy,
         };
         let (status, error) = (result.clone().ok(), result.as_ref().err().map(ToString::to_string));
-        ReplicaReport { replica, state, demotion, status, error }
+        let unrecovered_bucket_count = (status.as_ref())
+            .filter(|_| state == ReplicaState::Repairing && demotion.is_none())
+            .and_then(|own| Some(own.unrecovered_buckets.as_ref()?.count_members()));
+        ReplicaReport { replica, state, demotion, status, unrecovered_bucket_count, error }
     }
 
     /// Counts the other replicas that order blocks, and get no votes from `replica`.

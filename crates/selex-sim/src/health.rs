@@ -53,15 +53,18 @@ impl Cluster {
         self.run_until(TIMEOUT, Self::check_health)
     }
 
-    /// Stops counting a lost disk as a fault once status shows its replica as healthy, whatever it shows
+    /// Stops counting a lost disk as a fault once status shows its replica as healthy or rebalancing, whatever it shows
     /// of the others. Like an operator, it does not use the times of the losses. Succeeds if only
     /// Byzantine replicas are shown as faulty.
     pub fn check_health(&mut self) -> Result<(), String> {
         let mut reports = self.get_cluster_status().replicas;
         reports.retain(|report| !self.get_node(report.replica).is_byzantine);
-        for report in reports.extract_if(.., |report| !report.state.is_faulty()) {
-            self.get_node_mut(report.replica).has_lost_disk = false;
+        for report in &reports {
+            if !report.state.is_faulty() || report.unrecovered_bucket_count == Some(0) {
+                self.get_node_mut(report.replica).has_lost_disk = false;
+            }
         }
+        reports.retain(|report| report.state.is_faulty());
         self.check_durability();
         reports.first().map_or(Ok(()), |report| {
             Err(format!("replica {} is {}", report.replica, report.describe_state()))

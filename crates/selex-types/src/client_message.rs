@@ -141,7 +141,7 @@ pub enum Query {
         /// Whether `after` is known to be a number of this cluster.
         is_cluster_known: bool,
     },
-    /// The queries from this one to `Scrub` need a connection authenticated with an administrator's key.
+    /// The queries from this one on need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
     /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
     /// Repeat it to renew the lease.

@@ -4,9 +4,10 @@
 
 use std::cell::OnceCell;
 
+use crate::limits::MAX_BUCKET_COUNT;
 use crate::{
-    BucketId, Digest, ExecutionMode, ObjectId, Parameters, Quorums, ReplicaId, ReplicaSet,
-    WorkerId, WorkerInfo, prefetch,
+    BucketId, BucketSet, Digest, ExecutionMode, ObjectId, Parameters, Quorums, ReplicaId,
+    ReplicaSet, WorkerId, WorkerInfo, prefetch,
 };
 
 /// Returns the bucket of `object` among `bucket_count` buckets.
@@ -16,6 +17,21 @@ pub fn get_bucket(object: ObjectId, bucket_count: u16) -> BucketId {
     }
     let fraction = object.compute_placement_hash() >> 32;
     BucketId(1 + ((fraction * u64::from(bucket_count - 1)) >> 32) as u16)
+}
+
+impl BucketSet {
+    /// Iterates over the members in ascending order, up to the limit on buckets.
+    pub fn iter(&self) -> impl Iterator<Item = BucketId> + '_ {
+        (0..MAX_BUCKET_COUNT).map(BucketId).filter(|&bucket| self.contains(bucket))
+    }
+}
+
+impl FromIterator<BucketId> for BucketSet {
+    fn from_iter<I: IntoIterator<Item = BucketId>>(buckets: I) -> Self {
+        let mut set = Self::default();
+        buckets.into_iter().for_each(|bucket| _ = set.insert(bucket));
+        set
+    }
 }
 
 /// Each bucket's fixed ranking of all replicas.

@@ -61,6 +61,14 @@ pub struct ReplicaStatus {
     #[serde(skip)]
     pub absent_buckets: crate::BucketSet,
     pub recovery: crate::RecoveryStatus,
+    /// The buckets of which the replica may lack versions that it has claimed. `None` if it may lack
+    /// anything, as after a start.
+    #[serde(skip)]
+    pub unrecovered_buckets: Option<crate::BucketSet>,
+    /// The coordinator takes no new work.
+    pub is_draining: bool,
+    /// Each draining worker, with the number of buckets for which a vote may still count on it.
+    pub draining_workers: Vec<(crate::WorkerId, u32)>,
     /// Replicas that have not recovered from a start, or whose checkpoint votes do not show all their
     /// buckets as complete.
     pub repairing: ReplicaSet,

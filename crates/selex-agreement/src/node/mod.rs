@@ -82,6 +82,7 @@ pub struct Node {
     /// Indexed by slot.
     peer_limits: Vec<PeerLimits>,
     quorum_delay: Duration,
+    is_draining: bool,
     rejected_frame_count: u64,
     /// The last header that all peers were sent, and when.
     announcement: (Header, Instant),
@@ -127,6 +128,7 @@ impl Node {
             fetches: Vec::new(),
             peer_limits: vec![PeerLimits::new(now); quorums.replica_count],
             quorum_delay: Duration::ZERO,
+            is_draining: false,
             rejected_frame_count: 0,
             announcement: (Header::default(), now),
             equivocator: None,
@@ -161,6 +163,7 @@ impl Node {
             Command::ScheduleMembership(membership) => self.epochs.add_membership(membership)?,
             Command::SetBlockInterval(interval) => self.pacemaker.set_block_interval(interval),
             Command::SetAvoidedLeaders(replicas) => self.pacemaker.suspicion.set_avoided(replicas),
+            Command::SetDraining(is_draining) => self.is_draining = is_draining,
             Command::SetQuorumDelay(delay) => self.quorum_delay = delay,
             Command::SetEquivocating(is_on) => self.equivocator = is_on.then(Equivocator::default),
             Command::StartLogSegment => self.log.request_segment(),

@@ -12,7 +12,7 @@ use crate::wire::{self, Header, Message};
 impl Node {
     pub(super) fn create_header(&self) -> Header {
         let mut suspects = self.pacemaker.suspicion.get_suspects();
-        if !self.may_sign() || self.chain.is_behind() {
+        if !self.may_sign() || self.chain.is_behind() || self.is_draining {
             suspects.insert(self.config.replica);
         }
         Header {

@@ -18,8 +18,8 @@ use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The last f replicas get this many times as long as the others took, or as `--timeout`.
 const STRAGGLER_TIMEOUT_FACTOR: u32 = 10;
 /// The rate of a worker's background pass. A requested pass of a working replica is faster.

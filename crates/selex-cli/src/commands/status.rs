@@ -73,6 +73,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_disk_warning).try_for_each(print_line)?;
+    status.replicas.iter().flat_map(format_drains).try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -93,9 +94,17 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     }
     if let (Some(epoch), Some(tolerated_count)) = (status.epoch, status.tolerated_fault_count) {
         print_line(format_args!(
-            "Epoch {epoch}. Faulty replicas: {}. Further faults tolerated: {tolerated_count} of {}.",
-            status.faulty_count, status.max_fault_count
+            "Epoch {epoch}. Faulty replicas: {}. Further faults tolerated: {tolerated_count} of {}.\n\
+             Every bucket has at least {} of {} holders.",
+            status.faulty_replica_count,
+            status.max_fault_count,
+            status.min_holder_count,
+            status.max_fault_count + 1
         ))?;
+    }
+    if !status.buckets_without_holder.is_empty() {
+        let buckets = Vec::from_iter(status.buckets_without_holder.iter().map(ToString::to_string));
+        print_line(format_args!("Buckets without a holder: {}.", buckets.join(", ")))?;
     }
     print_line(status.describe_health())
 }
@@ -135,6 +144,16 @@ fn format_disk_warning(report: &ReplicaReport) -> Option<String> {
     let replica = report.replica;
     (report.status.as_ref()?.has_full_disk).then(|| {
         format!("WARNING: a worker's disk of replica {replica} is full, which delays checkpoints.")
+    })
+}
+
+fn format_drains(report: &ReplicaReport) -> impl Iterator<Item = String> {
+    let drains = report.status.iter().flat_map(|status| &status.draining_workers);
+    drains.map(|(worker, bucket_count)| {
+        let replica = report.replica;
+        format!(
+            "Worker {worker} of replica {replica} is draining, and has {bucket_count} buckets left."
+        )
     })
 }
 

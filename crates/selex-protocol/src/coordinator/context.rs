@@ -10,6 +10,7 @@ use selex_types::{
 
 use super::CoordinatorConfig;
 use super::detector::Suspicion;
+use super::monitor::Blocked;
 use super::peers::Peers;
 use super::workers::Workers;
 
@@ -47,6 +48,8 @@ pub(crate) struct Context {
     /// `false` from an empty disk until a checkpoint is installed; `state` is a placeholder.
     pub has_state: bool,
     pub is_voting: bool,
+    /// The coordinator is about to stop, so it leads no term, forwards no request and is no executor.
+    pub is_draining: bool,
     /// The last applied block was recent, and this process's start nonce is ordered.
     pub is_caught_up: bool,
     pub state: TrackedState,
@@ -54,6 +57,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub workers: Workers,
     pub suspicion: Suspicion,
+    pub blocked: Arc<Blocked>,
     /// See [`Peers::compute_quorum_delay`].
     pub quorum_delay: Duration,
     /// The work that no stable checkpoint covers, where 1 is its limit. It is the only way in which
@@ -80,12 +84,14 @@ impl Context {
             now: now.local,
             has_state: true,
             is_voting: false,
+            is_draining: false,
             is_caught_up: false,
             state,
             administrator_keys: Vec::new(),
             peers: Peers::new(quorums),
             workers: Workers::default(),
             suspicion: Suspicion::default(),
+            blocked: Arc::default(),
             quorum_delay: Duration::ZERO,
             checkpoint_backlog: 0.0,
             maintained_sequence: Sequence(0),
@@ -104,6 +110,10 @@ impl Context {
             self.config.expected_workers.iter().map(|&worker| self.workers.get_info(worker));
         let versions = infos.map(|info| info.map_or(in_force, |info| info.max_logic_version));
         versions.fold(self.max_logic_version, Ord::min)
+    }
+
+    pub fn has_all_workers(&self) -> bool {
+        self.config.expected_workers.iter().all(|&worker| self.workers.contains(worker))
     }
 
     /// Returns every replica but this one.

@@ -274,8 +274,7 @@ impl LossDetector {
         PeerError::check_limit("the number of queried versions", versions.len(), MAX_SEARCH_COUNT)?;
         self.drop_stale_round(context);
         self.round.record_query(sender, versions);
-        let mut workers = context.config.expected_workers.iter();
-        let has_all_workers = workers.all(|&worker| context.workers.contains(worker));
+        let has_all_workers = context.has_all_workers();
         for &key in versions {
             // One of f + 1 replicas is correct, and may wait for this replica to find the loss too.
             if self.round.count_requesters(key) >= context.quorums.weak() {

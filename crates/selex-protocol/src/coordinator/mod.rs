@@ -78,7 +78,7 @@ pub use interface::*;
 pub use job::{Job, JobOutput};
 use loss_detector::LossDetector;
 pub use monitor::TrafficReport;
-use monitor::{ProgressMonitor, RecoveryMonitor, TrafficMonitor};
+use monitor::{HolderMonitor, ProgressMonitor, RecoveryMonitor, TrafficMonitor};
 pub use ordering::{BlockVerdict, OrderingAction, OrderingHalf, OrderingInput};
 use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
@@ -113,6 +113,7 @@ pub struct TrackingHalf {
     announcer: Announcer,
     progress: ProgressMonitor,
     recovery: RecoveryMonitor,
+    holders: HolderMonitor,
     traffic: TrafficMonitor,
 }
 
@@ -158,6 +159,7 @@ impl TrackingHalf {
             announcer: Announcer::default(),
             progress: ProgressMonitor::new(&context),
             recovery: RecoveryMonitor::new(&context),
+            holders: HolderMonitor::default(),
             traffic: TrafficMonitor::new(&context, service),
             context,
         };

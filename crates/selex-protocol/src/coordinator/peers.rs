@@ -20,7 +20,7 @@ pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
 const CHANGE_COST_PER_WORKER: Duration = Duration::from_millis(20);
 const CHANGE_BURST: Duration = Duration::from_secs(2);
 /// A peer counts as running for this long after a heartbeat.
-const HEARTBEAT_TTL: Duration = Duration::from_secs(2);
+pub(super) const HEARTBEAT_TTL: Duration = Duration::from_secs(2);
 /// A call's default timeout. It bounds the effect of stalled writes, and of more than f faults.
 const MAX_QUORUM_DELAY: Duration = Duration::from_secs(10);
 /// The quorum delay is rounded down to this, so that it is a constant zero on a fast cluster.
@@ -77,6 +77,10 @@ impl Peers {
             self.peers.iter().map(|peer| peer.heartbeat.applied_height).collect();
         heights.sort_unstable();
         self.quorum_height = heights[self.quorums.replica_count - self.quorums.weak()];
+    }
+
+    pub fn is_running(&self, peer: ReplicaId, now: LocalTime) -> bool {
+        now < self.peers[peer.index()].running_until
     }
 
     /// Returns the highest height that f + 1 peers claim to have applied.

@@ -1,6 +1,6 @@
 //! Questions that one replica answers by itself.
 
-use selex_types::{Query, QueryResponse, RecoveryStatus, ReplicaStatus};
+use selex_types::{BucketSet, Query, QueryResponse, RecoveryStatus, ReplicaStatus, WorkerId};
 
 use super::monitor::list_unrecovered_replicas;
 use super::{Requester, TrackingHalf};
@@ -70,18 +70,48 @@ impl TrackingHalf {
             self.ordering.is_saturated,
         );
         self.traffic.handle_tick(&self.context);
+        if self.holders.is_update_due(self.context.now) {
+            let absent = self.list_absent_buckets();
+            let Self { context, outbox, tracker, holders, .. } = self;
+            context.blocked = holders.update_blocked(context, outbox, tracker.get_log(), absent);
+        }
+        if self.recovery.get_affected_buckets().is_none_or(|buckets| !buckets.is_empty())
+            && self.get_recovery_status().is_complete()
+        {
+            self.recovery.finish_recovery();
+        }
     }
 
     pub(super) fn get_recovery_status(&self) -> RecoveryStatus {
         let start_height = self.recovery.get_start_height();
         let complete = self.replicator.find_complete_position().filter(|position| {
             self.replicator.is_redundancy_confirmed(start_height)
-                && self.context.workers.list_unreachable().is_empty()
-                && self.history.is_complete()
-                && self.replicator.datasets.is_complete(&self.context, &self.history)
+                && self.is_complete_except_buckets()
                 && position.sequence <= self.history.get_synced_sequence()
         });
         RecoveryStatus { start_height, complete_height: complete.map(|position| position.height) }
+    }
+
+    fn is_complete_except_buckets(&self) -> bool {
+        self.context.workers.list_unreachable().is_empty()
+            && self.history.is_complete()
+            && self.replicator.datasets.is_complete(&self.context, &self.history)
+    }
+
+    pub(super) fn list_unrecovered_buckets(&self) -> Option<BucketSet> {
+        let (affected, start) =
+            (self.recovery.get_affected_buckets()?, self.recovery.get_start_height());
+        Some(self.replicator.list_unrecovered_buckets(&self.context, affected, start))
+    }
+
+    fn list_absent_buckets(&self) -> BucketSet {
+        self.replicator.list_absent_buckets(&self.context, self.recovery.get_affected_buckets())
+    }
+
+    fn list_draining_workers(&self) -> Vec<(WorkerId, u32)> {
+        let draining = self.context.workers.iter_infos().filter(|info| info.is_draining);
+        let count_buckets = |id| self.replicator.list_buckets_of_worker(id).count_members() as u32;
+        draining.map(|info| (info.id, count_buckets(info.id))).collect()
     }
 
     /// Returns this replica's report on itself.
@@ -130,8 +160,13 @@ impl TrackingHalf {
             suspected: self.context.suspicion.suspected,
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(self.context.now)
                 as u32,
-            absent_buckets: self.replicator.list_absent_buckets(&self.context),
+            absent_buckets: self.list_absent_buckets(),
             recovery,
+            unrecovered_buckets: self
+                .list_unrecovered_buckets()
+                .filter(|_| self.is_complete_except_buckets()),
+            is_draining: self.context.is_draining,
+            draining_workers: self.list_draining_workers(),
             repairing: self.vote_reviewer.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,
             uncertified_request_count: self.tracker.get_log().uncertified_count,

@@ -43,6 +43,20 @@ impl Workers {
         self.workers.values().map(|worker| &worker.info)
     }
 
+    /// Iterates over the workers that take tasks.
+    pub fn iter_active_infos(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.iter_infos().filter(|info| !info.is_draining)
+    }
+
+    /// Returns whether that changes anything. The last active worker does not drain.
+    pub fn set_draining(&mut self, worker: WorkerId, is_draining: bool) -> bool {
+        let has_successor = self.iter_active_infos().any(|info| info.id != worker);
+        let worker = self.workers.get_mut(&worker).filter(|_| has_successor || !is_draining);
+        worker.is_some_and(|worker| {
+            std::mem::replace(&mut worker.info.is_draining, is_draining) != is_draining
+        })
+    }
+
     pub fn list_infos(&self) -> Vec<WorkerInfo> {
         self.iter_infos().cloned().collect()
     }

@@ -1,7 +1,7 @@
 //! Replicas that span several workers.
 
 use selex_sim::{Load, Operation};
-use selex_types::WorkerId;
+use selex_types::{DiskSpace, WorkerId};
 
 use crate::*;
 
@@ -28,6 +28,69 @@ fn buckets_move_to_an_added_worker_and_survive_the_loss_of_the_first() {
     assert!(cluster.count_stored_versions(ReplicaId(0)) > 0);
     assert!(measure_max_latency(&mut cluster, 2 * SECOND) < 500 * MILLISECOND);
     cluster.wait_until_settled();
+}
+
+fn assert_full_tolerance(cluster: &Cluster) {
+    let status = cluster.get_cluster_status();
+    let states = Vec::from_iter(status.replicas.iter().map(|report| report.describe_state()));
+    assert_eq!(status.faulty_count, 0, "{states:?}");
+}
+
+#[test]
+fn dead_workers_use_up_the_tolerance_of_their_buckets_only() {
+    let mut cluster = Cluster::start(Options { worker_count: 8, ..Options::new(3) });
+    cluster.run_workload(SECOND, 50);
+    cluster.wait_until_settled();
+    let mut lost_counts = [0; 64];
+    for replica in (0..5).map(ReplicaId) {
+        cluster.crash_worker(replica, WorkerId(1));
+    }
+    cluster.run_for(350 * MILLISECOND);
+    let status = cluster.get_cluster_status();
+    for own in status.replicas.iter().filter_map(|report| report.status.as_ref()) {
+        own.unrecovered_buckets
+            .as_ref()
+            .unwrap()
+            .iter()
+            .for_each(|bucket| lost_counts[bucket.index()] += 1);
+    }
+    let lost_count = lost_counts.into_iter().max().unwrap();
+    assert!((1..=3).contains(&lost_count), "{lost_counts:?}");
+    assert_eq!((status.faulty_replica_count, status.min_holder_count), (0, 4 - lost_count));
+    assert_eq!(status.tolerated_fault_count, Some(3 - lost_count));
+    cluster.wait_until_healthy();
+    assert_full_tolerance(&cluster);
+}
+
+#[test]
+fn worker_of_each_replica_is_wiped_as_soon_as_status_tolerates_it() {
+    let mut cluster = Cluster::start(Options { worker_count: 3, ..Options::new(1) });
+    cluster.wait_until_healthy();
+    for replica in cluster.get_replicas().iter() {
+        cluster.lose_worker_disk(replica, WorkerId(1), DataLoss::Wipe);
+        let status = cluster.get_cluster_status();
+        assert_eq!((status.faulty_replica_count, status.tolerated_fault_count), (0, Some(0)));
+        while cluster.get_cluster_status().tolerated_fault_count != Some(1) {
+            assert!(measure_max_latency(&mut cluster, 100 * MILLISECOND) < 500 * MILLISECOND);
+        }
+        drop(cluster.check_health());
+    }
+}
+
+#[test]
+fn first_worker_to_start_does_not_fill_its_disk_with_the_buckets_of_the_others() {
+    let mut cluster =
+        Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(1) });
+    let replica = ReplicaId(0);
+    cluster.wait_until_settled();
+    cluster.set_disk_space(replica, WorkerId(0), DiskSpace::Critical);
+    cluster.run_for(SECOND);
+    let version_count = cluster.count_stored_versions(replica);
+    cluster.crash_worker(replica, WorkerId(1));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_stored_versions(replica), version_count);
+    cluster.resume_replica(replica);
+    cluster.wait_until_healthy();
 }
 
 #[test]

@@ -70,6 +70,9 @@ pub enum PeerMessage {
         height: Height,
         buckets: BucketSet,
     },
+    /// The buckets of which the sender is no holder. It is repeated while those are others than the
+    /// ones that the sender does not maintain.
+    AbsentBuckets(BucketSet),
 }
 
 /// A replica's unverified claim about its progress.
@@ -81,6 +84,8 @@ pub struct Heartbeat {
     /// buckets. No version up to it depends on a substitute.
     pub maintained_sequence: Sequence,
     pub is_ready: bool,
+    /// The sender is about to stop, and should get no requests.
+    pub is_draining: bool,
     /// The mean cost of the tasks inside the sender's workers, over about the last second.
     pub load_us: u32,
     /// The ordering delay that the sender has measured.

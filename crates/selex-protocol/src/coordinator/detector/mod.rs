@@ -6,7 +6,7 @@
 //! |---|---|
 //! | A worker stalls | Its requests are hedged at once, within a budget |
 //! | A worker's receipts are often overdue | Each of its requests gets a substitute |
-//! | That holds for most of a replica's workers, or it is silent | This replica's blocks avoid it |
+//! | That holds for most of a replica's workers, or it is silent or drains | This replica's blocks avoid it |
 //! | Proof of a fault, or a long silence | A report. f + 1 of them demote it, which moves data |
 //!
 //! None of them affects what a replica accepts as true.
@@ -87,6 +87,7 @@ impl Suspicion {
 enum Evidence {
     Recovering,
     Failing,
+    Draining,
     Demotion,
     Proof,
     Silence,
@@ -171,6 +172,7 @@ impl FailureDetector {
                     Some(Evidence::Proof)
                 }
                 _ if demoted.contains(replica) => Some(Evidence::Demotion),
+                _ if context.peers.get_heartbeat(replica).is_draining => Some(Evidence::Draining),
                 Some(WorkerHealth::Failing) => Some(Evidence::Failing),
                 Some(WorkerHealth::Recovering) => Some(Evidence::Recovering),
                 _ => None,

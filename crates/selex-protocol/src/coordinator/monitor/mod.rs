@@ -1,6 +1,7 @@
-//! Observes the other components, to tell whether requests are being served. It decides nothing.
+//! Observes the other components, to tell whether requests are being served.
 
 mod continuity;
+mod holders;
 mod late_replies;
 mod recovery;
 mod traffic;
@@ -9,6 +10,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+pub(super) use holders::{Blocked, HolderMonitor};
 use late_replies::LateReplies;
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
 use selex_types::{
@@ -144,7 +146,7 @@ impl ProgressMonitor {
         self.stall.take_if(|stall| {
             finished_count > self.finished_count || context.now > stall.end + MIN_IDLE_TIME
         });
-        if pooled_count + log.uncertified_count > 0 {
+        if pooled_count + log.uncertified_count > context.blocked.count_requests() {
             self.stall.get_or_insert(context.now..context.now).end = context.now;
         }
         let is_admission_closed = context.checkpoint_backlog >= 1.0;

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    Digest, Heartbeat, Height, LocalTime, RecoveryStatus, ReplicaId, ReplicaSet, StartNonce,
-    find_unrecovered_replicas,
+    BucketSet, Digest, Heartbeat, Height, LocalTime, RecoveryStatus, ReplicaId, ReplicaSet,
+    StartNonce, find_unrecovered_replicas,
 };
 
 use super::continuity::ContinuityMonitor;
@@ -35,6 +35,9 @@ struct PeerStart {
 
 pub(crate) struct RecoveryMonitor {
     start: Start,
+    /// The buckets of which a claimed version may have been lost since the last complete recovery.
+    /// `None` if anything may have been, including the coordinator's data.
+    affected_buckets: Option<BucketSet>,
     start_count: u64,
     nonce_seed: u128,
     /// This process's latest nonces, newest first.
@@ -51,6 +54,7 @@ impl RecoveryMonitor {
         let nonce = create_nonce(nonce_seed, 0);
         Self {
             start: Start::Unordered(nonce),
+            affected_buckets: None,
             start_count: 0,
             nonce_seed,
             own_nonces: [nonce].into(),
@@ -63,6 +67,21 @@ impl RecoveryMonitor {
 
     /// Records that a disk may no longer have what this replica has claimed so far.
     pub fn restart_recovery(&mut self) {
+        self.restart_bucket_recovery(None);
+    }
+
+    /// Records that the replica is complete after its latest start.
+    pub fn finish_recovery(&mut self) {
+        self.affected_buckets = Some(BucketSet::default());
+    }
+
+    pub fn get_affected_buckets(&self) -> Option<&BucketSet> {
+        self.affected_buckets.as_ref()
+    }
+
+    /// Like [`Self::restart_recovery`], if only `affected_buckets` may lack anything.
+    pub fn restart_bucket_recovery(&mut self, affected_buckets: Option<BucketSet>) {
+        self.affected_buckets = affected_buckets;
         self.start_count += 1;
         let nonce = create_nonce(self.nonce_seed, self.start_count);
         self.start = Start::Unordered(nonce);

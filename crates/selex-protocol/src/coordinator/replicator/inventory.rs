@@ -190,6 +190,12 @@ impl Inventory {
         self.buckets[bucket.index()].holders.contains_key(&worker)
     }
 
+    /// Lists the buckets for which a vote may count on `worker`.
+    pub fn list_held_buckets(&self, worker: WorkerId) -> BucketSet {
+        let buckets = (0..self.buckets.len() as u16).map(BucketId);
+        buckets.filter(|&bucket| self.is_holder(bucket, worker)).collect()
+    }
+
     pub fn has_holders(&self, bucket: BucketId) -> bool {
         !self.buckets[bucket.index()].holders.is_empty()
     }

@@ -10,11 +10,13 @@
 //! | `retention` | deletes what no checkpoint or lease needs |
 //! | `scrubbing` | when the stored objects were last verified |
 //! | `datasets` | which versions of datasets the workers keep |
+//! | `holdings` | which buckets this replica holds, and which it may have lost |
 //! | `inventory` | what is known to be on disk |
 
 mod datasets;
 mod dispatch;
 mod flush;
+mod holdings;
 mod inventory;
 mod redundancy;
 mod repair;
@@ -102,8 +104,10 @@ impl Replicator {
         let is_full = context.config.parameters.execution == ExecutionMode::Full;
         let executor_count = if is_full { quorums.replica_count } else { quorums.weak() };
         let thread_count = context.peers.get_median_thread_count() * quorums.replica_count as u64;
+        // No checkpoint follows a blocked request, so this limit would only stop the other buckets.
+        let replay_cost_us = if context.blocked.is_empty() { log.stored_cost_us } else { 0 };
         let replay_time_s =
-            log.stored_cost_us as f64 / 1e6 * executor_count as f64 / thread_count as f64;
+            replay_cost_us as f64 / 1e6 * executor_count as f64 / thread_count as f64;
         let output_percent = self.output_percents.values().copied().max().unwrap_or(0);
         (replay_time_s / tuning.max_replay_time.as_secs_f64())
             .max((log.stored_bytes + session_bytes) as f64 / tuning.max_stored_request_bytes as f64)

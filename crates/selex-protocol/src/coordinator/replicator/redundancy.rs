@@ -120,6 +120,13 @@ impl Replicator {
         })
     }
 
+    /// Like [`Self::is_redundancy_confirmed`], for one `bucket` of other replicas.
+    pub(super) fn is_bucket_confirmed(&self, start_height: Height, bucket: BucketId) -> bool {
+        self.redundancy.as_ref().is_some_and(|check| {
+            check.start_height == start_height && !check.unconfirmed.contains_key(&bucket)
+        })
+    }
+
     /// Iterates over the other replicas' buckets that this one has to copy.
     pub(super) fn iter_unconfirmed_buckets(
         &self,

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{
-    BucketId, BucketSet, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand,
-};
+use selex_types::{BucketId, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
 use super::dispatch::OpenJob;
@@ -58,9 +56,13 @@ impl Replicator {
             self.last_repair_at = context.now;
             let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
             let after = self.inventory.get_complete_through(bucket);
-            // The reserve is for the changes of checkpoints, not for an absent replica's buckets.
-            let has_space = self.maintained[context.config.replica.index()].contains(bucket)
-                || self.outdated_copies.has_reserve(owner);
+            // The reserve is for the changes of checkpoints, not for the buckets of an absent replica
+            // or worker. The first worker to start owns all buckets until the others join.
+            let has_space = if self.maintained[context.config.replica.index()].contains(bucket) {
+                context.has_all_workers() || !self.outdated_copies.is_nearly_full(owner)
+            } else {
+                self.outdated_copies.has_reserve(owner)
+            };
             let span = if has_space && self.is_kept(context, bucket) {
                 Some(Span { after, through: position.sequence })
             } else {
@@ -106,21 +108,6 @@ impl Replicator {
             + self.iter_unconfirmed_buckets(now).count()
     }
 
-    /// Lists the buckets of which this replica is no holder. A maintainer with all its workers counts as
-    /// one during a repair, since it mostly verifies its disks after a start or copies between its workers.
-    pub fn list_absent_buckets(&self, context: &Context) -> BucketSet {
-        let mut expected_workers = context.config.expected_workers.iter();
-        let has_all_workers = expected_workers.all(|&worker| context.workers.contains(worker));
-        let maintained = &self.maintained[context.config.replica.index()];
-        let mut absent = BucketSet::default();
-        for bucket in context.state.placement.iter_buckets() {
-            if self.is_incomplete(bucket) && !(has_all_workers && maintained.contains(bucket)) {
-                absent.insert(bucket);
-            }
-        }
-        absent
-    }
-
     /// Returns a stable checkpoint through which all of this replica's buckets are on disk, if any.
     pub fn find_complete_position(&self) -> Option<Position> {
         let position = self.retention.get_complete_position();
@@ -155,7 +142,7 @@ impl Replicator {
         }
     }
 
-    fn is_incomplete(&self, bucket: BucketId) -> bool {
+    pub(super) fn is_incomplete(&self, bucket: BucketId) -> bool {
         self.inventory.get_complete_through(bucket)
             < Some(self.retention.get_complete_position().sequence)
     }

@@ -61,6 +61,11 @@ impl OutdatedCopies {
         self.workers.get(&worker).is_some_and(|worker| worker.space < DiskSpace::Critical)
     }
 
+    /// Returns whether `worker` has reported that its reserve of disk space is in use.
+    pub fn is_nearly_full(&self, worker: WorkerId) -> bool {
+        self.workers.contains_key(&worker) && !self.has_reserve(worker)
+    }
+
     pub fn set_disk_space(&mut self, now: LocalTime, id: WorkerId, space: DiskSpace) {
         if space == DiskSpace::Critical {
             tracing::warn!(worker = %id, "the worker's disk is nearly full; deleting outdated copies");
@@ -105,10 +110,7 @@ impl OutdatedCopies {
         self.workers.values_mut().for_each(|worker| worker.due_buckets.clear());
         let sequence = context.state.base.position().sequence;
         for bucket in context.state.placement.iter_standby_buckets(context.config.replica) {
-            let has_space = |id: &WorkerId| {
-                self.workers.get(id).is_none_or(|worker| worker.space < DiskSpace::Critical)
-            };
-            let location = context.workers.get_owner(bucket).filter(has_space);
+            let location = context.workers.get_owner(bucket).filter(|&id| !self.is_nearly_full(id));
             if let Some(&former) = self.locations.get(&bucket).filter(|&&id| Some(id) != location) {
                 self.invalidate_bucket(bucket);
                 self.locations.remove(&bucket);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
+use selex_types::{BucketSet, FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
@@ -16,7 +16,7 @@ impl TrackingHalf {
         self.context.workers.insert(info);
         self.set_expected_workers(self.context.config.expected_workers.clone());
         self.replicator.add_worker(worker);
-        self.handle_worker_change();
+        self.handle_worker_change(BucketSet::default());
         self.scrubs.handle_worker_joined(&self.context, &mut self.outbox, worker);
         self.loss_detector.handle_worker_joined(&mut self.outbox, worker);
     }
@@ -30,9 +30,19 @@ impl TrackingHalf {
     pub(crate) fn handle_worker_left(&mut self, worker: WorkerId) {
         if self.context.workers.contains(worker) {
             self.context.workers.remove(worker);
+            let held_buckets = self.replicator.list_buckets_of_worker(worker);
             self.replicator.remove_worker(worker);
-            self.handle_worker_change();
+            self.handle_worker_change(held_buckets);
             self.tracker.reassign_tasks(&self.context, &mut self.outbox, worker);
+        }
+    }
+
+    /// Starts or ends the drain of a connected `worker`, or without one, of the coordinator.
+    pub fn set_draining(&mut self, worker: Option<WorkerId>, is_draining: bool) {
+        let Some(worker) = worker else { return self.context.is_draining = is_draining };
+        if self.context.workers.set_draining(worker, is_draining) {
+            tracing::info!(%worker, is_draining, "a worker's drain has started or ended");
+            self.handle_worker_change(BucketSet::default());
         }
     }
 
@@ -57,7 +67,7 @@ impl TrackingHalf {
     pub(crate) fn assign_buckets_if_due(&mut self) {
         let workers = &self.context.workers;
         if !workers.has_owners() && workers.len() > 0 && self.can_assign_buckets() {
-            self.handle_worker_change();
+            self.handle_worker_change(BucketSet::default());
         }
     }
 
@@ -147,7 +157,13 @@ impl TrackingHalf {
             || context.now > context.started_at.local + context.config.tuning.worker_grace
     }
 
-    fn handle_worker_change(&mut self) {
+    /// A vote may have counted on a departed worker for `lost_buckets`. The other buckets that move
+    /// stay on their former owners until the new ones have them.
+    fn handle_worker_change(&mut self, lost_buckets: BucketSet) {
+        let unrecovered = self.list_unrecovered_buckets();
+        self.recovery.restart_bucket_recovery(
+            unrecovered.map(|buckets| buckets.iter().chain(lost_buckets.iter()).collect()),
+        );
         if self.can_assign_buckets() {
             let Context { workers, config, state, .. } = &mut self.context;
             for bucket in workers.assign_buckets(config.replica, &state.placement) {
@@ -155,7 +171,6 @@ impl TrackingHalf {
             }
         }
         let context = &mut self.context;
-        self.recovery.restart_recovery();
         context.peers.set_workers(context.config.replica, context.workers.list_infos());
         self.announcer.announce_workers(context, &mut self.outbox);
     }

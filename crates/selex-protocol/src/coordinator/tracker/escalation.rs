@@ -69,14 +69,18 @@ impl RequestTracker {
             * context.workers.count_threads();
         // No timer of a younger request has expired, and most requests never reach this age.
         let min_age = context.suspicion.hedge_delay.min(MAX_QUERY_DELAY);
-        let head = self.log.iter_open().take_while(|stored| {
-            let is_in_head = head_cost_us > 0
-                && (stored.timing.is_late || context.now > stored.timing.ordered_at + min_age);
-            if !stored.tally.is_certified() {
-                head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
-            }
-            is_in_head
-        });
+        let head = self
+            .log
+            .iter_open()
+            .filter(|stored| !context.blocked.contains_request(stored.sequence))
+            .take_while(|stored| {
+                let is_in_head = head_cost_us > 0
+                    && (stored.timing.is_late || context.now > stored.timing.ordered_at + min_age);
+                if !stored.tally.is_certified() {
+                    head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
+                }
+                is_in_head
+            });
         let head: Vec<Sequence> = head.map(|stored| stored.sequence).collect();
         let mut queries = Vec::new();
         let mut is_behind = false;

@@ -31,7 +31,7 @@ impl WorkerLoads {
         if wait_us <= penalty_us {
             return Some(owner.id);
         }
-        let waits = workers.iter_infos().map(|worker| (self.get_wait_us(worker), worker.id));
+        let waits = workers.iter_active_infos().map(|worker| (self.get_wait_us(worker), worker.id));
         let (shortest_us, least_loaded) = waits.min()?;
         // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
         Some(if wait_us > shortest_us * 5 / 4 + penalty_us { least_loaded } else { owner.id })

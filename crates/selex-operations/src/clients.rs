@@ -101,8 +101,8 @@ impl RestoredClients {
         self.records.values().any(|record| record.profile.is_administrator && !record.is_revoked)
     }
 
-    /// Copies each key file of `source` that has a registered key, under its own name. Returns the
-    /// other files, each with the cause.
+    /// Copies each key file of `source` that has a registered key under its own name, with the token of
+    /// its gateway. Returns the other key files, each with the cause.
     pub(crate) fn copy_key_files(
         &self,
         source: &ClusterDirectory,
@@ -117,9 +117,12 @@ impl RestoredClients {
         for path in list_files(&source, "key")? {
             match ClientKey::load(&path) {
                 Ok(key) if self.is_registered(&key) => {
-                    let name = path.file_name().expect("a listed file has a name");
-                    fs::copy(&path, target.join(name))
-                        .map_err(OperationError::from_io("copy", &path))?;
+                    let token_path = Some(path.with_extension("token")).filter(|it| it.exists());
+                    for path in token_path.iter().chain([&path]) {
+                        let name = path.file_name().expect("a listed file has a name");
+                        fs::copy(path, target.join(name))
+                            .map_err(OperationError::from_io("copy", path))?;
+                    }
                 }
                 Ok(ClientKey { client, .. }) => {
                     skipped_files

@@ -14,9 +14,11 @@ use crate::RemoteCluster;
 use crate::error::{OperationError, Result};
 use crate::remote::RETRY_DELAY;
 
+pub(crate) const DIRECTORY_NAME: &str = "datasets";
+
 /// Returns the file of `content` in the backup or archive at `directory`.
 pub(crate) fn get_dataset_path(directory: &Path, content: DatasetContent) -> PathBuf {
-    directory.join("datasets").join(content.digest.to_string())
+    directory.join(DIRECTORY_NAME).join(content.digest.to_string())
 }
 
 /// Fails unless the backup or archive at `directory` has an intact file of `content`.

@@ -44,6 +44,14 @@ pub enum OperationError {
     )]
     IncompleteBackup { objects: Vec<ObjectId> },
     #[error(
+        "no replica has the current versions of the objects {}, so the backup is not updated; with \
+         the archive it rebuilds them. Back up the other objects to a new directory",
+        format_objects(objects)
+    )]
+    LossAfterBackup { objects: Vec<ObjectId> },
+    #[error("cannot update the backup {path}: {cause}; use a new directory")]
+    NotUpdatable { path: PathBuf, cause: String },
+    #[error(
         "this backup and archive reach the requests from {first} to {last}, and not request {until}"
     )]
     UnreachableSequence { until: Sequence, first: Sequence, last: Sequence },
@@ -73,7 +81,8 @@ pub enum OperationError {
     MissingRecords { first: Sequence, last: Sequence, path: PathBuf },
     #[error(
         "the backup is at request {backup}, but the archive can be re-executed only from a \
-         request from {first} to {last}; use a backup that was taken while the archive ran"
+         request from {first} to {last}; use a backup that was taken while the archive ran, or omit \
+         --archive if the backup is newer"
     )]
     BackupOutsideArchive { backup: Sequence, first: Sequence, last: Sequence },
     #[error("re-executing request {sequence} contradicts the archive: {cause}")]

@@ -1,6 +1,6 @@
 //! Executes a batch of archived requests, and compares the outcomes.
 //!
-//! Unchanged objects are read from the backup, and new versions are kept in a temporary object
+//! Unchanged pages are read from the backup, and the others are kept in a temporary object
 //! store, so memory does not grow with their bytes. A request waits only for the requests that
 //! produce its inputs, and all others of a batch run in parallel.
 
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
@@ -19,13 +19,14 @@ use selex_service::{
 };
 use selex_store::{Loaded, ObjectStore};
 use selex_types::{
-    Dataset, Digest, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Outcome, Sequence,
-    create_absent_input,
+    Dataset, Digest, Failure, HistoryRecord, Object, ObjectDelta, ObjectEntry, ObjectId,
+    ObjectVersion, Outcome, Rules, Sequence, create_absent_input, get_bucket,
 };
 
-use crate::backup::ObjectIndex;
+use crate::changes::apply_delta;
 use crate::error::{OperationError, Result};
 use crate::scratch::ScratchDirectory;
+use crate::{Archive, Backup};
 
 const CACHE_BYTES: u64 = 256 << 20;
 
@@ -38,10 +39,18 @@ impl Weighter<ObjectVersion, Object> for ObjectWeighter {
     }
 }
 
+struct WrittenVersion {
+    entry: ObjectEntry,
+    /// For each page, whether it differs from the backup's.
+    is_page_changed: Vec<bool>,
+}
+
 /// The versions that the requests have written.
 pub(crate) struct VersionStore {
-    // Dropped before `directory`.
+    /// Has the changed pages of each version. It is dropped before `directory`.
     store: ObjectStore,
+    /// Oldest first.
+    versions: Mutex<HashMap<ObjectId, Vec<WrittenVersion>>>,
     cache: Cache<ObjectVersion, Object, ObjectWeighter>,
     directory: ScratchDirectory,
 }
@@ -57,17 +66,68 @@ impl VersionStore {
             .build();
         let options = options.expect("the cache's options are valid");
         let cache = Cache::with_options(options, ObjectWeighter, <_>::default(), <_>::default());
-        Ok(Self { store: ObjectStore::open(directory.path(), bucket_count)?, cache, directory })
+        let store = ObjectStore::open(directory.path(), bucket_count)?;
+        Ok(Self { store, versions: Mutex::default(), cache, directory })
     }
 
-    pub fn load_version(&self, key: ObjectVersion) -> Result<Object> {
-        match self.store.load_version(key)? {
-            Loaded::Found { version, object } if version == key.version => Ok(object),
-            _ => {
-                let cause = format!("the temporary copy of object {} is damaged", key.object);
-                Err(OperationError::invalid_file(self.directory.path(), cause))
-            }
+    pub fn list_newest_entries(&self) -> Vec<ObjectEntry> {
+        self.versions.lock().values().filter_map(|versions| Some(versions.last()?.entry)).collect()
+    }
+
+    /// Returns the difference of `key` from the backup's version. The caller verifies the result.
+    pub fn load_delta(&self, key: ObjectVersion) -> Result<ObjectDelta> {
+        self.find_delta(key)?.map(|(_, delta)| delta).ok_or_else(|| self.create_damage_error(key))
+    }
+
+    fn find_delta(&self, key: ObjectVersion) -> Result<Option<(ObjectEntry, ObjectDelta)>> {
+        let Loaded::Found { object, .. } = self.store.load_version(key)? else { return Ok(None) };
+        let (versions, mut pages) = (self.versions.lock(), object.pages().iter());
+        let mut candidates = versions.get(&key.object).into_iter().flatten();
+        Ok(candidates.find(|written| written.entry.key() == key).map(|written| {
+            let take_page =
+                |&is_changed: &bool| Some(is_changed.then(|| pages.next())??.bytes().clone());
+            (
+                written.entry,
+                ObjectDelta { pages: written.is_page_changed.iter().map(take_page).collect() },
+            )
+        }))
+    }
+
+    pub fn load_version(&self, backup: &Backup, key: ObjectVersion) -> Result<Object> {
+        let (entry, delta) = self.find_delta(key)?.ok_or_else(|| self.create_damage_error(key))?;
+        let bucket = get_bucket(key.object, backup.checkpoint().snapshot.bucket_count());
+        let object = apply_delta(backup, &mut backup.create_reader(bucket), entry, delta)?;
+        object.ok_or_else(|| self.create_damage_error(key))
+    }
+
+    fn write_version(&self, backup: &Backup, key: ObjectVersion, object: Object) -> Result<()> {
+        let delta = object.compute_delta(&backup.get_page_digests(key.object)?);
+        let is_page_changed = Vec::from_iter(delta.pages.iter().map(Option::is_some));
+        let pages = object.pages().iter().zip(&is_page_changed).filter(|&(_, &it)| it);
+        let pages = Object::from_pages(pages.map(|(page, _)| page.clone()).collect());
+        self.store.write_version(key, &pages.expect("only the last page is short"))?;
+        let entry = ObjectEntry::new(key.object, key.version, &object);
+        let written = WrittenVersion { entry, is_page_changed };
+        self.versions.lock().entry(key.object).or_default().push(written);
+        self.cache.insert(key, object);
+        Ok(())
+    }
+
+    /// Deletes the versions before each of `keys`.
+    fn prune_versions(&self, keys: &[ObjectVersion]) -> Result<()> {
+        let mut versions = self.versions.lock();
+        for key in keys {
+            let is_kept = |written: &WrittenVersion| written.entry.version >= key.version;
+            versions.entry(key.object).and_modify(|versions| versions.retain(is_kept));
         }
+        self.store.prune_older_versions(keys)?;
+        // Only a sync returns the pruned versions' space.
+        Ok(self.store.sync()?)
+    }
+
+    fn create_damage_error(&self, key: ObjectVersion) -> OperationError {
+        let cause = format!("the temporary copy of object {} is damaged", key.object);
+        OperationError::invalid_file(self.directory.path(), cause)
     }
 }
 
@@ -79,17 +139,17 @@ pub(crate) struct Losses {
     pub unchecked_sequences: BTreeSet<Sequence>,
 }
 
-pub(crate) struct Executor {
+pub(crate) struct Executor<'a> {
     pub service: Arc<dyn Service>,
     /// The versions that are active during the batch.
     pub datasets: Vec<Arc<Dataset>>,
-    backup: ObjectIndex,
+    backup: &'a Backup,
     pub versions: VersionStore,
     pub losses: RwLock<Losses>,
 }
 
-impl Executor {
-    pub fn new(service: Arc<dyn Service>, backup: ObjectIndex, versions: VersionStore) -> Self {
+impl<'a> Executor<'a> {
+    pub fn new(service: Arc<dyn Service>, backup: &'a Backup, versions: VersionStore) -> Self {
         let digests = backup.iter_lost_entries().map(|entry| (entry.key(), entry.digest)).collect();
         Self {
             service,
@@ -98,6 +158,18 @@ impl Executor {
             versions,
             losses: RwLock::new(Losses { digests, ..Losses::default() }),
         }
+    }
+
+    /// Loads the datasets that are active under `rules`, from the backup or else from `archive`.
+    pub fn load_datasets(&mut self, rules: &Rules, archive: &Archive) -> Result<()> {
+        let mut missing = Vec::from_iter(rules.datasets.iter_active_versions());
+        self.datasets.retain(|dataset| missing.contains(&dataset.version));
+        missing.retain(|&version| self.datasets.iter().all(|it| it.version != version));
+        for version in missing {
+            let path = self.backup.find_dataset_path(version.content, archive.path());
+            self.datasets.push(selex_dataset::load_dataset(path, version)?);
+        }
+        Ok(())
     }
 
     pub fn execute_batch(&self, batch: &[(ReplayTask, HistoryRecord)]) -> Result<()> {
@@ -120,12 +192,7 @@ impl Executor {
             last_writes.get(&key.object).is_none_or(|&(version, _)| version == key.version)
         });
         let create_key = |(object, (version, _))| ObjectVersion { object, version };
-        let newest_keys = last_writes.into_iter().map(create_key);
-        let newest_keys: Vec<_> =
-            newest_keys.filter(|key| !lost_digests.contains_key(key)).collect();
-        self.versions.store.prune_older_versions(&newest_keys)?;
-        // Only a sync returns the pruned versions' space.
-        Ok(self.versions.store.sync()?)
+        self.versions.prune_versions(&Vec::from_iter(last_writes.into_iter().map(create_key)))
     }
 
     fn execute_task(&self, task: &ReplayTask, record: &HistoryRecord) -> Result<()> {
@@ -193,8 +260,7 @@ impl Executor {
         {
             let key = ObjectVersion { object, version: sequence };
             if is_complete || output.digest() == recorded {
-                self.versions.store.write_version(key, &output)?;
-                self.versions.cache.insert(key, output);
+                self.versions.write_version(self.backup, key, output)?;
             } else {
                 self.losses.write().digests.insert(key, recorded);
             }
@@ -206,9 +272,9 @@ impl Executor {
         if let Some(object) = self.versions.cache.get(&key) {
             return Ok(object);
         }
-        let object = match self.backup.read_version(key)? {
-            Some(object) => object,
-            None => self.versions.load_version(key)?,
+        let object = match self.backup.checkpoint().snapshot.find_object(key.object) {
+            Some(entry) if entry.key() == key => self.backup.read_object(entry)?,
+            _ => self.versions.load_version(self.backup, key)?,
         };
         self.versions.cache.insert(key, object.clone());
         Ok(object)

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{OperationError, Result};
 
-const BUFFER_BYTES: usize = 1 << 20;
+pub(crate) const BUFFER_BYTES: usize = 1 << 20;
 const MAX_FORMAT_LINE_BYTES: u64 = 64;
 
 pub(crate) struct ValueWriter {
@@ -33,8 +33,9 @@ impl ValueWriter {
         value.serialize(&mut self.file).map_err(OperationError::from_io("write", &self.path))
     }
 
-    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes).map_err(OperationError::from_io("write", &self.path))
+    /// Writes the buffered bytes, without a sync.
+    pub fn flush_buffer(&mut self) -> Result<()> {
+        self.file.flush().map_err(OperationError::from_io("write", &self.path))
     }
 
     /// Makes the file's contents durable.
@@ -70,12 +71,6 @@ impl ValueReader {
         T::deserialize_reader(&mut self.file).map_err(|error| self.convert_error(error))
     }
 
-    pub fn read_bytes(&mut self, byte_count: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; byte_count];
-        self.file.read_exact(&mut bytes).map_err(|error| self.convert_error(error))?;
-        Ok(bytes)
-    }
-
     /// Fails if any byte is left, since nothing would authenticate it.
     pub fn check_end(&mut self) -> Result<()> {
         match self.file.fill_buf().map(<[u8]>::is_empty) {
@@ -105,11 +100,15 @@ impl ValueReader {
     }
 }
 
-/// Lists the files with `extension`, in order.
-pub(crate) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+pub(crate) fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     let paths =
         std::fs::read_dir(directory).and_then(|entries| entries.map(|e| Ok(e?.path())).collect());
-    let mut paths: Vec<PathBuf> = paths.map_err(OperationError::from_io("list", directory))?;
+    paths.map_err(OperationError::from_io("list", directory))
+}
+
+/// Lists the files with `extension`, in order.
+pub(crate) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = list_entries(directory)?;
     paths.retain(|path| path.extension() == Some(extension.as_ref()));
     paths.sort();
     Ok(paths)

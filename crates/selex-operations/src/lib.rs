@@ -5,25 +5,28 @@
 
 mod archive;
 mod backup;
+mod changes;
 mod clients;
 mod datasets;
 mod error;
 mod executor;
 mod file;
+mod monitoring;
 mod remote;
 mod replay;
 mod restore;
 mod scratch;
 mod trust;
 
-pub use archive::{Archive, Archiver, ArchiverMonitor, Attachment, AuditSummary};
-pub use backup::{Backup, CreatedBackup, create_backup};
+pub use archive::{Archive, Archiver, Attachment, AuditSummary};
+pub use backup::{Backup, BackupWriter, CreatedBackup, create_backup};
+pub use changes::{CHANGES_DIRECTORY_NAME, Changes};
 pub use clients::{LaterCommands, RestoredClients};
 pub use error::{OperationError, format_objects};
+pub use monitoring::ProgressMonitor;
 pub use remote::{CheckpointReader, RemoteCluster};
 pub use replay::{RecoveredState, ReplayOptions};
 pub use restore::{
-    LostObjectPolicy, OmittedObject, RestoredCluster, list_lost_objects, load_state,
-    restore_cluster,
+    LostObjectPolicy, OmittedObject, RestoredCluster, list_lost_objects, restore_cluster,
 };
 pub use scratch::remove_scratch_directories;

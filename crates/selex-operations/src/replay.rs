@@ -3,12 +3,11 @@
 
 use std::path::{Path, PathBuf};
 
-use selex_dataset::load_dataset;
 use selex_protocol::coordinator::RecordReplayer;
 use selex_service::ServiceFactory;
-use selex_types::{DatasetContent, HistoryPosition, Sequence};
+use selex_types::{HistoryPosition, Sequence};
 
-use crate::datasets::{find_activated_content, get_dataset_path};
+use crate::datasets::find_activated_content;
 use crate::error::{OperationError, Result};
 use crate::executor::{Executor, Losses, VersionStore};
 use crate::{Archive, Backup};
@@ -32,7 +31,7 @@ pub struct RecoveredState {
     /// `None` if no request was applied.
     pub(crate) versions: Option<VersionStore>,
     pub(crate) losses: Losses,
-    archive_directory: Option<PathBuf>,
+    pub(crate) archive_directory: Option<PathBuf>,
     executed_count: u64,
 }
 
@@ -72,10 +71,10 @@ impl RecoveredState {
         let service =
             service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
         let versions = VersionStore::create(options.scratch_directory, snapshot.bucket_count())?;
-        let mut executor = Executor::new(service, backup.index_objects()?, versions);
         let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
+        let mut executor = Executor::new(service, &state.backup, versions);
         state.archive_directory = Some(options.archive.path().into());
-        state.load_datasets(&mut executor)?;
+        executor.load_datasets(state.replayer.get_rules(), options.archive)?;
         options.archive.read_records(start.sequence, last, |position, record| {
             if record.sequence == start.sequence.next() && position != start {
                 let cause = "the archive has another history before it";
@@ -96,33 +95,16 @@ impl RecoveredState {
                 report_progress(sequence.0 - start.sequence.0, last.0 - start.sequence.0);
             }
             if is_activation {
-                state.load_datasets(&mut executor)?;
+                executor.load_datasets(state.replayer.get_rules(), options.archive)?;
             }
             Ok(())
         })?;
         assert_eq!(state.get_sequence(), last, "the archive's last file ends at its name");
         state.replayer.upgrade_rules();
-        state.versions = Some(executor.versions);
-        state.losses = executor.losses.into_inner();
+        let Executor { versions, losses, .. } = executor;
+        state.versions = Some(versions);
+        state.losses = losses.into_inner();
         Ok(state)
-    }
-
-    /// Gives `executor` the active datasets.
-    fn load_datasets(&self, executor: &mut Executor) -> Result<()> {
-        let mut missing = Vec::from_iter(self.replayer.get_rules().datasets.iter_active_versions());
-        executor.datasets.retain(|dataset| missing.contains(&dataset.version));
-        missing.retain(|&version| executor.datasets.iter().all(|it| it.version != version));
-        for version in missing {
-            executor.datasets.push(load_dataset(self.get_dataset_path(version.content), version)?);
-        }
-        Ok(())
-    }
-
-    /// Returns the file of an active dataset.
-    pub(crate) fn get_dataset_path(&self, content: DatasetContent) -> PathBuf {
-        let is_archived = self.backup.iter_datasets().all(|other| other != content);
-        let archive_directory = self.archive_directory.as_deref().filter(|_| is_archived);
-        get_dataset_path(archive_directory.unwrap_or(self.backup.path()), content)
     }
 
     /// The backup that the state starts from.

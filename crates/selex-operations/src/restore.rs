@@ -6,17 +6,14 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use selex_config::{ClusterDirectory, SourceCluster};
-use selex_replica::{ClusterBuilder, StateLoader, Topology};
+use selex_replica::{ClusterBuilder, Topology};
 use selex_service::TableLoss;
-use selex_types::{ClientId, ClientRecord, Digest, Object, ObjectId, ObjectVersion, Timestamp};
+use selex_types::{Digest, Object, ObjectId, ObjectVersion, Timestamp};
 
 use crate::error::{OperationError, Result};
-use crate::{RecoveredState, RestoredClients};
+use crate::{CHANGES_DIRECTORY_NAME, Changes, RecoveredState, RestoredClients};
 
 /// What to do about objects that a backup lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,10 +41,11 @@ pub struct OmittedObject {
 }
 
 /// Creates the cluster in `directory`, completely or not at all. It receives the private keys that
-/// `key_source` has of registered clients. `report_progress` receives the objects done and their
+/// `key_source` has of registered clients. `report_progress` receives the buckets done and their
 /// total.
 ///
-/// If `topology` is not local, each machine then loads its share with [`load_state`].
+/// If `topology` is not local, each machine then loads its share with [`Changes::load_state`]. The
+/// cluster directory then has the changes of any archived requests.
 pub fn restore_cluster(
     state: &RecoveredState,
     clients: RestoredClients,
@@ -65,120 +63,82 @@ pub fn restore_cluster(
         .restored_from
         .push(SourceCluster { id: state.backup.cluster(), sequence: state.get_sequence() });
     builder.directory().save_cluster(&config)?;
-    builder.set_rules(state.replayer.get_rules().clone());
     let skipped_key_files =
         key_source.map(|source| clients.copy_key_files(source, builder.directory()));
     let skipped_key_files = skipped_key_files.transpose()?.unwrap_or_default();
     for (client, record) in clients.records {
         builder.add_client(client, record, None);
     }
-    let omitted_objects = add_objects(state, builder.loader(), policy, report_progress)?;
+    let changes = state.collect_changes(policy)?;
+    if !topology.is_local && state.versions.is_some() {
+        changes.save_files(&builder.directory().path().join(CHANGES_DIRECTORY_NAME))?;
+    }
+    changes.load_state(builder.loader_mut(), report_progress)?;
     Ok(RestoredCluster {
         directory: builder.finish(state.get_sequence())?,
-        omitted_objects,
+        omitted_objects: changes.omitted_objects,
         skipped_key_files,
     })
-}
-
-/// Loads one machine's share of a restored cluster, whose `genesis.toml` has `clients`. Returns what
-/// [`StateLoader::finish`] returns.
-pub fn load_state(
-    state: &RecoveredState,
-    clients: impl IntoIterator<Item = (ClientId, ClientRecord)>,
-    mut loader: StateLoader,
-    policy: LostObjectPolicy,
-    report_progress: impl Fn(u64, u64) + Sync,
-) -> Result<Option<Digest>> {
-    loader.set_rules(state.replayer.get_rules().clone());
-    add_objects(state, &loader, policy, report_progress)?;
-    Ok(loader.finish(state.get_sequence(), clients)?)
 }
 
 /// Returns the objects of `state` whose contents are unknown, in ascending order.
 pub fn list_lost_objects(
     RecoveredState { backup, replayer, losses, .. }: &RecoveredState,
-) -> Result<Vec<ObjectId>> {
-    let mut objects: Vec<_> =
-        backup.index_objects()?.iter_lost_entries().map(|entry| entry.object).collect();
+) -> Vec<ObjectId> {
+    let mut objects: Vec<_> = backup.iter_lost_entries().map(|entry| entry.object).collect();
     objects.retain(|&object| replayer.find_changed_version(object).is_none());
     let is_latest =
         |key: &&ObjectVersion| replayer.find_changed_version(key.object) == Some(key.version);
     objects.extend(losses.digests.keys().filter(is_latest).map(|key| key.object));
     objects.sort_unstable();
-    Ok(objects)
+    objects
 }
 
-/// Returns the objects that are omitted, in ascending order.
-fn add_objects(
-    state @ RecoveredState { backup, replayer, versions, losses, .. }: &RecoveredState,
-    loader: &StateLoader,
-    policy: LostObjectPolicy,
-    report_progress: impl Fn(u64, u64) + Sync,
-) -> Result<Vec<OmittedObject>> {
-    let changed = replayer.list_changed_versions().into_iter();
-    let changed: Vec<_> = changed
-        .map(|(object, version)| ObjectVersion { object, version })
-        .filter(|key| !losses.digests.contains_key(key))
-        .collect();
-    let total_count = (backup.checkpoint().snapshot.iter_objects().count() + changed.len()) as u64;
-    let done_count = AtomicU64::new(0);
-    let count_object =
-        || report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
-    let is_unchanged = |object| replayer.find_changed_version(object).is_none();
-    let lost_objects = list_lost_objects(state)?;
-    if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
-        return Err(OperationError::IncompleteBackup { objects: lost_objects });
-    }
-    for version in replayer.get_rules().datasets.iter_active_versions() {
-        loader.add_dataset(version, state.get_dataset_path(version.content))?;
-    }
-    let omitted_ids = add_orphaned_tables(state, lost_objects);
-    let omitted_objects = find_parents(state, omitted_ids.iter().copied().collect());
-    // A companion has its service's own format, so the root of its parent's table takes the mark.
-    let companions = omitted_ids.iter().filter(|object| object.is_companion());
-    let marked_roots: HashMap<_, _> = companions
-        .map(|&companion| get_table_root(companion))
-        .filter(|root| !omitted_ids.contains(root))
-        .map(|root| (root, OnceLock::new()))
-        .collect();
-    let add_intact_object = |key: ObjectVersion, object: Object| -> Result<()> {
-        if let Some(contents) = marked_roots.get(&key.object) {
-            contents.get_or_init(|| object);
-        } else if !omitted_ids.contains(&key.object) {
-            loader.add_object(key.object, key.version, &object)?;
+impl RecoveredState {
+    /// Returns how a cluster that is restored from this state differs from the backup.
+    pub fn collect_changes(&self, policy: LostObjectPolicy) -> Result<Changes<'_>> {
+        let lost_objects = list_lost_objects(self);
+        if lost_objects.is_empty() {
+            return Ok(Changes::from_state(self, Vec::new(), HashMap::new()));
+        } else if policy == LostObjectPolicy::Refuse {
+            return Err(OperationError::IncompleteBackup { objects: lost_objects });
         }
-        Ok(())
-    };
-    backup.read_objects(|entry, object| {
-        count_object();
-        if is_unchanged(entry.object) {
-            add_intact_object(entry.key(), object)?;
+        let omitted_ids = add_orphaned_tables(self, lost_objects);
+        let (rules, sequence) = (self.replayer.get_rules(), self.get_sequence());
+        let create_loss = |key_expiry| TableLoss { sequence, time: rules.running_time, key_expiry };
+        let mut replacements = HashMap::new();
+        for &table in omitted_ids.iter().filter(|object| object.is_key_table()) {
+            // An intact key index shows whether a key of the current revision is new.
+            let key_expiry = match table.is_key_index_node() {
+                true => rules.compute_key_expiry(),
+                false => rules.unindexed_key_expiry,
+            };
+            replacements.insert(table, create_loss(key_expiry).create_object(table));
         }
-        Ok(())
-    })?;
-    if let Some(versions) = versions {
-        changed.into_par_iter().try_for_each(|key| {
-            count_object();
-            add_intact_object(key, versions.load_version(key)?)
-        })?;
+        // A companion has its service's own format, so the root of its parent's table takes the mark.
+        let companions = omitted_ids.iter().filter(|object| object.is_companion());
+        let roots = BTreeSet::from_iter(companions.map(|&companion| get_table_root(companion)));
+        for &root in roots.difference(&omitted_ids) {
+            let object =
+                create_loss(Timestamp(0)).add_mark(root, self.load_object(root)?).map_err(
+                    |_| anyhow::anyhow!("table {root} has no space to mark a lost companion"),
+                )?;
+            replacements.insert(root, object);
+        }
+        let omitted_objects = find_parents(self, omitted_ids.into_iter().collect());
+        Ok(Changes::from_state(self, omitted_objects, replacements))
     }
-    let (rules, sequence) = (replayer.get_rules(), replayer.get_sequence());
-    let create_loss = |key_expiry| TableLoss { sequence, time: rules.running_time, key_expiry };
-    for &table in omitted_ids.iter().filter(|object| object.is_key_table()) {
-        // An intact key index shows whether a key of the current revision is new.
-        let key_expiry = match table.is_key_index_node() {
-            true => rules.compute_key_expiry(),
-            false => rules.unindexed_key_expiry,
-        };
-        loader.add_object(table, sequence, &create_loss(key_expiry).create_object(table))?;
+
+    /// Returns the empty object if `object` does not exist.
+    fn load_object(&self, object: ObjectId) -> Result<Object> {
+        if let Some((versions, version)) =
+            self.versions.as_ref().zip(self.replayer.find_changed_version(object))
+        {
+            return versions.load_version(&self.backup, ObjectVersion { object, version });
+        }
+        let entry = self.backup.checkpoint().snapshot.find_object(object);
+        entry.map_or(Ok(Object::default()), |entry| self.backup.read_object(entry))
     }
-    for (root, contents) in marked_roots {
-        let object = create_loss(Timestamp(0))
-            .add_mark(root, contents.into_inner().unwrap_or_default())
-            .map_err(|_| anyhow::anyhow!("table {root} has no space to mark a lost companion"))?;
-        loader.add_object(root, sequence, &object)?;
-    }
-    Ok(omitted_objects)
 }
 
 /// Extends `lost_objects` by their table nodes and companions. An object that is created again would

@@ -252,7 +252,7 @@ impl ObjectId {
     }
 
     /// Returns whether checkpoints record the object's [`crate::SizeClass`].
-    pub(crate) const fn has_size_class(self) -> bool {
+    pub const fn has_size_class(self) -> bool {
         self.is_ordinary() || self.is_table_node()
     }
 

@@ -61,7 +61,7 @@ impl selex_cli::Import for ImportArguments {
             Settings::without_filler(import.instrument_count().min(MAX_INSTRUMENT_COUNT));
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
         let mut builder = ClusterBuilder::create(path, topology, parameters)?;
-        builder.set_rules(import.get_rules());
+        builder.loader_mut().set_rules(import.get_rules());
         builder.loader().set_source_digest(compute_client_digest(&import));
         let clients = std::mem::take(&mut import.clients);
         let (directory, loader) = (builder.directory(), builder.loader());

@@ -1,9 +1,9 @@
 //! `selex archive`: follows the order, and writes requests and outcomes to files.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use selex_operations::{Archive, Archiver, ArchiverMonitor, Attachment, OperationError};
+use selex_operations::{Archive, Archiver, Attachment, OperationError, ProgressMonitor};
 use selex_types::Sequence;
 
 use crate::connection::AdministratorArguments;
@@ -12,6 +12,8 @@ use crate::runtime::{block_on, block_on_until_signal};
 
 /// Replicas certify about one checkpoint a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// An archiver that has not been up to date for this long is not ready.
+const MAX_LAG: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,9 +40,21 @@ pub fn run_command(
     let mut archiver = None;
     block_on_until_signal(async {
         let cluster = administrator.connect()?;
-        let archiver = archiver.insert(Archiver::open(&cluster, &output).await?);
-        let monitor = ArchiverMonitor::new(archiver.sequence());
+        let monitor = ProgressMonitor::new("selex_archiver", MAX_LAG);
         monitor.serve_endpoints(&metrics_address).await?;
+        let archiver = archiver.insert(loop {
+            match Archiver::open(&cluster, &output).await {
+                Err(error @ OperationError::CheckpointUnavailable { .. })
+                    if until_sequence.is_none() =>
+                {
+                    monitor.record_error(&error);
+                    queue_warning(format_args!("{error}; trying again"));
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        });
+        monitor.set_sequence(archiver.sequence());
         println!(
             "Archiving from request {} into {}.",
             archiver.sequence().next(),
@@ -97,26 +111,30 @@ async fn detach_archiver(administrator: &AdministratorArguments) -> anyhow::Resu
 
 async fn follow_history(
     archiver: &mut Archiver,
-    monitor: &ArchiverMonitor,
+    monitor: &ProgressMonitor,
     until_sequence: Sequence,
 ) -> anyhow::Result<()> {
     let mut reported_sequence = None;
     while archiver.sequence() < until_sequence {
         let result = archiver.archive_records().await;
-        monitor.record_step(&result, archiver.sequence());
+        monitor.set_sequence(archiver.sequence());
         if let Attachment::WaitingForOtherArchive { sequence } = archiver.attachment()
             && reported_sequence.replace(sequence) != Some(sequence)
         {
             queue_warning(format_args!("{}", describe_other_archive(sequence)));
         }
         match result {
-            Ok(true) => continue,
-            Ok(false) => {}
+            Ok(true) => {
+                monitor.record_file();
+                continue;
+            }
+            Ok(false) => monitor.record_up_to_date(Instant::now()),
             Err(
                 error @ (OperationError::HistoryUnavailable { .. }
                 | OperationError::DatasetUnavailable { .. }
                 | OperationError::CertificateUnavailable { .. }),
             ) => {
+                monitor.record_error(&error);
                 queue_warning(format_args!("{error}; trying again"));
             }
             Err(error) => return Err(error.into()),

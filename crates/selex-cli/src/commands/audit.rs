@@ -51,7 +51,8 @@ pub fn run_command(
     }
     let Some(backup) = backup else { return Ok(()) };
     let backup = source.open_archived_backup(archive, &backup)?;
-    let lost_objects = backup.read_objects(|_, _| Ok(()))?;
+    backup.read_objects(|_, _| Ok(()))?;
+    let lost_objects = Vec::from_iter(backup.iter_lost_entries().map(|entry| entry.object));
     backup.verify_datasets()?;
     if !lost_objects.is_empty() {
         eprintln!("warning: the backup lacks the lost objects {}", format_objects(&lost_objects));

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use selex_bench::{generate_state, load_state_parameters};
 use selex_config::ProcessId;
-use selex_operations::load_state;
+use selex_operations::Changes;
 use selex_replica::StateLoader;
 use selex_types::{ReplicaId, Sequence, WorkerId};
 
@@ -31,17 +31,27 @@ pub struct Arguments<A: Application> {
     /// Load from this backup, after `selex restore --hosts`
     #[arg(long = "backup", value_name = "DIR", id = "source")]
     backup: Option<PathBuf>,
+    /// The directory `changes` that `selex restore --archive` created, or a copy of it. Without it,
+    /// --archive executes the requests again
+    #[arg(long, value_name = "DIR", requires = "source", conflicts_with = "archive")]
+    changes: Option<PathBuf>,
     #[command(flatten)]
     import: Option<A::Import>,
     #[command(flatten)]
     recovery: RecoveryArguments,
 }
 
-pub fn run_command<A: Application>(
-    Arguments { cluster, replica, worker, data_directory, backup, import, mut recovery }: Arguments<
-        A,
-    >,
-) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
+    let Arguments {
+        cluster,
+        replica,
+        worker,
+        data_directory,
+        backup,
+        changes,
+        import,
+        mut recovery,
+    } = arguments;
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
     directory.load_cluster()?.get_member(replica)?;
@@ -67,24 +77,31 @@ pub fn run_command<A: Application>(
         // Release 0.1 did not record the sequence of a restored cluster.
         let until_sequence =
             Some(genesis.sequence).filter(|&last| last > Sequence(0) || recovery.archive.is_some());
-        let state = recovery.recover_state(
-            backup,
-            archive.as_ref(),
-            until_sequence,
-            A::SERVICE,
-            directory.path(),
-        )?;
-        let actual = state.get_sequence();
+        let state;
+        let changes = match changes {
+            Some(directory) => Changes::open(&backup, &directory)?,
+            None => {
+                let archive = archive.as_ref();
+                state = recovery.recover_state(
+                    backup,
+                    archive,
+                    until_sequence,
+                    A::SERVICE,
+                    directory.path(),
+                )?;
+                state.collect_changes(recovery.get_lost_object_policy())?
+            }
+        };
+        let actual = changes.get_sequence();
         ensure!(
             until_sequence.is_none_or(|expected| expected == actual),
             "the backup is at request {actual}, but the cluster was restored to request {}; pass \
-             the --backup and --archive that `restore` had",
+             the --backup that `restore` had, and the --changes that it created",
             genesis.sequence
         );
-        let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
-        load_state(&state, clients, open_loader()?, policy, |done, total| {
-            progress.set_counts(done, total)
-        })?
+        let (progress, mut loader) = (Progress::new("buckets"), open_loader()?);
+        changes.load_state(&mut loader, |done, total| progress.set_counts(done, total))?;
+        loader.finish(actual, clients)?
     } else {
         ensure!(
             genesis.sequence == Sequence(0) && recovery.archive.is_none(),

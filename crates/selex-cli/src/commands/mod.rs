@@ -31,7 +31,6 @@ mod watch;
 
 use crate::Application;
 use crate::allocator::maintain_headroom;
-use crate::connection::CheckpointArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command<A: Application> {
@@ -82,8 +81,8 @@ pub enum Command<A: Application> {
     AddWorker(add_worker::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired
     Scrub(scrub::Arguments),
-    /// Write one verified checkpoint of a running cluster to a directory
-    Backup(CheckpointArguments),
+    /// Write one verified checkpoint of a running cluster to a directory, or keep it up to date
+    Backup(backup::Arguments),
     /// Create a new cluster from a backup, and from the archived requests after it
     Restore(restore::Arguments),
     /// Follow the order, and write requests and outcomes to verifiable files

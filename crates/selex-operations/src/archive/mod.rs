@@ -3,10 +3,8 @@
 mod archiver;
 mod attachment;
 mod history_file;
-mod monitoring;
 mod reader;
 
 pub use archiver::Archiver;
 pub use attachment::Attachment;
-pub use monitoring::ArchiverMonitor;
 pub use reader::{Archive, AuditSummary};

@@ -16,7 +16,7 @@ use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-const LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
+const LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 16 << 20);
 /// It counts only while the link delivers no data.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A shorter read is a heartbeat or a refusal, and no progress of a transfer.
@@ -46,6 +46,18 @@ pub(super) async fn run_with_idle_timeout<T>(
 }
 
 type PendingCalls<Response> = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
+
+/// Removes a call when it ends or is cancelled.
+struct PendingCall<'a, Response> {
+    pending: &'a PendingCalls<Response>,
+    id: u64,
+}
+
+impl<Response> Drop for PendingCall<'_, Response> {
+    fn drop(&mut self) {
+        self.pending.lock().remove(&self.id);
+    }
+}
 
 /// Returns a frame's call identifier and response, or `None` if the frame is no response.
 pub(super) type Parser<Response> = fn(&[u8]) -> Option<(u64, Response)>;
@@ -88,11 +100,8 @@ impl<Response: Send + 'static> Channel<Response> {
     ) -> Option<Response> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
-        {
-            let mut pending = self.pending.lock();
-            pending.retain(|_, sender| !sender.is_closed());
-            pending.insert(id, sender);
-        }
+        self.pending.lock().insert(id, sender);
+        let _call = PendingCall { pending: &self.pending, id };
         self.sender.send(encode_request(id), Priority::Immediate).ok()?;
         run_with_idle_timeout(RESPONSE_TIMEOUT, || self.get_received_bytes(), receiver).await?.ok()
     }

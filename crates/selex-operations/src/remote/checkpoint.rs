@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use selex_types::{
     CheckpointHeader, ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, ReplicaSet,
-    Sequence, StableCheckpoint, SyncRequest, SyncResponse,
+    Sequence, Snapshot, StableCheckpoint, SyncRequest, SyncResponse,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,14 +17,14 @@ use super::window::Window;
 use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
-const CONCURRENT_PARTITION_COUNT: usize = 32;
+const CONCURRENT_PARTITION_COUNT: usize = 256;
 const TABLE_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl RemoteCluster {
     /// Returns the verified tables of a recent stable checkpoint that covers `min_sequence`,
     /// waiting for one if need be.
     pub async fn fetch_checkpoint(&self, min_sequence: Sequence) -> Result<StableCheckpoint> {
-        self.use_checkpoint(min_sequence, |header, _| self.fetch_tables(header)).await
+        self.use_checkpoint(min_sequence, |header, _| self.fetch_tables(header, None)).await
     }
 
     /// Calls `attempt` with the offered checkpoints, latest first, and the number of replicas that
@@ -54,9 +54,11 @@ impl RemoteCluster {
         Err(OperationError::CheckpointUnavailable { min_sequence, timeout: self.timeout, cause })
     }
 
+    /// Takes the unchanged partitions from `base`.
     pub(super) async fn fetch_tables(
         &self,
         header: CheckpointHeader,
+        base: Option<&Snapshot>,
     ) -> Result<StableCheckpoint, String> {
         let (hedger, window) = (&Hedger::new(HEDGE_DELAY), &Window::default());
         let height = header.manifest.position.height;
@@ -67,15 +69,16 @@ impl RemoteCluster {
             let result = hedger.run_attempts(replicas, get_received_bytes, attempt).await;
             result.map_err(|_| format!("no replica delivered partition {index} at height {height}"))
         };
-        let fetch_unless_empty = |(index, info): (u32, PartitionInfo)| async move {
-            match info.byte_count {
-                0 => Ok(Bytes::new()),
-                _ => window.run_download(fetch((index, info))).await,
+        let fetch_unless_known = |(index, info): (u32, PartitionInfo)| async move {
+            match base.filter(|it| it.manifest().partitions.get(index as usize) == Some(&info)) {
+                Some(base) => Ok(base.partitions()[index as usize].clone()),
+                None if info.byte_count == 0 => Ok(Bytes::new()),
+                None => window.run_download(fetch((index, info))).await,
             }
         };
         let infos = header.manifest.partitions.clone();
         let offset = infos.first().map_or(0, |info| info.byte_count);
-        let fetches = stream::iter((0..).zip(infos)).map(fetch_unless_empty);
+        let fetches = stream::iter((0..).zip(infos)).map(fetch_unless_known);
         let partitions = tokio::select! {
             partitions = fetches.buffered(CONCURRENT_PARTITION_COUNT).try_collect() => partitions?,
             () = self.renew_table_leases(ChunkId { height, partition: 0, offset }) => {

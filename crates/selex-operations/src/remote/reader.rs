@@ -4,16 +4,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
-    BucketId, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectVersion, Placement, Query,
-    QueryResponse, ReplicaId, ReplicaSet, Sequence, StableCheckpoint, WorkerInfo, decode, encode,
-    find_bucket_owner,
+    BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
+    Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass, Snapshot,
+    StableCheckpoint, WorkerInfo, decode, encode, find_bucket_owner,
 };
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,16 +25,28 @@ use super::window::{MAX_DOWNLOAD_COUNT, Window};
 use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
-/// Objects that are being fetched or await their turn. It bounds the reader's memory.
-const WINDOW_OBJECT_COUNT: usize = MAX_DOWNLOAD_COUNT;
+/// The estimated bytes of the objects that are being fetched or await their consumer.
+const WINDOW_BYTES: u32 = 256 << 20;
+/// The estimate for an object of unknown size.
+const DEFAULT_OBJECT_BYTES: u32 = 1 << 20;
+/// An object with a base is estimated at its size divided by this.
+const CHANGED_BYTES_DIVISOR: u32 = 4;
 const WORKER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One verified checkpoint, whose object versions the replicas retain until this is dropped.
 pub struct CheckpointReader {
     checkpoint: StableCheckpoint,
     fetcher: Arc<ObjectFetcher>,
+    window_bytes: Arc<Semaphore>,
     _lease: Lease,
     _worker_trackers: JoinSet<()>,
+}
+
+/// The verified difference of a version from its base. It counts against the window until it is dropped.
+pub(crate) struct FetchedPatch {
+    pub entry: ObjectEntry,
+    pub patch: ObjectPatch,
+    _permit: OwnedSemaphorePermit,
 }
 
 struct ObjectFetcher {
@@ -59,13 +71,22 @@ struct Workers {
 impl CheckpointReader {
     /// Leases a recent stable checkpoint that covers `min_sequence`, and downloads its tables.
     pub async fn open(cluster: &RemoteCluster, min_sequence: Sequence) -> Result<Self> {
+        Self::open_with_base(cluster, min_sequence, None).await
+    }
+
+    /// Like [`Self::open`], but downloads only the tables that differ from those of `base`.
+    pub(crate) async fn open_with_base(
+        cluster: &RemoteCluster,
+        min_sequence: Sequence,
+        base: Option<&Snapshot>,
+    ) -> Result<Self> {
         let last_refused_height = &Mutex::new(None);
         let (lease, checkpoint) = cluster
             .use_checkpoint(min_sequence, |header, response_count| async move {
                 let height = header.manifest.position.height;
                 let lease =
                     Lease::acquire_offered(cluster, height, response_count, last_refused_height);
-                tokio::try_join!(lease, cluster.fetch_tables(header))
+                tokio::try_join!(lease, cluster.fetch_tables(header, base))
             })
             .await?;
         let control = checkpoint.snapshot.control();
@@ -84,7 +105,8 @@ impl CheckpointReader {
             hedger: Hedger::new(HEDGE_DELAY),
             window: Window::default(),
         });
-        Ok(Self { checkpoint, fetcher, _lease: lease, _worker_trackers: trackers })
+        let window_bytes = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
+        Ok(Self { checkpoint, fetcher, window_bytes, _lease: lease, _worker_trackers: trackers })
     }
 
     pub fn checkpoint(&self) -> &StableCheckpoint {
@@ -99,19 +121,51 @@ impl CheckpointReader {
         &'a self,
         entries: impl Iterator<Item = ObjectEntry> + 'a,
     ) -> impl Stream<Item = Result<(ObjectEntry, Object)>> + 'a {
-        let start_fetch = |entry| {
+        self.read_patches(entries.map(|entry| (entry, Vec::new()))).map_ok(|fetched| {
+            let object = fetched.patch.apply_to(&Object::default());
+            (fetched.entry, object.expect("a patch without a base has all pages"))
+        })
+    }
+
+    /// Like [`Self::read_objects`], for each entry with the page digests of a base. Concurrent streams
+    /// share one window.
+    pub(crate) fn read_patches<'a>(
+        &'a self,
+        requests: impl Iterator<Item = (ObjectEntry, Vec<Digest>)> + 'a,
+    ) -> impl Stream<Item = Result<FetchedPatch>> + 'a {
+        let acquire_permit = move |(entry, base): (ObjectEntry, Vec<Digest>)| async move {
+            let byte_count = estimate_patch_bytes(entry.size_class, !base.is_empty());
+            let permit = self.window_bytes.clone().acquire_many_owned(byte_count).await;
+            (entry, base, permit.expect("the semaphore is never closed"))
+        };
+        let start_fetch = |(entry, base, _permit): (_, Vec<_>, _)| {
             let fetcher = self.fetcher.clone();
             let fetch =
-                async move { fetcher.window.run_download(fetcher.fetch_object(entry)).await };
+                async move { fetcher.window.run_download(fetcher.fetch_patch(entry, &base)).await };
             let task = AbortOnDropHandle::new(tokio::spawn(fetch));
-            async move { Ok((entry, task.await.expect("a fetch does not panic")?)) }
+            async move {
+                Ok(FetchedPatch {
+                    entry,
+                    patch: task.await.expect("a fetch does not panic")?,
+                    _permit,
+                })
+            }
         };
-        stream::iter(entries).map(start_fetch).buffered(WINDOW_OBJECT_COUNT)
+        stream::iter(requests).then(acquire_permit).map(start_fetch).buffered(MAX_DOWNLOAD_COUNT)
     }
 }
 
+fn estimate_patch_bytes(size_class: SizeClass, has_base: bool) -> u32 {
+    let object_bytes = match size_class {
+        SizeClass::UNKNOWN => DEFAULT_OBJECT_BYTES,
+        _ => size_class.get_byte_count() as u32,
+    };
+    let byte_count = if has_base { object_bytes / CHANGED_BYTES_DIVISOR } else { object_bytes };
+    byte_count.max(WINDOW_BYTES / MAX_DOWNLOAD_COUNT as u32)
+}
+
 impl ObjectFetcher {
-    async fn fetch_object(&self, entry: ObjectEntry) -> Result<Object> {
+    async fn fetch_patch(&self, entry: ObjectEntry, base: &[Digest]) -> Result<ObjectPatch> {
         let bucket = self.placement.get_bucket(entry.object);
         let maintainers = self.placement.get_maintainers(bucket, self.demoted);
         let key = entry.key();
@@ -128,7 +182,7 @@ impl ObjectFetcher {
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
                 let attempt = |replica| {
                     let is_repeat = !asked.lock().insert(replica);
-                    self.fetch_from_replica(replica, bucket, entry, is_repeat, &lacking)
+                    self.fetch_from_replica(replica, bucket, (entry, base), is_repeat, &lacking)
                 };
                 if let Ok(object) =
                     self.hedger.run_attempts(replicas, get_received_bytes, attempt).await
@@ -192,23 +246,23 @@ impl ObjectFetcher {
         &self,
         replica: ReplicaId,
         bucket: BucketId,
-        entry: ObjectEntry,
+        (entry, base): (ObjectEntry, &[Digest]),
         is_repeat: bool,
         lacking: &watch::Sender<ReplicaSet>,
-    ) -> Result<Object, ()> {
+    ) -> Result<ObjectPatch, ()> {
         let owner = self.find_owner(replica, bucket).await.ok_or(())?;
         let channels = self.workers[replica.index()].borrow().channels.clone();
         let (key, mut denial_count) = (entry.key(), 0);
-        let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
+        let request =
+            |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: base.to_vec() });
         let asked = channels.iter().filter(|channel| is_repeat || Arc::ptr_eq(channel, &owner));
         let mut responses: FuturesUnordered<_> =
             asked.map(|channel| channel.send_request(request)).collect();
         while let Some(response) = responses.next().await {
             denial_count += usize::from(matches!(response, Some(None)));
-            let object =
-                response.flatten().and_then(|delta| Object::default().apply_delta(delta).ok());
-            if let Some(object) = object.filter(|object| object.digest() == entry.digest) {
-                return Ok(object);
+            let verify_delta = |delta| ObjectPatch::verify(base, delta, entry.digest);
+            if let Some(patch) = response.flatten().and_then(verify_delta) {
+                return Ok(patch);
             }
         }
         if denial_count == channels.len().max(1) {

@@ -1,4 +1,4 @@
-//! Limits concurrent downloads to what the link delivers in about two seconds.
+//! Limits concurrent downloads to what the link delivers in about two seconds plus a few round trips.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,20 +7,26 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 const MIN_DOWNLOAD_COUNT: usize = 4;
-pub(super) const MAX_DOWNLOAD_COUNT: usize = 64;
-/// As many downloads may run as have succeeded in this time.
+pub(super) const MAX_DOWNLOAD_COUNT: usize = 4096;
+/// As many downloads may run as have succeeded in this time plus `ROUND_TRIP_COUNT` round trips.
 const TARGET_DELAY: Duration = Duration::from_secs(2);
+/// More than one, so that the window grows at any round trip.
+const ROUND_TRIP_COUNT: u32 = 3;
 
 #[derive(Default)]
 struct Usage {
     running_count: usize,
+    /// Newest first.
     success_times: VecDeque<Instant>,
+    /// The time of the fastest download.
+    round_trip: Option<Duration>,
 }
 
 impl Usage {
     fn has_capacity(&self) -> bool {
-        let recent = self.success_times.iter().filter(|time| time.elapsed() < TARGET_DELAY);
-        self.running_count < recent.count().max(MIN_DOWNLOAD_COUNT)
+        let period = TARGET_DELAY + ROUND_TRIP_COUNT * self.round_trip.unwrap_or_default();
+        self.running_count < MIN_DOWNLOAD_COUNT
+            || self.success_times.get(self.running_count).is_some_and(|it| it.elapsed() < period)
     }
 }
 
@@ -46,8 +52,11 @@ impl Window {
         download: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
         let _slot = self.acquire_slot().await;
+        let started_at = Instant::now();
         let value = download.await?;
         self.usage.send_modify(|usage| {
+            let duration = started_at.elapsed();
+            usage.round_trip = Some(usage.round_trip.map_or(duration, |it| it.min(duration)));
             usage.success_times.push_front(Instant::now());
             usage.success_times.truncate(MAX_DOWNLOAD_COUNT);
         });

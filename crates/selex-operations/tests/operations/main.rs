@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod increments;
 mod ledger;
 mod mock_cluster;
 mod slow_link;

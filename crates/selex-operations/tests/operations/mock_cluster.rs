@@ -53,6 +53,7 @@ pub struct MockState {
     /// The replicas retain no objects of the checkpoint that they offer, unless an earlier lease
     /// covers it, as if the offer were two checkpoints old.
     pub are_offers_outdated: bool,
+    pub fetch_count: Cell<usize>,
     min_leased_height: Cell<Height>,
     link: Option<Arc<Mutex<SlowLink>>>,
 }
@@ -76,6 +77,7 @@ impl MockCluster {
             is_latest_checkpoint_private: false,
             added_worker: None,
             are_offers_outdated: false,
+            fetch_count: Cell::new(0),
             min_leased_height: Cell::new(Height(u64::MAX)),
             link,
         };
@@ -193,7 +195,8 @@ impl MockCluster {
 
 impl MockState {
     fn answer_fetch(&self, index: usize, message: FetchMessage) -> Option<Bytes> {
-        let FetchMessage::Request { fetch_id, key, .. } = message else { return None };
+        let FetchMessage::Request { fetch_id, key, base } = message else { return None };
+        self.fetch_count.update(|count| count + 1);
         let placement = self.ledger.control.create_placement();
         let maintainers =
             placement.get_maintainers(placement.get_bucket(key.object), ReplicaSet::EMPTY);
@@ -201,7 +204,7 @@ impl MockState {
             Behavior::Stalling => return None,
             Behavior::Corrupting => Some(ObjectDelta { pages: vec![Some("wrong".into())] }),
             Behavior::Correct if maintainers.contains(ReplicaId(index as u8)) => {
-                self.ledger.versions.get(&key).map(|object| object.compute_delta(&[]))
+                self.ledger.versions.get(&key).map(|object| object.compute_delta(&base))
             }
             _ => None,
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_operations::Archiver;
+use selex_operations::{Archiver, BackupWriter};
 use selex_types::{Member, Object, ObjectId, Sequence, Signature, WorkerId, WorkerInfo};
 use tempfile::tempdir;
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,30 @@ async fn backup_over_a_limited_link_outlasts_its_timeout_and_fetches_few_objects
     run_backup(&remote, directory.path()).await.unwrap();
     let sent_bytes = link.lock().unwrap().sent_bytes;
     assert!(sent_bytes < 150 * OBJECT_BYTES, "the link carried {sent_bytes} bytes");
+}
+
+/// A window of four objects would need 500 s.
+#[tokio::test]
+async fn backup_fills_a_link_with_a_round_trip_of_two_seconds() {
+    let (link, directory) = (SlowLink::create_unlimited(), tempdir().unwrap());
+    let cluster = MockCluster::start_with_link(Behavior::Correct, Some(link.clone())).await;
+    let object = Object::from_bytes(vec![1; 100].into()).unwrap();
+    let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    for id in (0..1000).map(ObjectId) {
+        cluster.lock_state().ledger.insert_version(id, Sequence(50), object.clone());
+    }
+    cluster.execute_requests(0);
+    let update = writer.update_backup(Sequence(0), false, |_, _| {});
+    let delay_link = async {
+        // The mock serves tables in tiny chunks, so the delay begins with the first fetch.
+        while cluster.lock_state().fetch_count.get() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        link.lock().unwrap().delay = Duration::from_secs(2);
+    };
+    let (result, ()) =
+        timeout(TEST_TIMEOUT, futures::future::join(update, delay_link)).await.unwrap();
+    assert!(result.unwrap().fetched_count >= 1000);
 }
 
 #[tokio::test]

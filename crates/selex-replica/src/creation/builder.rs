@@ -7,7 +7,7 @@ use selex_config::{
     ClientKey, ClusterConfig, ClusterDirectory, GenesisConfig, InitialClient, InitialWorker,
 };
 use selex_types::{
-    ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, Rules, SecretKey, Sequence,
+    ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, SecretKey, Sequence,
 };
 
 use super::{StagingDirectory, StateLoader, Topology};
@@ -74,9 +74,8 @@ impl ClusterBuilder {
         &self.loader
     }
 
-    /// See [`StateLoader::set_rules`].
-    pub fn set_rules(&mut self, rules: Rules) {
-        self.loader.set_rules(rules);
+    pub fn loader_mut(&mut self) -> &mut StateLoader {
+        &mut self.loader
     }
 
     /// Registers a client. Its `key`, if given, is saved under the name in its profile.

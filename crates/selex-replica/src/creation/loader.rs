@@ -10,8 +10,8 @@ use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
 use selex_store::{BulkLoader, CheckpointStore, HistoryStore, LoadMarker};
 use selex_types::{
     BucketId, ClientId, ClientRecord, ControlState, DatasetVersion, Digest, Object, ObjectEntry,
-    ObjectId, Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint,
-    WorkerAddress, WorkerInfo, find_bucket_owner, get_bucket,
+    ObjectId, ObjectVersion, Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot,
+    StableCheckpoint, WorkerAddress, WorkerInfo, find_bucket_owner, get_bucket,
 };
 
 use super::staging::is_absent_or_empty;
@@ -153,11 +153,25 @@ impl StateLoader {
         object: &Object,
     ) -> anyhow::Result<()> {
         let entry = ObjectEntry::new(id, version, object);
-        for &index in self.get_stores(id) {
-            self.object_stores[index].add_version(entry.key(), object)?;
-        }
-        self.entries.lock().expect("no holder of the lock panics").push(entry);
-        Ok(())
+        self.add_entries([entry]);
+        self.store_object(entry.key(), object)
+    }
+
+    /// Returns whether a worker stores the objects of `bucket`.
+    pub fn stores_bucket(&self, bucket: BucketId) -> bool {
+        !self.bucket_stores[bucket.index()].is_empty()
+    }
+
+    /// Adds objects without their contents. Those of a stored bucket also need [`Self::store_object`].
+    pub fn add_entries(&self, entries: impl IntoIterator<Item = ObjectEntry>) {
+        self.entries.lock().expect("no holder of the lock panics").extend(entries);
+    }
+
+    /// Writes the contents of an entry to the workers that store it.
+    pub fn store_object(&self, key: ObjectVersion, object: &Object) -> anyhow::Result<()> {
+        let mut stores =
+            self.get_stores(key.object).iter().map(|&index| &self.object_stores[index]);
+        Ok(stores.try_for_each(|store| store.add_version(key, object))?)
     }
 
     /// Verifies the file of `version` at `source`, and copies it to each worker.
@@ -172,8 +186,17 @@ impl StateLoader {
         ids: impl Iterator<Item = ObjectId> + Send,
         generate_object: impl Fn(ObjectId) -> anyhow::Result<Object> + Sync,
     ) -> anyhow::Result<()> {
-        let needed_ids = ids.filter(|&id| self.needs_object(id)).par_bridge();
-        needed_ids.try_for_each(|id| self.add_object(id, Sequence(0), &generate_object(id)?))
+        // A store's index has one tree per bucket, which then stays in the processor's cache.
+        let bucket_count = self.control.parameters.bucket_count;
+        let mut buckets = vec![Vec::new(); bucket_count.into()];
+        for id in ids.filter(|&id| self.needs_object(id)) {
+            buckets[get_bucket(id, bucket_count).index()].push(id);
+        }
+        let add_object = |id| self.add_object(id, Sequence(0), &generate_object(id)?);
+        buckets
+            .into_iter()
+            .par_bridge()
+            .try_for_each(|ids| ids.into_iter().try_for_each(add_object))
     }
 
     /// Makes the state durable. The order continues after `sequence`, which is 0 unless the state

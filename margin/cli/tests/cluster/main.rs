@@ -9,6 +9,7 @@ mod common;
 mod containers;
 mod data_directories;
 mod deployment;
+mod disaster;
 mod faulty_peer;
 mod gateway;
 mod host;

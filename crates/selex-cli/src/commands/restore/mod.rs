@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use rollback::{HistoryEnd, RollbackArguments};
 use selex_config::ClusterDirectory;
 use selex_operations::{
-    LaterCommands, OmittedObject, RestoredClients, list_lost_objects, restore_cluster,
+    CHANGES_DIRECTORY_NAME, LaterCommands, OmittedObject, RestoredClients, list_lost_objects,
+    restore_cluster,
 };
 use selex_replica::StagingDirectory;
 use selex_types::{AdminCommand, FeedPosition, Sequence};
@@ -77,7 +78,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         A::SERVICE,
         directory.path(),
     )?;
-    let lost_objects = list_lost_objects(&state)?;
+    let lost_objects = list_lost_objects(&state);
     for (object, name) in A::REQUIRED_OBJECTS {
         anyhow::ensure!(
             !lost_objects.contains(object),
@@ -91,7 +92,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         clients.apply_access_changes(&later)?
     };
-    let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
+    let (progress, policy) = (Progress::new("buckets"), recovery.get_lost_object_policy());
     let report_progress = |done, total| progress.set_counts(done, total);
     let restored = restore_cluster(
         &state,
@@ -116,7 +117,12 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         print_message(format_args!(
             "Applied {count} archived requests, up to request {last}; {outcomes}."
         ));
-        "load --backup DIR --archive DIR"
+        if !topology.is_local {
+            print_message(format_args!(
+                "Their changes are in {path}/{CHANGES_DIRECTORY_NAME}, which each machine needs beside the backup."
+            ));
+        }
+        "load --backup DIR --changes DIR"
     } else {
         "load --backup DIR"
     };

@@ -1,4 +1,4 @@
-//! An archiver's readiness and metrics.
+//! The readiness and metrics of an archiver or a continuous backup.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,15 +10,15 @@ use prometheus_client::registry::Registry;
 use selex_replica::{FaultSwitch, HealthReport, MonitoringServer};
 use selex_types::Sequence;
 
-use crate::error::{OperationError, Result};
-
-/// An archiver that has not been up to date for this long is not ready.
-const MAX_LAG: Duration = Duration::from_secs(30);
+use crate::error::Result;
 
 #[derive(Clone)]
 struct Progress {
+    metric_prefix: &'static str,
+    /// The process is not ready once it has not been up to date for this long.
+    max_lag: Duration,
     sequence: Sequence,
-    /// When the archive last had every certified request, or else when the archiver started.
+    /// A time at which the files had every request, or else the start of the process.
     up_to_date_at: Instant,
     has_been_up_to_date: bool,
     file_count: u64,
@@ -26,15 +26,16 @@ struct Progress {
     last_error: Option<String>,
 }
 
-/// Records an archiver's steps. Clones share the record.
+/// Records the steps of a process. Clones share the record.
 #[derive(Clone)]
-pub struct ArchiverMonitor(Arc<Mutex<Progress>>);
+pub struct ProgressMonitor(Arc<Mutex<Progress>>);
 
-impl ArchiverMonitor {
-    /// Starts with an archive that ends at `sequence`.
-    pub fn new(sequence: Sequence) -> Self {
+impl ProgressMonitor {
+    pub fn new(metric_prefix: &'static str, max_lag: Duration) -> Self {
         Self(Arc::new(Mutex::new(Progress {
-            sequence,
+            metric_prefix,
+            max_lag,
+            sequence: Sequence(0),
             up_to_date_at: Instant::now(),
             has_been_up_to_date: false,
             file_count: 0,
@@ -53,26 +54,36 @@ impl ArchiverMonitor {
         Ok(())
     }
 
-    /// Records a result of [`super::Archiver::archive_records`], after which the archive ends at
-    /// `sequence`.
-    pub fn record_step(&self, result: &Result<bool, OperationError>, sequence: Sequence) {
+    /// Records that the files end at `sequence`.
+    pub fn set_sequence(&self, sequence: Sequence) {
+        self.0.lock().sequence = sequence;
+    }
+
+    pub fn record_file(&self) {
         let progress = &mut *self.0.lock();
-        progress.sequence = sequence;
-        progress.last_error = result.as_ref().err().map(ToString::to_string);
-        match result {
-            Ok(true) => progress.file_count += 1,
-            Ok(false) => {
-                (progress.up_to_date_at, progress.has_been_up_to_date) = (Instant::now(), true)
-            }
-            Err(_) => progress.error_count += 1,
-        }
+        progress.file_count += 1;
+        progress.last_error = None;
+    }
+
+    /// Records that the files have every request up to `time`.
+    pub fn record_up_to_date(&self, time: Instant) {
+        let progress = &mut *self.0.lock();
+        progress.up_to_date_at = time;
+        progress.has_been_up_to_date = true;
+        progress.last_error = None;
+    }
+
+    pub fn record_error(&self, error: &impl std::fmt::Display) {
+        let progress = &mut *self.0.lock();
+        progress.error_count += 1;
+        progress.last_error = Some(format!("{error:#}"));
     }
 }
 
 impl HealthReport for Progress {
     fn list_unready_reasons(&self) -> Vec<String> {
         let lag = self.up_to_date_at.elapsed();
-        if self.has_been_up_to_date && lag <= MAX_LAG {
+        if self.has_been_up_to_date && lag <= self.max_lag {
             return Vec::new();
         }
         let reason = format!("behind for {} s, at request {}", lag.as_secs(), self.sequence);
@@ -80,13 +91,13 @@ impl HealthReport for Progress {
     }
 
     fn encode_metrics(&self) -> String {
-        let mut registry = Registry::with_prefix("selex_archiver");
+        let mut registry = Registry::with_prefix(self.metric_prefix);
         for (name, help, value) in [
             ("ready", "1 if /readyz succeeds", self.list_unready_reasons().is_empty().into()),
-            ("sequence", "The last archived request", self.sequence.0),
+            ("sequence", "The last saved request", self.sequence.0),
             (
                 "lag_seconds",
-                "The time since the archive was up to date",
+                "The time since the files were up to date",
                 self.up_to_date_at.elapsed().as_secs(),
             ),
         ] {

@@ -1,0 +1,150 @@
+//! Updates of an existing backup.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use selex_operations::{Backup, BackupWriter, CreatedBackup, OperationError};
+use selex_types::limits::PAGE_BYTES;
+use selex_types::{Object, ObjectId, Sequence};
+use tempfile::tempdir;
+
+use crate::backup::{assert_backup_state, list_object_files};
+use crate::flip_bit;
+use crate::mock_cluster::{Behavior, MockCluster};
+use crate::slow_link::SlowLink;
+
+const OBJECT_COUNT: u64 = 40;
+const PAGE_COUNT: usize = 25;
+
+/// Gives the first `object_count` large objects a version in which only the first page depends on
+/// `round`, and cuts a checkpoint.
+fn change_objects(cluster: &MockCluster, object_count: u64, round: u8) {
+    let mut bytes = vec![255; PAGE_COUNT * PAGE_BYTES];
+    bytes[0] = round;
+    let object = Object::from_bytes(bytes.into()).unwrap();
+    for id in (1000..1000 + object_count).map(ObjectId) {
+        cluster.lock_state().ledger.insert_version(id, Sequence(round.into()), object.clone());
+    }
+    cluster.execute_requests(0);
+}
+
+async fn update_backup(
+    cluster: &MockCluster,
+    path: &Path,
+    verifies_objects: bool,
+) -> Result<CreatedBackup, OperationError> {
+    let remote = cluster.connect().with_timeout(Duration::from_secs(3));
+    BackupWriter::open(&remote, path)?.update_backup(Sequence(0), verifies_objects, |_, _| {}).await
+}
+
+fn assert_latest_state(cluster: &MockCluster, path: &Path) {
+    let index = cluster.lock_state().ledger.checkpoints.len() - 1;
+    assert_backup_state(cluster, path, index);
+}
+
+fn sum_file_bytes(path: &Path) -> u64 {
+    list_object_files(path).iter().map(|path| path.metadata().unwrap().len()).sum()
+}
+
+#[tokio::test]
+async fn update_among_lying_replicas_fetches_and_writes_only_the_changed_pages() {
+    let (link, directory) = (SlowLink::create_unlimited(), tempdir().unwrap());
+    let cluster = MockCluster::start_with_link(Behavior::Corrupting, Some(link.clone())).await;
+    change_objects(&cluster, OBJECT_COUNT, 0);
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    let earlier_bytes = sum_file_bytes(directory.path());
+    change_objects(&cluster, 20, 1);
+    link.lock().unwrap().sent_bytes = 0;
+    assert_eq!(update_backup(&cluster, directory.path(), false).await.unwrap().fetched_count, 20);
+    let (written_bytes, sent_bytes) =
+        (sum_file_bytes(directory.path()) - earlier_bytes, link.lock().unwrap().sent_bytes);
+    assert!(written_bytes < 21 * PAGE_BYTES as u64, "{written_bytes} bytes were written");
+    assert!(sent_bytes < 20 * PAGE_COUNT * PAGE_BYTES / 4, "{sent_bytes} bytes were sent");
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn merges_bound_the_space_and_remove_no_file_of_a_reader() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    change_objects(&cluster, OBJECT_COUNT, 0);
+    let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    let live_bytes =
+        writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap().written_bytes;
+    let mut reader = Some(Backup::open(directory.path(), None).unwrap());
+    let first_files = list_object_files(directory.path());
+    for round in 1..=60 {
+        change_objects(&cluster, OBJECT_COUNT, round);
+        writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+        if round == 30 {
+            assert!(list_object_files(directory.path()).len() > first_files.len());
+            reader.take().unwrap().read_objects(|_, _| Ok(())).unwrap();
+        } else if round > 30 {
+            assert!(sum_file_bytes(directory.path()) < 2 * live_bytes);
+        }
+        assert_latest_state(&cluster, directory.path());
+    }
+}
+
+#[tokio::test]
+async fn cancelled_updates_keep_the_previous_state() {
+    let (link, directory) = (SlowLink::create_unlimited(), tempdir().unwrap());
+    let cluster = MockCluster::start_with_link(Behavior::Correct, Some(link.clone())).await;
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    change_objects(&cluster, OBJECT_COUNT, 0);
+    link.lock().unwrap().bytes_per_second = 2e6;
+    for _ in 0..3 {
+        let earlier_bytes = sum_file_bytes(directory.path());
+        let wait_for_write = async {
+            while sum_file_bytes(directory.path()) <= earlier_bytes {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            result = update_backup(&cluster, directory.path(), false) => panic!("it ended with {result:?}"),
+            () = wait_for_write => assert_backup_state(&cluster, directory.path(), 1),
+        }
+    }
+    link.lock().unwrap().bytes_per_second = f64::INFINITY;
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn update_keeps_the_earlier_version_of_an_object_that_is_lost() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    change_objects(&cluster, 2, 0);
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    change_objects(&cluster, 2, 1);
+    let versions = cluster.lock_state().ledger.versions.clone();
+    cluster.lock_state().ledger.versions.retain(|key, _| key.object != ObjectId(1000));
+    let result = update_backup(&cluster, directory.path(), false).await;
+    assert!(matches!(result, Err(OperationError::LossAfterBackup { .. })), "{result:?}");
+    cluster.lock_state().ledger.versions = versions;
+    assert_backup_state(&cluster, directory.path(), 2);
+}
+
+#[tokio::test]
+async fn verifying_update_repairs_pages_index_blocks_and_missing_files() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    let paths = list_object_files(directory.path());
+    flip_bit(&paths[0], 0);
+    flip_bit(&paths[1], paths[1].metadata().unwrap().len() as usize - 1);
+    fs::remove_file(&paths[2]).unwrap();
+    assert_eq!(update_backup(&cluster, directory.path(), true).await.unwrap().repaired_count, 3);
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn update_refuses_a_second_writer_and_another_cluster() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+    let error = update_backup(&cluster, directory.path(), false).await.unwrap_err();
+    assert!(error.to_string().contains("another process updates it"), "{error}");
+    drop(writer);
+    let other = MockCluster::start(Behavior::Correct).await;
+    let error = update_backup(&other, directory.path(), false).await.unwrap_err();
+    assert!(error.to_string().contains("it is of cluster"), "{error}");
+}

@@ -22,6 +22,7 @@ pub struct ReplicaStatus {
     pub logic_version: LogicVersion,
     /// The newest version that the coordinator's build implements.
     pub max_logic_version: LogicVersion,
+    pub versions: crate::VersionStatus,
     /// See [`crate::Rules::has_unresolved_earlier_calls`].
     pub has_unresolved_earlier_calls: bool,
     pub datasets: Vec<crate::DatasetEntry>,

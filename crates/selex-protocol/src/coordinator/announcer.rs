@@ -58,6 +58,7 @@ impl Announcer {
         if context.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
             let heartbeat = Heartbeat {
+                revision: context.get_revision(),
                 applied_height: context.state.position.height,
                 stable_height: context.state.base.position().height,
                 maintained_sequence: context.maintained_sequence,

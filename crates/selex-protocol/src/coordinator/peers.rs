@@ -83,6 +83,12 @@ impl Peers {
         now < self.peers[peer.index()].running_until
     }
 
+    /// Returns whether f + 1 peers claim that `revision` or a newer one is in force.
+    pub fn is_revision_confirmed(&self, revision: u8) -> bool {
+        let peers = self.peers.iter().filter(|peer| peer.heartbeat.revision >= revision);
+        peers.count() >= self.quorums.weak()
+    }
+
     /// Returns the highest height that f + 1 peers claim to have applied.
     pub fn get_quorum_height(&self) -> Height {
         self.quorum_height

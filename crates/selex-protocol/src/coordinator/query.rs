@@ -130,6 +130,7 @@ impl TrackingHalf {
             epoch: self.context.config.membership.epoch,
             logic_version: rules.logic_version,
             max_logic_version: self.context.find_common_logic_version(),
+            versions: self.context.get_version_status(),
             has_unresolved_earlier_calls: rules.has_unresolved_earlier_calls(),
             datasets: rules.datasets.entries.clone(),
             dataset_progress: (rules.datasets.iter_versions())

@@ -134,6 +134,7 @@ impl Outputs {
 
     /// Fills in what the state machine cannot know.
     pub fn complete_status(&self, status: &mut ReplicaStatus) {
+        status.versions.oldest_client_version = self.endpoint.find_oldest_client_version();
         status.progress.voters = self.agreement.get_status().voters;
         let block_clock = self.agreement.read_clocks().block;
         status.progress.clock_difference_s = block_clock.0.abs_diff(WallTime::now().0) / 1_000_000;

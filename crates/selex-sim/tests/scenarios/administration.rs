@@ -3,8 +3,12 @@
 mod datasets;
 
 use selex_faults::Faults;
+use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{Operation, create_profile};
-use selex_types::{AdminCommand, Failure, FaultKind, Refusal, RequestResult, SecretKey, Sequence};
+use selex_types::{
+    AdminCommand, Failure, FaultKind, PeerMessage, Refusal, RequestResult, Revision, SecretKey,
+    Sequence,
+};
 
 use crate::*;
 
@@ -130,4 +134,40 @@ fn restarted_replica_does_not_refuse_a_key_that_it_has_yet_to_register_again() {
         assert_ne!(response, QueryResponse::ChangesDiscarded);
         cluster.run_for(MILLISECOND);
     }
+}
+
+/// Claims that a revision is in force which this build lacks.
+#[derive(Debug)]
+struct LaterRevision;
+
+impl Behavior for LaterRevision {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::Heartbeat(heartbeat) = &mut message {
+            heartbeat.revision = Revision::NEWEST as u8 + 1;
+        }
+        send_at_once(message)
+    }
+}
+
+fn run_with_later_revision(replica_count: u8) {
+    let mut cluster = start_cluster(1);
+    (0..replica_count).for_each(|replica| cluster.add_behavior(ReplicaId(replica), LaterRevision));
+    cluster.run_for(SECOND);
+    assert!(cluster.call_operation(CLIENT, Operation::write(OBJECT)).is_ok());
+}
+
+#[test]
+fn false_revision_of_f_replicas_stops_no_other() {
+    run_with_later_revision(1);
+}
+
+#[test]
+#[should_panic(expected = "is in force, and this build of selex implements only")]
+fn replica_stops_if_more_than_f_peers_have_a_later_revision() {
+    run_with_later_revision(2);
 }

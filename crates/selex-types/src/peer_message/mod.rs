@@ -78,6 +78,8 @@ pub enum PeerMessage {
 /// A replica's unverified claim about its progress.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
+    /// The number of the revision in force.
+    pub revision: u8,
     pub applied_height: Height,
     pub stable_height: Height,
     /// The last request of a stable checkpoint in which every replica has claimed all of its own

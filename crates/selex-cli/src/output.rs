@@ -75,6 +75,17 @@ fn is_invisible(character: char) -> bool {
     selex_types::is_invisible_character(character) && !matches!(character, '\n' | '\t')
 }
 
+/// Prints `rows` in aligned columns, and then an empty line.
+pub fn print_table(
+    column_names: &[&str],
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> anyhow::Result<()> {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(column_names).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    print_line(table.trim_fmt() + "\n")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

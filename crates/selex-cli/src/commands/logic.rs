@@ -1,18 +1,14 @@
 //! `selex logic`: shows or changes the version of the service's logic that is in force.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
+use selex_types::{AdminCommand, LogicVersion, PROGRESS_TIMEOUT, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::outcome::convert_admin_error;
 use crate::output::print_line;
 use crate::runtime::block_on;
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,13 +38,15 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
         match action {
             Action::Show(cluster) => {
                 let connection = Connection::open(cluster.get_directory(), DEFAULT_TIMEOUT)?;
-                print_versions(&connection.fetch_status(STATUS_TIMEOUT).await)
+                print_versions(&connection.fetch_status(PROGRESS_TIMEOUT).await)
             }
             Action::Set { version, cluster, caller, force } => {
                 let directory = cluster.get_directory();
                 let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
-                let status = connection.fetch_status(STATUS_TIMEOUT).await;
-                check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
+                let status = connection.fetch_status(PROGRESS_TIMEOUT).await;
+                check_support(&status, &format!("logic version {version}"), force, |status| {
+                    status.max_logic_version >= version
+                })?;
                 let command = AdminCommand::SetLogicVersion { version };
                 let sequence = connection
                     .client
@@ -88,39 +86,33 @@ fn print_versions(status: &ClusterStatus) -> anyhow::Result<()> {
     })
 }
 
-/// Fails if more than `allowed_count` replicas do not report that they implement `version`.
-fn check_support(
+/// Fails unless all replicas report that they implement `version_name`. With `force`, f may lack it.
+pub(super) fn check_support(
     status: &ClusterStatus,
-    version: LogicVersion,
-    allowed_count: usize,
+    version_name: &str,
+    force: bool,
+    is_supported: impl Fn(&ReplicaStatus) -> bool,
 ) -> anyhow::Result<()> {
     let causes = status.replicas.iter().filter_map(|report| {
-        Some(format!(
-            "replica {} {}",
-            report.replica,
-            find_obstacle(report.status.as_ref(), version)?
-        ))
+        let cause = match &report.status {
+            None => "is unreachable",
+            Some(status) if is_supported(status) => return None,
+            Some(status) if status.worker_count < status.progress.expected_worker_count => {
+                "has a worker that is not connected"
+            }
+            Some(_) => "needs an upgrade of its coordinator or a worker",
+        };
+        Some(format!("replica {} {cause}", report.replica))
     });
     let causes: Vec<_> = causes.collect();
     ensure!(
-        causes.len() <= allowed_count,
-        "not all replicas report that they implement logic version {version}: {}. With --force, up \
-         to {} may lack it, and stop until they are upgraded",
+        causes.len() <= if force { status.max_fault_count } else { 0 },
+        "not all replicas report that they implement {version_name}: {}. With --force, up to {} may \
+         lack it, and stop until they are upgraded",
         causes.join("; "),
         status.max_fault_count
     );
     Ok(())
-}
-
-fn find_obstacle(status: Option<&ReplicaStatus>, version: LogicVersion) -> Option<&'static str> {
-    let Some(status) = status else { return Some("is unreachable") };
-    if status.max_logic_version >= version {
-        None
-    } else if status.worker_count < status.progress.expected_worker_count {
-        Some("has a worker that is not connected")
-    } else {
-        Some("needs an upgrade of its coordinator or a worker")
-    }
 }
 
 #[cfg(test)]
@@ -154,7 +146,9 @@ mod tests {
         });
         let mut status = ClusterStatus::compare_reports(reports.into());
         status.replicas[0].status = None;
-        let message = check_support(&status, LogicVersion(2), 0).unwrap_err().to_string();
+        let is_supported = |status: &ReplicaStatus| status.max_logic_version >= LogicVersion(2);
+        let message =
+            check_support(&status, "version 2", false, is_supported).unwrap_err().to_string();
         let expected = "replica 0 is unreachable; replica 1 has a worker that is not connected; \
                         replica 2 needs an upgrade of its coordinator or a worker. With";
         assert!(message.contains(expected), "{message}");

@@ -27,6 +27,7 @@ mod restore;
 mod scrub;
 mod status;
 mod up;
+mod upgrade;
 mod watch;
 
 use crate::Application;
@@ -68,6 +69,8 @@ pub enum Command<A: Application> {
     Replace(replace::Arguments),
     /// Show or change the version of the service's logic that is in force
     Logic(logic::Arguments),
+    /// Show the versions of all processes, or activate the revision of a new release
+    Upgrade(upgrade::Arguments),
     /// Abort a request that hangs the service while a replica is down or faulty
     Abort(abort::Arguments),
     /// Bring the data of stopped processes from an earlier release's formats to the current ones
@@ -125,6 +128,7 @@ impl<A: Application> Command<A> {
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::Abort(arguments) => abort::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
+            Self::Upgrade(arguments) => upgrade::run_command(arguments),
             Self::Migrate(arguments) => migrate::run_command::<A>(arguments),
             Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, Health, ReplicaReport};
 use selex_types::{Progress, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
-use crate::output::print_line;
+use crate::output::{print_line, print_table};
 use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,11 +61,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(COLUMN_NAMES);
-    table.add_rows(status.replicas.iter().map(format_row));
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    print_line(table.trim_fmt() + "\n")?;
+    print_table(&COLUMN_NAMES, status.replicas.iter().map(format_row))?;
     for error in status.replicas.iter().filter_map(|report| report.error.as_ref()) {
         print_line(error)?;
     }
@@ -92,6 +87,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
             "{count} requests are waiting. The oldest ordered one is {age:.1?} old."
         ))?;
     }
+    super::upgrade::describe_versions(status).into_iter().try_for_each(print_line)?;
     if let (Some(epoch), Some(tolerated_count)) = (status.epoch, status.tolerated_fault_count) {
         print_line(format_args!(
             "Epoch {epoch}. Faulty replicas: {}. Further faults tolerated: {tolerated_count} of {}.\n\

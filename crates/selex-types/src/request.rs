@@ -157,7 +157,8 @@ pub enum Command {
     Service(Bytes),
     Admin(Box<AdminCommand>),
     /// Only delivers [`RequestBody::acknowledged`], and uses neither its number nor a sequence
-    /// number. It is valid only in the legacy format, which had one attempt per request.
+    /// number. A client sends it when it leaves a session. It is valid where [`Self::Barrier`] is, and
+    /// in the legacy format.
     Acknowledge,
     /// Has no effect, and an empty reply. Its sequence number is above that of every request accepted
     /// before it was sent, and below that of every request sent after it was accepted. Any client may

@@ -81,8 +81,10 @@ impl PlannedRequest {
             {
                 Err("an administrative command cannot have an idempotency key".into())
             }
-            Command::Acknowledge if !request.body.is_legacy_format() => {
-                Err("only the legacy format has separate acknowledgements".into())
+            Command::Acknowledge
+                if !request.body.is_legacy_format() && !revision.has_barriers() =>
+            {
+                Err(format!("revision {revision:?} has no separate acknowledgements"))
             }
             Command::Barrier if !revision.has_barriers() => {
                 Err(format!("revision {revision:?} has no barriers"))

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_replica::{Faults, LocalCluster, set_faults};
 use selex_types::{ReplicaId, ReplicaSet};
@@ -35,9 +35,8 @@ struct ScheduledFault {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct ReplicaState {
+    /// At least one of its processes is killed.
     is_killed: bool,
-    is_paused: bool,
-    has_stalls: bool,
     switch: Faults,
 }
 
@@ -45,7 +44,10 @@ pub struct Injector {
     directory: ClusterDirectory,
     faults: Vec<ScheduledFault>,
     replicas: Vec<ReplicaState>,
+    /// Each replica's switch while it has no fault.
+    site_delays: Vec<Faults>,
     stalls: Stalls,
+    killed: BTreeSet<ProcessId>,
     /// The processes whose last signal was SIGSTOP.
     stopped: BTreeSet<ProcessId>,
 }
@@ -64,10 +66,22 @@ impl InjectedFault {
 impl Injector {
     pub fn new(
         directory: ClusterDirectory,
-        replica_count: usize,
+        site_delays: Vec<Faults>,
         faults: Vec<Fault>,
         seed: u64,
-    ) -> Self {
+    ) -> anyhow::Result<Self> {
+        for fault in &faults {
+            for (&replica, &worker) in
+                fault.replicas.iter().flat_map(|id| std::iter::repeat(id).zip(&fault.workers))
+            {
+                ensure!(
+                    directory
+                        .list_processes(replica)?
+                        .contains(&ProcessId::worker(replica, worker)),
+                    "replica {replica} has no separate worker {worker} for the {fault}; see --workers"
+                );
+            }
+        }
         let schedule_fault = |fault| ScheduledFault {
             fault,
             stage: Stage::Pending,
@@ -75,13 +89,15 @@ impl Injector {
             copies: Vec::new(),
         };
         let faults = faults.into_iter().map(schedule_fault).collect();
-        Self {
+        Ok(Self {
             directory,
             faults,
-            replicas: vec![ReplicaState::default(); replica_count],
+            replicas: vec![ReplicaState::default(); site_delays.len()],
+            site_delays,
             stalls: Stalls::new(seed),
+            killed: BTreeSet::new(),
             stopped: BTreeSet::new(),
-        }
+        })
     }
 
     /// Copies the data directories that rollbacks will restore. No process may be running.
@@ -89,7 +105,9 @@ impl Injector {
         let faults = self.faults.iter_mut();
         for scheduled in faults.filter(|entry| entry.fault.kind == InjectedFault::Rollback) {
             for &replica in &scheduled.fault.replicas {
-                for process in self.directory.list_processes(replica)? {
+                let mut processes = self.directory.list_processes(replica)?;
+                processes.retain(|&process| scheduled.fault.affects_process(process));
+                for process in processes {
                     for path in self.directory.list_data_directories(process)? {
                         let copy = copy_directory(&path)
                             .with_context(|| format!("cannot copy {}", path.display()))?;
@@ -101,12 +119,19 @@ impl Injector {
         Ok(())
     }
 
-    /// Fails unless every replica that a fault switch is needed on allows fault injection.
-    pub fn check_switches(&self) -> anyhow::Result<()> {
-        let faults = self.faults.iter().map(|scheduled| &scheduled.fault);
-        let mut replicas =
-            faults.filter(|fault| !fault.kind.needs_processes()).flat_map(|fault| &fault.replicas);
-        replicas.try_for_each(|&replica| set_faults(&self.directory, replica, Faults::default()))
+    /// Sets the sites' delays. Fails unless every replica that needs a fault switch allows fault injection.
+    pub fn check_switches(&mut self) -> anyhow::Result<()> {
+        for (replica, &switch) in ReplicaSet::all(self.replicas.len()).iter().zip(&self.site_delays)
+        {
+            let needs_switch = |ScheduledFault { fault, .. }: &ScheduledFault| {
+                !fault.kind.needs_processes() && fault.replicas.contains(&replica)
+            };
+            if !switch.is_empty() || self.faults.iter().any(needs_switch) {
+                set_faults(&self.directory, replica, switch)?;
+                self.replicas[replica.index()].switch = switch;
+            }
+        }
+        Ok(())
     }
 
     /// Lists each fault, and whether it has taken effect on all its replicas.
@@ -144,7 +169,7 @@ impl Injector {
             if scheduled.stage == Stage::Pending && scheduled.fault.at_s <= time_s {
                 scheduled.stage = Stage::Active;
                 if let Some(processes) = processes.as_deref_mut() {
-                    scheduled.kill_replicas(processes, &mut self.replicas)?;
+                    self.killed.extend(scheduled.kill_processes(processes)?);
                 }
             } else if scheduled.stage == Stage::Active && scheduled.fault.get_end_s() <= time_s {
                 scheduled.stage = Stage::Ended;
@@ -153,7 +178,7 @@ impl Injector {
         for replica in ReplicaSet::all(self.replicas.len()).iter() {
             let expected = self.derive_state(replica);
             if let Some(processes) = processes.as_deref_mut() {
-                self.update_processes(replica, expected, time_s, processes)?;
+                self.update_processes(replica, time_s, processes)?;
             }
             self.update_switch(replica, expected);
         }
@@ -161,10 +186,11 @@ impl Injector {
     }
 
     fn derive_state(&self, replica: ReplicaId) -> ReplicaState {
-        let mut state = ReplicaState::default();
+        let mut state =
+            ReplicaState { is_killed: false, switch: self.site_delays[replica.index()] };
         for fault in self.iter_active_faults().filter(|fault| fault.replicas.contains(&replica)) {
             match fault.kind {
-                InjectedFault::Pause => state.is_paused = true,
+                InjectedFault::Pause | InjectedFault::Stall => {}
                 InjectedFault::Kill | InjectedFault::Wipe | InjectedFault::Rollback => {
                     state.is_killed = true;
                 }
@@ -179,7 +205,6 @@ impl Injector {
                 InjectedFault::Withhold => state.switch.withhold = true,
                 InjectedFault::Equivocate => state.switch.equivocate = true,
                 InjectedFault::SlowDisk => state.switch.slow_disk = true,
-                InjectedFault::Stall => state.has_stalls = true,
             }
         }
         state
@@ -188,19 +213,19 @@ impl Injector {
     fn update_processes(
         &mut self,
         replica: ReplicaId,
-        expected: ReplicaState,
         time_s: f64,
         processes: &mut LocalCluster,
     ) -> anyhow::Result<()> {
-        let actual = &mut self.replicas[replica.index()];
-        if actual.is_killed && !expected.is_killed {
-            processes.restart(replica)?;
-            *actual = ReplicaState::default();
-            self.stopped.retain(|process| process.replica != replica);
-        }
         for process in processes.list_processes(replica) {
-            let is_stalled = expected.has_stalls && self.stalls.is_stalled(process, time_s);
-            if expected.is_paused || is_stalled {
+            let faults = self.iter_active_faults().filter(|fault| fault.affects_process(process));
+            let kinds = Vec::from_iter(faults.map(|fault| fault.kind));
+            if !kinds.iter().any(|kind| kind.kills_processes()) && self.killed.remove(&process) {
+                processes.restart(process)?;
+                self.stopped.remove(&process);
+            }
+            let is_stalled =
+                kinds.contains(&InjectedFault::Stall) && self.stalls.is_stalled(process, time_s);
+            if kinds.contains(&InjectedFault::Pause) || is_stalled {
                 if self.stopped.insert(process) {
                     processes.pause(process)?;
                 }
@@ -215,7 +240,7 @@ impl Injector {
     /// A process that is still starting cannot be reached, so a failure is retried at the next step.
     fn update_switch(&mut self, replica: ReplicaId, expected: ReplicaState) {
         let actual = &mut self.replicas[replica.index()];
-        // If the operator performs a kill, the switch is unknown afterwards and must be set again.
+        // After a kill, the switch must be set again.
         actual.is_killed |= expected.is_killed && !actual.switch.is_empty();
         let is_outdated = actual.switch != expected.switch || actual.is_killed;
         let is_stopped = self.stopped.iter().any(|process| process.replica == replica);
@@ -250,29 +275,26 @@ impl Drop for Injector {
 }
 
 impl ScheduledFault {
-    fn kill_replicas(
-        &mut self,
-        processes: &mut LocalCluster,
-        states: &mut [ReplicaState],
-    ) -> anyhow::Result<()> {
+    /// Returns the processes that it has killed.
+    fn kill_processes(&mut self, processes: &mut LocalCluster) -> anyhow::Result<Vec<ProcessId>> {
         let Fault { kind, replicas, .. } = &self.fault;
-        if !kind.kills_processes() {
-            return Ok(());
-        }
+        let targets = replicas.iter().flat_map(|&replica| processes.list_processes(replica));
+        let targets: Vec<_> = targets
+            .filter(|&process| kind.kills_processes() && self.fault.affects_process(process))
+            .collect();
         // A kill waits for its process to end, so all are stopped first to fail simultaneously.
-        replicas.iter().try_for_each(|&replica| processes.pause(replica))?;
-        for &replica in replicas {
+        targets.iter().try_for_each(|&process| processes.pause(process))?;
+        for &process in &targets {
             match kind {
-                InjectedFault::Kill => processes.kill(replica)?,
-                _ => processes.wipe(replica)?,
+                InjectedFault::Kill => processes.kill(process)?,
+                _ => processes.wipe(process)?,
             }
-            states[replica.index()].is_killed = true;
         }
         for (path, copy) in self.copies.drain(..) {
             std::fs::rename(copy.keep(), &path)
                 .with_context(|| format!("cannot restore {}", path.display()))?;
         }
-        Ok(())
+        Ok(targets)
     }
 }
 

@@ -46,7 +46,12 @@ impl Faults {
     /// Returns the delay of any message to `recipient` (`None` for a client), unless it is lost.
     pub fn get_link_delay(self, recipient: Option<ReplicaId>) -> Option<Duration> {
         let is_lost = recipient.is_some_and(|replica| self.unreachable.contains(replica));
-        (!is_lost).then_some(if self.slow { SLOW_MESSAGE_DELAY } else { Duration::ZERO })
+        let distance_us = recipient.map_or(self.client_delay_us, |replica| {
+            let site = self.site_delays_us.iter().find(|(replicas, _)| replicas.contains(replica));
+            site.map_or(0, |&(_, delay_us)| delay_us)
+        });
+        let delay = if self.slow { SLOW_MESSAGE_DELAY } else { Duration::ZERO };
+        (!is_lost).then_some(delay + Duration::from_micros(distance_us.into()))
     }
 }
 

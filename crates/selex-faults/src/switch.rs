@@ -15,6 +15,9 @@ pub const SLOW_DISK_BYTES_PER_SECOND: f64 = 5e6;
 /// How much longer each sync of that store takes.
 pub const SLOW_DISK_SYNC_DELAY: Duration = Duration::from_millis(200);
 
+/// The limit on the sites of a workload.
+pub const MAX_SITE_COUNT: usize = 8;
+
 /// A set of faults. The default is a correct replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -34,6 +37,10 @@ pub struct Faults {
     pub equivocate: bool,
     /// Applies [`SLOW_DISK_BYTES_PER_SECOND`] and [`SLOW_DISK_SYNC_DELAY`].
     pub slow_disk: bool,
+    /// The delay of each message to the replicas of a site, in microseconds.
+    pub site_delays_us: [(ReplicaSet, u32); MAX_SITE_COUNT],
+    /// The delay of each message to a client, in microseconds.
+    pub client_delay_us: u32,
 }
 
 impl Faults {

@@ -33,7 +33,13 @@ fn create_status(time_s: f64, replica: u8, edit: impl FnOnce(&mut ReplicaStatus)
 /// Reports on one phase of 20 s, in which replica 1 is paused from 5 s to 10 s.
 fn compute_report(requests: Vec<RequestSample>, statuses: Vec<StatusSample>) -> Report {
     let replicas = vec![ReplicaId(1)];
-    let fault = Fault { kind: InjectedFault::Pause, replicas, at_s: 5.0, duration_s: 5.0 };
+    let fault = Fault {
+        kind: InjectedFault::Pause,
+        replicas,
+        workers: Vec::new(),
+        at_s: 5.0,
+        duration_s: 5.0,
+    };
     let run = RunDescription {
         workload: build_workload(&[]),
         execution: ExecutionMode::Selective,

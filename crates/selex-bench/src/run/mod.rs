@@ -101,8 +101,9 @@ impl<'a> Bench<'a> {
         )?;
         let replica_count = cluster.quorums().replica_count;
         let faults = if injects_faults { workload.list_faults(replica_count)? } else { Vec::new() };
+        let site_delays = workload.list_site_delays(replica_count)?;
         let mut injector =
-            Injector::new(cluster.directory.clone(), replica_count, faults, workload.seed);
+            Injector::new(cluster.directory.clone(), site_delays, faults, workload.seed)?;
         let is_on_loopback = cluster.is_on_loopback();
         let starts_processes = is_on_loopback && !cluster.is_running();
         let verb = if starts_processes { "starting" } else { "connecting to" };

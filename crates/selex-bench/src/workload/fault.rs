@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use selex_types::ReplicaId;
+use selex_config::ProcessId;
+use selex_types::{ReplicaId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::validation::Section;
@@ -15,6 +16,9 @@ use super::{Workload, WorkloadError};
 pub struct Fault {
     pub kind: InjectedFault,
     pub replicas: Vec<ReplicaId>,
+    /// If there are any, the fault affects only these separate workers of each replica.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub workers: Vec<WorkerId>,
     pub at_s: f64,
     pub duration_s: f64,
 }
@@ -53,12 +57,23 @@ impl Fault {
     pub fn get_end_s(&self) -> f64 {
         self.at_s + self.duration_s
     }
+
+    pub(crate) fn affects_process(&self, process: ProcessId) -> bool {
+        let is_named = |&worker: &WorkerId| ProcessId::worker(process.replica, worker) == process;
+        self.replicas.contains(&process.replica)
+            && (self.workers.is_empty() || self.workers.iter().any(is_named))
+    }
 }
 
 impl std::fmt::Display for Fault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let replicas = Vec::from_iter(self.replicas.iter().map(ToString::to_string));
-        write!(formatter, "{} of replica {}", self.kind, replicas.join(","))
+        write!(formatter, "{} of ", self.kind)?;
+        if !self.workers.is_empty() {
+            let workers = Vec::from_iter(self.workers.iter().map(ToString::to_string));
+            write!(formatter, "worker {} of ", workers.join(","))?;
+        }
+        write!(formatter, "replica {}", replicas.join(","))
     }
 }
 
@@ -126,6 +141,7 @@ impl RandomFaults {
         let schedule_fault = |(index, (kind, replicas))| Fault {
             kind,
             replicas,
+            workers: Vec::new(),
             at_s: index as f64 * self.period_s + offset_s,
             duration_s: self.duration_s,
         };

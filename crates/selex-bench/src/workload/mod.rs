@@ -4,6 +4,7 @@
 
 mod fault;
 mod overrides;
+mod site;
 mod validation;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, InjectedFault, RandomFaults};
 pub use overrides::Override;
+pub use site::Site;
 
 use crate::{GeneratorFactory, StateParameters};
 
@@ -46,6 +48,8 @@ pub struct Workload {
     #[serde(rename = "fault", default)]
     pub faults: Vec<Fault>,
     pub random_faults: Option<RandomFaults>,
+    #[serde(rename = "site", default)]
+    pub sites: Vec<Site>,
 }
 
 /// The bounds of the uniformly distributed CPU cost of one request.

@@ -33,7 +33,7 @@ impl Section {
         })
     }
 
-    fn require_range<T: PartialOrd + Debug>(
+    pub(super) fn require_range<T: PartialOrd + Debug>(
         &self,
         key: &str,
         value: T,
@@ -136,6 +136,9 @@ fn validate_mix(
 fn validate_fault(section: &Section, fault: &Fault, duration_s: f64) -> Result<(), WorkloadError> {
     section.require_range("at_s", fault.at_s, 0.0..=duration_s)?;
     section.require_range("duration_s", fault.duration_s, 0.0..=MAX_DURATION_S)?;
+    let is_valid = fault.workers.is_empty() || fault.kind.needs_processes();
+    let expected = "none, unless the kind is pause, stall, kill, wipe or rollback";
+    section.check_value(is_valid, "workers", &fault.workers, expected)?;
     let replicas: Vec<u8> = fault.replicas.iter().map(|replica| replica.0).collect();
     let is_distinct =
         (1..replicas.len()).all(|index| !replicas[..index].contains(&replicas[index]));

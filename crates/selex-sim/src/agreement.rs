@@ -270,7 +270,7 @@ impl Cluster {
             AgreementCommand::NotifyWork => participant.has_work = true,
             AgreementCommand::SetBlockInterval(interval) => participant.block_interval = interval,
             AgreementCommand::AvoidLeaders(leaders) => participant.avoided_leaders = leaders,
-            AgreementCommand::SetQuorumDelay(_) => {}
+            AgreementCommand::SetQuorumDelay(_) | AgreementCommand::SetDraining(_) => {}
             AgreementCommand::Prune(height) => {
                 let disks = &mut self.nodes[node].disks;
                 let saved = disks.get_stable_height();

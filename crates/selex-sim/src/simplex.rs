@@ -114,6 +114,7 @@ impl Cluster {
             }
             AgreementCommand::SetBlockInterval(interval) => Command::SetBlockInterval(interval),
             AgreementCommand::AvoidLeaders(replicas) => Command::SetAvoidedLeaders(replicas),
+            AgreementCommand::SetDraining(is_draining) => Command::SetDraining(is_draining),
             AgreementCommand::SetQuorumDelay(delay) => Command::SetQuorumDelay(delay),
             AgreementCommand::Prune(height) => Command::Prune(height),
             AgreementCommand::SkipTo { position, memberships } => {

@@ -162,6 +162,8 @@ pub enum AgreementCommand {
     NotifyWork,
     SetBlockInterval(Duration),
     AvoidLeaders(ReplicaSet),
+    /// Whether this replica asks its peers to skip its terms.
+    SetDraining(bool),
     /// The ordering delay of the slowest replica that a quorum needs.
     SetQuorumDelay(Duration),
     /// Blocks up to this height may be discarded.

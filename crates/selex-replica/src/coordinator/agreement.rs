@@ -136,6 +136,7 @@ impl AgreementLink {
                 crate::coalescing::follow_block_interval(interval);
             }
             AgreementCommand::AvoidLeaders(replicas) => handle.set_avoided_leaders(replicas),
+            AgreementCommand::SetDraining(is_draining) => handle.set_draining(is_draining),
             AgreementCommand::SetQuorumDelay(delay) => handle.set_quorum_delay(delay),
             AgreementCommand::Prune(height) => handle.prune_blocks(height),
             AgreementCommand::SkipTo { position, memberships } => {

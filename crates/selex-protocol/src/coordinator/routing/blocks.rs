@@ -60,6 +60,8 @@ impl TrackingHalf {
             checkpoint_backlog: context.checkpoint_backlog,
             common_checkpoint: self.common_checkpoint.get_snapshot(),
             history: self.history.get_limits().clone(),
+            blocked: context.blocked.clone(),
+            is_draining: context.is_draining,
             is_starting: !self.tracker.is_start_ordered(),
             common_versions: context.find_common_versions(),
             certified_count: outbox.counters.certified_request_count,

@@ -7,7 +7,7 @@ use selex_types::{BucketSet, FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
-use crate::coordinator::{Context, Observation, TrackingHalf};
+use crate::coordinator::{AgreementCommand, Context, Observation, TrackingHalf};
 
 impl TrackingHalf {
     pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
@@ -39,7 +39,10 @@ impl TrackingHalf {
 
     /// Starts or ends the drain of a connected `worker`, or without one, of the coordinator.
     pub fn set_draining(&mut self, worker: Option<WorkerId>, is_draining: bool) {
-        let Some(worker) = worker else { return self.context.is_draining = is_draining };
+        let Some(worker) = worker else {
+            self.context.is_draining = is_draining;
+            return self.outbox.send_to_agreement(AgreementCommand::SetDraining(is_draining));
+        };
         if self.context.workers.set_draining(worker, is_draining) {
             tracing::info!(%worker, is_draining, "a worker's drain has started or ended");
             self.handle_worker_change(BucketSet::default());

@@ -43,7 +43,7 @@ impl<'a> ObjectTable<'a> {
                 let is_kept = current != initial && is_used_later(id);
                 let current = current?;
                 let compute_delta =
-                    || current.compute_delta(&initial.unwrap_or_default().get_page_digests());
+                    || current.compute_delta(&initial.unwrap_or_default().list_base_pages(false));
                 Some((id, current.digest(), is_kept.then(compute_delta)))
             });
         for (id, digest, delta) in unloaded.collect::<Vec<_>>() {

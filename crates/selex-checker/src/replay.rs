@@ -186,6 +186,7 @@ impl<'a> Step<'a> {
                 node: access.object,
                 input,
                 output,
+                revision: self.create_context().revision,
             }));
             outcome.result
         });

@@ -6,13 +6,14 @@
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 use selex_service::copy_new_entries;
-use selex_types::{Digest, Object, ObjectId, Timestamp};
+use selex_types::{Digest, Object, ObjectId, Revision, Timestamp};
 
 /// A deepest node before and after one request.
 pub(crate) struct NodeWrite {
     pub node: ObjectId,
     pub input: Object,
     pub output: Object,
+    pub revision: Revision,
 }
 
 #[derive(Default)]
@@ -55,7 +56,8 @@ impl TableRoots {
         }
         let roots = tables.into_par_iter().map(|(id, (root, writes))| {
             let root = writes.into_iter().try_fold(root, |root, (write, running_time)| {
-                let root = copy_new_entries(id, root, &write.input, &write.output, running_time);
+                let NodeWrite { input, output, revision, .. } = write;
+                let root = copy_new_entries(id, root, &input, &output, running_time, revision);
                 root.ok().filter(|root| root.len() <= id.get_full_node_bytes())
             });
             (id, root)

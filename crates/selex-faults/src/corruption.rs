@@ -35,8 +35,8 @@ pub(crate) fn corrupt_receipt(content: &mut ReceiptContent, variant: u64) {
 
 pub(crate) fn corrupt_delta(delta: &mut ObjectDelta) {
     match delta.pages.iter_mut().flatten().next() {
-        Some(page) => *page = corrupt_bytes(page, 0),
-        None => delta.pages = vec![Some(corrupt_bytes(&[], 0))],
+        Some(page) => *page = corrupt_bytes(page.get_bytes(), 0).into(),
+        None => delta.pages = vec![Some(corrupt_bytes(&[], 0).into())],
     }
 }
 

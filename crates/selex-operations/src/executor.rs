@@ -19,7 +19,7 @@ use selex_service::{
 };
 use selex_store::{Loaded, ObjectStore};
 use selex_types::{
-    Dataset, Digest, Failure, HistoryRecord, Object, ObjectDelta, ObjectEntry, ObjectId,
+    BasePage, Dataset, Digest, Failure, HistoryRecord, Object, ObjectDelta, ObjectEntry, ObjectId,
     ObjectVersion, Outcome, Rules, Sequence, create_absent_input, get_bucket,
 };
 
@@ -88,7 +88,14 @@ impl VersionStore {
                 |&is_changed: &bool| Some(is_changed.then(|| pages.next())??.bytes().clone());
             (
                 written.entry,
-                ObjectDelta { pages: written.is_page_changed.iter().map(take_page).collect() },
+                ObjectDelta {
+                    pages: written
+                        .is_page_changed
+                        .iter()
+                        .map(take_page)
+                        .map(|it| it.map(Into::into))
+                        .collect(),
+                },
             )
         }))
     }
@@ -101,7 +108,8 @@ impl VersionStore {
     }
 
     fn write_version(&self, backup: &Backup, key: ObjectVersion, object: Object) -> Result<()> {
-        let delta = object.compute_delta(&backup.get_page_digests(key.object)?);
+        let delta =
+            object.compute_delta(&BasePage::from_digests(&backup.get_page_digests(key.object)?));
         let is_page_changed = Vec::from_iter(delta.pages.iter().map(Option::is_some));
         let pages = object.pages().iter().zip(&is_page_changed).filter(|&(_, &it)| it);
         let pages = Object::from_pages(pages.map(|(page, _)| page.clone()).collect());

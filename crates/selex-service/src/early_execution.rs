@@ -72,7 +72,7 @@ impl EarlyExecution {
         plan: &Plan,
         inputs: &[Object],
     ) -> Option<Self> {
-        Self::record_call(service, context, payload, Inputs { plan, objects: inputs }, |views| {
+        Self::record_call(service, context, payload, Inputs::new(context, plan, inputs), |views| {
             service.execute(context, payload, views)
         })
     }
@@ -156,7 +156,7 @@ pub fn predict_outputs(
     plan: &Plan,
     inputs: &[Object],
 ) -> Option<Vec<(ObjectId, Object)>> {
-    let inputs = Inputs { plan, objects: inputs };
+    let inputs = Inputs::new(context, plan, inputs);
     let prediction = EarlyExecution::record_call(service, context, payload, inputs, |views| {
         service.predict_writes(context, payload, views).then(Vec::new).ok_or_else(String::new)
     });

@@ -187,7 +187,7 @@ impl<'a> KeyedRequest<'a> {
     ) -> Execution {
         let Context { sequence, running_time, .. } = *self.context;
         // A refusal that precedes the execution is the same for an abort, and for its replay.
-        let node = self.inputs.create_outputs().swap_remove(output_index);
+        let node = self.inputs.create_output(output_index);
         if !index.get_namespace().has_capacity(&node, index.key, running_time) {
             return self.create_failure(Failure::IdempotencyKeyQuotaExceeded);
         }
@@ -255,7 +255,7 @@ impl<'a> KeyedRequest<'a> {
 
     /// Returns the written node of `index` with `result` as the key's evidence, unless it has a result.
     fn insert_new_key(&self, index: Slot, output_index: usize, result: &RequestResult) -> Object {
-        let mut node = self.inputs.create_outputs().swap_remove(output_index);
+        let mut node = self.inputs.create_output(output_index);
         let value = index.get_namespace().find_value(&node, index.key, self.context.running_time);
         if value.is_none_or(|value| self.is_reserved_by(&decode_evidence(&value))) {
             // If the node is full, the request's execution has refused the key too.
@@ -275,7 +275,7 @@ pub fn insert_unresolved_key(
     plan: &Plan,
     inputs: &[Object],
 ) -> Option<(usize, Object)> {
-    let inputs = Inputs { plan, objects: inputs };
+    let inputs = Inputs::new(context, plan, inputs);
     let request = KeyedRequest::new(service, context, payload, plan, inputs)?;
     let (index, output_index) = request.find_index_output()?;
     let result = Err(Failure::IdempotencyKeyUnresolved { sequence: context.sequence });
@@ -292,7 +292,7 @@ pub fn rebuild_key_index(
     inputs: &[Object],
     outcome: &Outcome,
 ) -> Option<(usize, Object)> {
-    let inputs = Inputs { plan, objects: inputs };
+    let inputs = Inputs::new(context, plan, inputs);
     let request = KeyedRequest::new(service, context, payload, plan, inputs)?;
     let (index, output_index) = request.find_index_output()?;
     // The other inputs decided which entry the request inserted, if any. The digest shows it.
@@ -302,7 +302,7 @@ pub fn rebuild_key_index(
         .map(|result| request.insert_new_key(index, output_index, result));
     let expected_digest = outcome.write_digests[output_index];
     let inserted = candidates.find(|candidate| candidate.digest() == expected_digest);
-    let get_unchanged_node = || inputs.create_outputs().swap_remove(output_index).into_object();
+    let get_unchanged_node = || inputs.create_output(output_index).into_object();
     Some((output_index, inserted.unwrap_or_else(get_unchanged_node)))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! It is a B+ tree of at most two levels, with one node per page. A table of at most one page is a
 //! single leaf. Otherwise page 0 is the root, which has the first key prefix and the page index of
-//! each leaf, in key order. A leaf is its entries in key order:
+//! each leaf, in key order. A leaf is a series of entries:
 //!
 //! | Bytes | Field |
 //! |---|---|
@@ -10,6 +10,10 @@
 //! | 4 | the expiry, in minutes of running time; 0 ends the leaf |
 //! | 2 | the value's length, plus the entry's [`Namespace`] |
 //! | | the value |
+//!
+//! An insertion usually appends its entry, so that a fetch needs only the end of the leaf
+//! (journal/appended-entries.md). Otherwise it rewrites the leaf in key order without the expired
+//! entries, as every insertion did before [`crate::Revision::R4`].
 
 use std::time::Duration;
 
@@ -17,10 +21,13 @@ use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_KEY_INDEX_CHILD_BYTES, PAGE_BYTES};
 
 use crate::early_execution::TableCall;
-use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Timestamp};
+use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Revision, Timestamp};
 
 const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
 const HEADER_BYTES: usize = KEY_BYTES + 4 + 2;
+const MAX_ENTRY_BYTES: usize = HEADER_BYTES + RetentionTable::MAX_VALUE_BYTES;
+/// An insertion rewrites a leaf if more than one of this many of its bytes has expired.
+const EXPIRED_SHARE_DIVISOR: usize = 4;
 /// A root entry is a big-endian word: 48 bits of key prefix, then a page index, which is never 0.
 const PAGE_INDEX_MASK: u64 = 0xFFFF;
 const MICROSECONDS_PER_MINUTE: u64 = 60_000_000;
@@ -55,11 +62,10 @@ impl Namespace {
         let key = truncate_key(key);
         let nodes = is_known.then_some(object).into_iter().chain(&object.ancestors);
         nodes
-            .flat_map(move |node| {
-                let entries = iter_leaf(node, find_leaf(node, key).page_index, now);
-                entries.take_while(move |entry| entry[..KEY_BYTES] <= key[..])
+            .filter_map(move |node| {
+                iter_leaf(node, find_leaf(node, key).page_index, now)
+                    .find(|entry| get_key(entry) == key && get_namespace(entry) == self)
             })
-            .filter(move |entry| entry.starts_with(&key) && get_namespace(entry) == self)
             .map(|entry| &entry[HEADER_BYTES..])
     }
 
@@ -85,8 +91,13 @@ impl Namespace {
 
     /// Returns whether [`Self::insert_value`] succeeds for `key` with any value.
     pub fn has_capacity(self, object: &ObjectView, key: Digest, now: Timestamp) -> bool {
-        let entry = self.create_entry(key, &[0; RetentionTable::MAX_VALUE_BYTES], now);
         let leaf = find_leaf(object, truncate_key(key));
+        if object.len() + MAX_ENTRY_BYTES <= PAGE_BYTES
+            || (object.len() < object.id().get_max_table_bytes() && is_splittable(object, leaf))
+        {
+            return true;
+        }
+        let entry = self.create_entry(key, &[0; RetentionTable::MAX_VALUE_BYTES], now);
         let entries = merge_entry(object, leaf, &entry, now);
         entries.iter().map(|entry| entry.len()).sum::<usize>() <= PAGE_BYTES
             || (find_split_offset(&entries).is_ok() && find_page_source(object, leaf, now).is_ok())
@@ -171,18 +182,19 @@ pub(crate) fn merge_view(
     view.insertions.into_iter().try_for_each(|entry| insert_entry(output, entry, now))
 }
 
-/// Returns `node`, which has the identifier `id`, with the entries that a request at the running time
-/// `now` has inserted into another node. That one was `input` before the request, and is `output`.
+/// Returns `node`, which has the identifier `id`, with the entries that a request of `revision` at the
+/// running time `now` has inserted into another node. That one was `input` before the request, and is `output`.
 pub fn copy_new_entries(
     id: ObjectId,
     node: Object,
     input: &Object,
     output: &Object,
     now: Timestamp,
+    revision: Revision,
 ) -> Result<Object, TableFull> {
     let access = Access { object: id, mode: AccessMode::Write };
-    let [mut node, input, output] =
-        [node, input.clone(), output.clone()].map(|object| ObjectView::new(access, object));
+    let [mut node, input, output] = [node, input.clone(), output.clone()]
+        .map(|object| ObjectView::for_revision(access, object, revision));
     iter_leaves(&output, now)
         .filter(|&entry| iter_leaves(&input, now).all(|other| other != entry))
         .try_for_each(|entry| insert_entry(&mut node, entry.to_vec(), now))?;
@@ -198,24 +210,58 @@ fn assert_planned_key(object: &ObjectView, key: Digest) {
     );
 }
 
-/// Returns the unexpired entries of `leaf` with `entry`, which replaces that of its key.
+/// Returns the unexpired entries of `leaf` in key order with `entry`, which replaces that of its key.
 fn merge_entry<'a>(
     object: &'a ObjectView,
     leaf: Leaf,
     entry: &'a [u8],
     now: Timestamp,
 ) -> Vec<&'a [u8]> {
-    let key = &entry[..KEY_BYTES];
-    let mut entries: Vec<&[u8]> = iter_leaf(object, leaf.page_index, now)
-        .filter(|other| !other.starts_with(key) || get_namespace(other) != get_namespace(entry))
-        .collect();
-    entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < *key), entry);
+    let others =
+        iter_leaf(object, leaf.page_index, now).filter(|other| !has_same_key(other, entry));
+    let mut entries = Vec::from_iter([entry].into_iter().chain(others));
+    entries.sort_by_key(|entry| get_key(entry));
     entries
 }
 
 fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Result<(), TableFull> {
-    let leaf = find_leaf(object, *entry.first_chunk().expect("an entry starts with its key"));
-    let entries = merge_entry(object, leaf, &entry, now);
+    let leaf = find_leaf(object, get_key(&entry));
+    if !object.revision.appends_table_entries() || !try_append_entry(object, leaf, &entry, now) {
+        rewrite_leaf(object, leaf, &entry, now)?;
+    }
+    if object.id().is_deepest_node() {
+        object.insertions.push(entry);
+    }
+    Ok(())
+}
+
+/// Returns whether `leaf` has `entry` afterwards. If not, it is unchanged.
+fn try_append_entry(object: &mut ObjectView, leaf: Leaf, entry: &[u8], now: Timestamp) -> bool {
+    let (minute, mut used_bytes, mut expired_bytes) = (convert_to_minutes(now), 0, 0);
+    for other in iter_stored_entries(object, leaf.page_index) {
+        if has_same_key(other, entry) {
+            return other == entry;
+        }
+        used_bytes += other.len();
+        expired_bytes += if get_expiry(other) > minute { 0 } else { other.len() };
+    }
+    if used_bytes + entry.len() > PAGE_BYTES || expired_bytes * EXPIRED_SHARE_DIVISOR > used_bytes {
+        return false;
+    }
+    if !has_root(object) {
+        object.set_length(used_bytes + entry.len());
+    }
+    object.overwrite_bytes(leaf.page_index * PAGE_BYTES + used_bytes, entry);
+    true
+}
+
+fn rewrite_leaf(
+    object: &mut ObjectView,
+    leaf: Leaf,
+    entry: &[u8],
+    now: Timestamp,
+) -> Result<(), TableFull> {
+    let entries = merge_entry(object, leaf, entry, now);
     let bytes = entries.concat();
     if bytes.len() > PAGE_BYTES {
         let offset = find_split_offset(&entries)?;
@@ -226,9 +272,6 @@ fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Resu
         object.set_length(0);
         object.set_length(bytes.len());
         object.overwrite_bytes(0, &bytes);
-    }
-    if object.id().is_deepest_node() {
-        object.insertions.push(entry);
     }
     Ok(())
 }
@@ -245,6 +288,14 @@ fn has_root(object: &ObjectView) -> bool {
 
 fn truncate_key(key: Digest) -> Key {
     *key.0.first_chunk().expect("a digest is longer than a key")
+}
+
+fn get_key(entry: &[u8]) -> Key {
+    *entry.first_chunk().expect("an entry starts with its key")
+}
+
+fn has_same_key(left: &[u8], right: &[u8]) -> bool {
+    get_key(left) == get_key(right) && get_namespace(left) == get_namespace(right)
 }
 
 fn get_prefix(key: &[u8]) -> u64 {
@@ -299,15 +350,28 @@ fn iter_leaf(
     page_index: usize,
     now: Timestamp,
 ) -> impl Iterator<Item = &[u8]> {
+    let minute = convert_to_minutes(now);
+    iter_stored_entries(object, page_index).filter(move |entry| get_expiry(entry) > minute)
+}
+
+fn iter_stored_entries(object: &ObjectView, page_index: usize) -> impl Iterator<Item = &[u8]> {
     let mut remaining = if object.is_empty() { &[] } else { object.get_page(page_index) };
     let entries = std::iter::from_fn(move || {
         let length_field = get_length_field(remaining.get(..HEADER_BYTES)?);
         remaining.split_off(..HEADER_BYTES + usize::from(length_field & !Namespace::MASK))
     });
-    let minute = convert_to_minutes(now);
-    entries
-        .take_while(|entry| get_expiry(entry) != 0)
-        .filter(move |entry| get_expiry(entry) > minute)
+    entries.take_while(|entry| get_expiry(entry) != 0)
+}
+
+/// Returns true only if [`find_split_offset`] succeeds for `leaf` with any further entry, and needs no
+/// sort. That fails only if the entries of one prefix leave less than the further entry's bytes of a page.
+fn is_splittable(object: &ObjectView, leaf: Leaf) -> bool {
+    let mut class_bytes = [0; 8];
+    for entry in iter_stored_entries(object, leaf.page_index) {
+        let class = (get_prefix(entry) >> PAGE_INDEX_MASK.count_ones()) as usize;
+        class_bytes[class % class_bytes.len()] += entry.len();
+    }
+    class_bytes.into_iter().all(|byte_count| byte_count + 2 * MAX_ENTRY_BYTES <= PAGE_BYTES)
 }
 
 /// Returns the offset nearest to the middle at which the prefix changes and both parts fit a page.
@@ -440,6 +504,24 @@ mod tests {
             assert!(is_retained(&node, number.saturating_sub(daily_count), now));
         }
         assert_eq!(node.len(), MAX_KEY_INDEX_CHILD_BYTES);
+    }
+
+    #[test]
+    fn insertion_succeeds_whenever_the_leaf_has_capacity() {
+        // Few prefixes leave few offsets at which a leaf can split.
+        for prefix_count in [1, 2, 3, 9, 200] {
+            let mut node = create_index_child();
+            for number in 0..600 {
+                let (mut key, mut value) = create_entry(number);
+                value.resize(usize::from(key.0[31]).pow(3) % RetentionTable::MAX_VALUE_BYTES, 0);
+                let prefix = key.0[30] % prefix_count;
+                key.0[..6].copy_from_slice(&[0, 0, 0, 0, 0, prefix]);
+                let (now, retention) = (Timestamp(0), IDEMPOTENCY_KEY_RETENTION);
+                let has_capacity = NAMESPACE.has_capacity(&node, key, now);
+                let result = NAMESPACE.insert_value(&mut node, key, &value, now, retention);
+                assert!(result.is_ok() || !has_capacity, "{prefix_count} prefixes, key {number}");
+            }
+        }
     }
 
     #[test]

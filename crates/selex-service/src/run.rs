@@ -98,7 +98,7 @@ pub(crate) fn run_request_with(
         let number = input.dataset().map(|dataset| dataset.version.number);
         assert_eq!(number, access.object.get_dataset_number(), "dataset of {}", access.object);
     }
-    let inputs = Inputs { plan, objects: inputs };
+    let inputs = Inputs::new(context, plan, inputs);
     let service_plan = recover_service_plan(service, context, payload, plan);
     let execute = || {
         let accesses = &service_plan.accesses;
@@ -156,7 +156,7 @@ pub fn abort_request(
     inputs: &[Object],
     failure: Failure,
 ) -> (Outcome, Vec<Object>) {
-    let inputs = Inputs { plan, objects: inputs };
+    let inputs = Inputs::new(context, plan, inputs);
     let fail = || (Err(failure.clone()), inputs.create_outputs());
     // A service's failure without an execution is that of `Service::authorize_creation`.
     let is_rejection = !failure.is_from_execution() || matches!(failure, Failure::Service(_));

@@ -1,10 +1,10 @@
 //! A service's copy-on-write view of one object.
 
-use std::collections::BTreeMap;
+use std::convert::identity;
 use std::sync::Mutex;
 
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{Access, Dataset, Digest, Object, ObjectId, Page};
+use selex_types::{Access, Dataset, Digest, Object, ObjectId, Page, Revision};
 
 use crate::early_execution::TableCall;
 
@@ -17,8 +17,10 @@ pub struct ObjectView {
     access: Access,
     input: Object,
     byte_count: usize,
-    /// Every page whose bytes or length may differ from the input's.
-    written_pages: BTreeMap<usize, Vec<u8>>,
+    /// Every page whose bytes or length may differ from the input's, in the order of their indexes.
+    written_pages: Vec<(usize, Vec<u8>)>,
+    /// Decides how [`crate::RetentionTable`] arranges its entries.
+    pub(crate) revision: Revision,
     /// For a node of a growing table, the nodes above it. The root is the last.
     pub(crate) ancestors: Vec<ObjectView>,
     /// The encoded entries that [`crate::RetentionTable`] has inserted into a planned table.
@@ -30,11 +32,16 @@ pub struct ObjectView {
 impl ObjectView {
     /// Returns a view of `input`, which may be written if `access` allows it.
     pub fn new(access: Access, input: Object) -> Self {
+        Self::for_revision(access, input, Revision::CURRENT)
+    }
+
+    pub(crate) fn for_revision(access: Access, input: Object, revision: Revision) -> Self {
         Self {
+            revision,
             access,
             byte_count: input.len(),
             input,
-            written_pages: BTreeMap::new(),
+            written_pages: Vec::new(),
             ancestors: Vec::new(),
             insertions: Vec::new(),
             table_calls: None,
@@ -89,7 +96,7 @@ impl ObjectView {
 
     pub(crate) fn overwrite_bytes(&mut self, offset: usize, bytes: &[u8]) {
         for (index, in_page, in_bytes) in self.split_range(offset, bytes.len()) {
-            self.get_page_mut(index)[in_page].copy_from_slice(&bytes[in_bytes]);
+            self.get_page_mut(index, 0)[in_page].copy_from_slice(&bytes[in_bytes]);
         }
     }
 
@@ -115,22 +122,23 @@ impl ObjectView {
             self.id()
         );
         let page_count = byte_count.div_ceil(PAGE_BYTES);
-        self.written_pages.split_off(&page_count);
+        self.written_pages.truncate(self.find_written_page(page_count).unwrap_or_else(identity));
         for index in self.byte_count.min(byte_count) / PAGE_BYTES..page_count {
             let page_length = PAGE_BYTES.min(byte_count - index * PAGE_BYTES);
-            self.get_page_mut(index).resize(page_length, 0);
+            self.get_page_mut(index, page_length).resize(page_length, 0);
         }
         self.byte_count = byte_count;
     }
 
     /// Returns the object with all writes applied.
-    pub fn into_object(mut self) -> Object {
+    pub fn into_object(self) -> Object {
         if self.written_pages.is_empty() && self.byte_count == self.input.len() {
             return self.input;
         }
+        let mut written_pages = self.written_pages.into_iter().peekable();
         let pages = (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| {
-            match self.written_pages.remove(&index) {
-                Some(bytes) => Page::new(bytes.into_boxed_slice().into()),
+            match written_pages.next_if(|(written_index, _)| *written_index == index) {
+                Some((_, bytes)) => Page::new(bytes.into_boxed_slice().into()),
                 None => self.input.pages()[index].clone(),
             }
         });
@@ -147,7 +155,7 @@ impl ObjectView {
 
     /// Makes `object` the result of [`Self::into_object`].
     pub(crate) fn replace_contents(&mut self, object: Object) {
-        *self = Self::new(self.access, object);
+        *self = Self::for_revision(self.access, object, self.revision);
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -159,19 +167,29 @@ impl ObjectView {
     }
 
     pub(crate) fn get_page(&self, index: usize) -> &[u8] {
-        match self.written_pages.get(&index) {
-            Some(bytes) => bytes,
-            None => self.input.pages()[index].bytes(),
+        match self.find_written_page(index) {
+            Ok(position) => &self.written_pages[position].1,
+            Err(_) => self.input.pages()[index].bytes(),
         }
     }
 
-    fn get_page_mut(&mut self, index: usize) -> &mut Vec<u8> {
+    /// A page that was not written yet is copied into an allocation of at least `capacity` bytes.
+    fn get_page_mut(&mut self, index: usize, capacity: usize) -> &mut Vec<u8> {
         self.assert_writable();
-        // A page past the current end starts empty, even if the input had one there.
-        let exists = index * PAGE_BYTES < self.byte_count;
-        self.written_pages.entry(index).or_insert_with(|| {
-            if exists { self.input.pages()[index].bytes().to_vec() } else { Vec::new() }
-        })
+        let position = self.find_written_page(index).unwrap_or_else(|position| {
+            // A page past the current end starts empty, even if the input had one there.
+            let exists = index * PAGE_BYTES < self.byte_count;
+            let input: &[u8] = if exists { self.input.pages()[index].bytes() } else { &[] };
+            let mut bytes = Vec::with_capacity(capacity.max(input.len()));
+            bytes.extend_from_slice(input);
+            self.written_pages.insert(position, (index, bytes));
+            position
+        });
+        &mut self.written_pages[position].1
+    }
+
+    fn find_written_page(&self, index: usize) -> Result<usize, usize> {
+        self.written_pages.binary_search_by_key(&index, |(written_index, _)| *written_index)
     }
 
     fn assert_not_table_node(&self) {

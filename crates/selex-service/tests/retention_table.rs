@@ -72,8 +72,25 @@ fn full_table_refuses_and_forgets_nothing_until_the_expiry() {
     let mut view = create_view(before.clone());
     assert_eq!(insert(&mut view, count, START + RETENTION), Err(TableFull));
     assert_eq!(insert(&mut view, count, START + RETENTION + MINUTE), Ok(()));
-    let changed = view.into_object().compute_delta(&before.get_page_digests());
+    let changed = view.into_object().compute_delta(&before.list_base_pages(false));
     assert_eq!(changed.pages.iter().flatten().count(), 1);
+}
+
+#[test]
+fn delta_of_a_table_has_only_the_new_entries_until_a_leaf_is_rewritten() {
+    let (mut table, mut rewrite_count) = (Object::default(), 0);
+    let (entry_bytes, insertion_count) = (18 + 16, 5000);
+    for number in 0..insertion_count {
+        // The last four fifths of the insertions each follow the expiry of an entry.
+        let (mut view, now) = (create_view(table.clone()), START + RETENTION / 1000 * number);
+        let key = create_key(number.into());
+        RetentionTable::insert_value(&mut view, key, &[7; 16], now, RETENTION).unwrap();
+        let base = std::mem::replace(&mut table, view.into_object());
+        let delta = table.compute_delta(&base.list_base_pages(true));
+        rewrite_count += u32::from(delta.count_bytes() != entry_bytes);
+    }
+    assert!(rewrite_count < insertion_count / 25, "{rewrite_count} rewrites");
+    assert!(table.len() < 3 * 1000 * entry_bytes, "{} bytes", table.len());
 }
 
 #[test]

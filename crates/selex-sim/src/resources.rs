@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Digest, FetchMessage, Timestamp, WorkerAddress};
+use selex_types::{ChangedPage, FetchMessage, ObjectDelta, Timestamp, WorkerAddress};
 
 /// The bytes of a message besides its pages or page digests.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
@@ -119,9 +119,13 @@ pub(crate) fn get_page_bytes(page_count: usize) -> u64 {
 pub(crate) fn get_message_bytes(message: &FetchMessage) -> u64 {
     MESSAGE_OVERHEAD_BYTES
         + match message {
-            FetchMessage::Request { base, .. } => (base.len() * size_of::<Digest>()) as u64,
-            FetchMessage::Response { delta, .. } => get_page_bytes(
-                delta.iter().flat_map(|delta| &delta.pages).filter(|page| page.is_some()).count(),
-            ),
+            FetchMessage::Request { base, .. } => size_of_val(&base[..]) as u64,
+            FetchMessage::Response { delta, .. } => {
+                let get_bytes = |page: &ChangedPage| match page {
+                    ChangedPage::Whole(_) => get_page_bytes(1),
+                    ChangedPage::Appended { suffix, .. } => suffix.len() as u64,
+                };
+                delta.iter().flat_map(ObjectDelta::iter_changed_pages).map(get_bytes).sum()
+            }
         }
 }

@@ -3,12 +3,15 @@
 //! An object's digest covers the digests of its pages, so a small write rehashes little, and
 //! versions share their unchanged pages in memory, on disk and on the wire.
 
+mod delta;
 mod delta_encoding;
 
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
+pub use self::delta::*;
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use crate::{Dataset, Digest, Page};
 
@@ -18,7 +21,7 @@ pub enum ObjectError {
     TooLarge { byte_count: usize },
     #[error("page {index} has {byte_count} bytes; only the last may have fewer than {PAGE_BYTES}")]
     InvalidPageLength { index: usize, byte_count: usize },
-    #[error("delta refers to page {index}, which its base does not have")]
+    #[error("delta refers to page {index}, which its base lacks or has too little of")]
     MissingBasePage { index: usize },
 }
 
@@ -28,12 +31,6 @@ pub struct Object {
     pages: Arc<[Page]>,
     digest: Digest,
     dataset: Option<Arc<Dataset>>,
-}
-
-/// An object as the pages that differ from a base. `None` is the base's page at the same index.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ObjectDelta {
-    pub pages: Vec<Option<Bytes>>,
 }
 
 /// Returns the digest of an object whose pages have `page_digests`.
@@ -57,7 +54,7 @@ impl Object {
         if byte_count > MAX_SHARED_OBJECT_BYTES {
             return Err(ObjectError::TooLarge { byte_count });
         }
-        let page_digests: Vec<Digest> = pages.iter().map(Page::digest).collect();
+        let page_digests: SmallVec<[Digest; 4]> = pages.iter().map(Page::digest).collect();
         Ok(Self {
             pages: pages.into(),
             digest: compute_object_digest(&page_digests),
@@ -102,29 +99,6 @@ impl Object {
 
     pub fn get_page_digests(&self) -> Vec<Digest> {
         self.pages.iter().map(Page::digest).collect()
-    }
-
-    /// Returns this object relative to a base whose pages have the digests `base`.
-    pub fn compute_delta(&self, base: &[Digest]) -> ObjectDelta {
-        let pages = self.pages.iter().enumerate().map(|(index, page)| {
-            (base.get(index) != Some(&page.digest())).then(|| page.bytes().clone())
-        });
-        ObjectDelta { pages: pages.collect() }
-    }
-
-    /// Applies `delta` to this base. The caller compares the result's digest with a trusted one.
-    pub fn apply_delta(&self, delta: ObjectDelta) -> Result<Self, ObjectError> {
-        if delta.pages.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
-            return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
-        }
-        let is_sent = Vec::from_iter(delta.pages.iter().map(Option::is_some));
-        let mut sent_pages =
-            Page::hash_all(delta.pages.into_iter().flatten().collect()).into_iter();
-        let pages = is_sent.into_iter().enumerate().map(|(index, is_sent)| {
-            let page = if is_sent { sent_pages.next() } else { self.pages.get(index).cloned() };
-            page.ok_or(ObjectError::MissingBasePage { index })
-        });
-        Self::from_pages(pages.collect::<Result<_, _>>()?)
     }
 }
 

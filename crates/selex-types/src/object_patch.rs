@@ -38,8 +38,8 @@ impl ObjectPatch {
     /// Returns the patch if `delta`, applied to pages with the digests `base`, gives an object with
     /// the digest `expected`.
     pub fn verify(base: &[Digest], delta: ObjectDelta, expected: Digest) -> Option<Self> {
-        let pages = delta.pages.into_iter().enumerate().map(|(index, bytes)| match bytes {
-            Some(bytes) => Some(PatchPage::Changed(Page::new(bytes))),
+        let pages = delta.pages.into_iter().enumerate().map(|(index, page)| match page {
+            Some(page) => Some(PatchPage::Changed(Page::new(page.apply_to(None)?))),
             None => base.get(index).copied().map(PatchPage::Unchanged),
         });
         let pages: Vec<PatchPage> = pages.collect::<Option<_>>()?;

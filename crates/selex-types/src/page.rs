@@ -31,11 +31,30 @@ type ChainingValues = [[u8; OUT_LEN]; LANE_COUNT];
 pub struct Page {
     bytes: Bytes,
     digest: Digest,
+    used_bytes: u16,
 }
 
 impl Page {
     pub fn new(bytes: Bytes) -> Self {
-        Self { digest: Digest::of_bytes(&bytes), bytes }
+        Self::from_digest(Digest::of_bytes(&bytes), bytes)
+    }
+
+    fn from_digest(digest: Digest, bytes: Bytes) -> Self {
+        let used_bytes = match bytes.len() {
+            PAGE_BYTES => {
+                let words = bytes.as_chunks::<16>().0;
+                let end =
+                    words.iter().rposition(|word| *word != [0; 16]).map_or(0, |last| last + 1);
+                bytes[..end * 16].iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
+            }
+            byte_count => byte_count.min(PAGE_BYTES),
+        };
+        Self { bytes, digest, used_bytes: used_bytes as u16 }
+    }
+
+    /// Returns the length without the *padding*: the zeros at the end of a full page.
+    pub fn get_used_bytes(&self) -> u16 {
+        self.used_bytes
     }
 
     /// Returns [`Page::new`] of each of `contents`, in less time.
@@ -43,7 +62,7 @@ impl Page {
         let mut digests = hash_full_pages(&contents).into_iter();
         let create_page = |bytes: Bytes| {
             let digest = if bytes.len() == PAGE_BYTES { digests.next() } else { None };
-            Self { digest: digest.unwrap_or_else(|| Digest::of_bytes(&bytes)), bytes }
+            Self::from_digest(digest.unwrap_or_else(|| Digest::of_bytes(&bytes)), bytes)
         };
         contents.into_iter().map(create_page).collect()
     }

@@ -351,8 +351,8 @@ pub enum WorkerEvent {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FetchMessage {
-    /// `base` has the page digests of the requester's older version, if any.
-    Request { fetch_id: u64, key: ObjectVersion, base: Vec<Digest> },
+    /// `base` has the pages of the requester's older version, if any.
+    Request { fetch_id: u64, key: ObjectVersion, base: Vec<crate::BasePage> },
     /// `delta` is `None` if the sender does not have the version, or is too busy.
     Response { fetch_id: u64, delta: Option<ObjectDelta> },
 }

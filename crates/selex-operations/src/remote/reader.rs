@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
-    BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
-    Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass, Snapshot,
-    StableCheckpoint, WorkerInfo, decode, encode, find_bucket_owner,
+    BasePage, BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch,
+    ObjectVersion, Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass,
+    Snapshot, StableCheckpoint, WorkerInfo, decode, encode, find_bucket_owner,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
@@ -253,8 +253,9 @@ impl ObjectFetcher {
         let owner = self.find_owner(replica, bucket).await.ok_or(())?;
         let channels = self.workers[replica.index()].borrow().channels.clone();
         let (key, mut denial_count) = (entry.key(), 0);
-        let request =
-            |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: base.to_vec() });
+        let request = |fetch_id| {
+            encode(&FetchMessage::Request { fetch_id, key, base: BasePage::from_digests(base) })
+        };
         let asked = channels.iter().filter(|channel| is_repeat || Arc::ptr_eq(channel, &owner));
         let mut responses: FuturesUnordered<_> =
             asked.map(|channel| channel.send_request(request)).collect();

@@ -332,7 +332,7 @@ impl ObjectFetcher {
         let SentRequest { key, kind, sent_at, is_repair, .. } = self.requests.remove(fetch_id);
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
-        let byte_count = delta.as_ref().map_or(0, count_delta_bytes);
+        let byte_count = delta.as_ref().map_or(0, ObjectDelta::count_bytes);
         if matches!(kind, RequestKind::Delta(_)) && delta.is_some() {
             self.copy_windows.entry(source).or_default().record_delta(byte_count, latency);
         }
@@ -410,7 +410,7 @@ impl ObjectFetcher {
         base: &Object,
         delta: ObjectDelta,
     ) -> Option<Object> {
-        let byte_count = count_delta_bytes(&delta);
+        let byte_count = delta.count_bytes();
         let object = base.apply_delta(delta).ok().filter(|object| object.digest() == digest)?;
         context.outbox.counters.fetch_count += 1;
         context.outbox.counters.fetched_bytes += byte_count as u64;
@@ -704,7 +704,8 @@ impl ObjectFetcher {
         }
         let version = if kind == RequestKind::Marker { MARKER_VERSION } else { key.version };
         let key = ObjectVersion { version, ..key };
-        let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
+        let list_pages = |base: &Object| base.list_base_pages(key.object.is_table_node());
+        let base = acquisition.base.as_ref().map(list_pages).unwrap_or_default();
         context.outbox.send(Peer::Worker(source), FetchMessage::Request { fetch_id, key, base });
         fetch_id
     }
@@ -746,8 +747,4 @@ fn start_load(context: &mut Context, key: ObjectVersion, acquisition: &mut Acqui
         _ => LoadPurpose::Foreground,
     };
     acquisition.stage = Stage::Loading(context.outbox.start_load(key, purpose));
-}
-
-fn count_delta_bytes(delta: &ObjectDelta) -> usize {
-    delta.pages.iter().flatten().map(|page| page.len()).sum()
 }

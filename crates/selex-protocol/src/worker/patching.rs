@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    Digest, FetchMessage, LocalTime, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
-    WorkerAddress, WorkerEvent,
+    BasePage, Digest, FetchMessage, LocalTime, ObjectDelta, ObjectEntry, ObjectPatch,
+    ObjectVersion, WorkerAddress, WorkerEvent,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -53,7 +53,8 @@ impl PatchFetcher {
         let (key, now) = (entry.key(), context.now);
         let deadline = now + fetcher.sources_mut().get_ranking(true).get_timeout();
         let fetch_id = fetcher.allocate_fetch_id(now);
-        let request = FetchMessage::Request { fetch_id, key, base: base.clone() };
+        let base_pages = BasePage::from_digests(&base);
+        let request = FetchMessage::Request { fetch_id, key, base: base_pages };
         context.outbox.send(Peer::Worker(source), request);
         self.requests
             .insert(fetch_id, PatchRequest { entry, base, source, sent_at: now, deadline });

@@ -4,7 +4,7 @@
 //! repair or a backup cannot evict anything. The requester verifies what it gets.
 
 use selex_types::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{Digest, FetchMessage, Object, ObjectVersion, Sequence};
+use selex_types::{BasePage, FetchMessage, Object, ObjectVersion, Sequence};
 
 use super::{Context, LoadId, LoadPurpose, Outbox, Peer};
 use crate::HashMap;
@@ -16,7 +16,7 @@ pub struct Request {
     pub requester: Peer,
     pub fetch_id: u64,
     pub key: ObjectVersion,
-    pub base: Vec<Digest>,
+    pub base: Vec<BasePage>,
 }
 
 impl Request {

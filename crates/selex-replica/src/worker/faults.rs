@@ -25,14 +25,18 @@ impl FaultInjector {
 
     /// Treats a chunk of a dataset like a page of an object. Returns it with its delay.
     pub fn rewrite_chunk(&self, recipient: Option<ReplicaId>, chunk: Bytes) -> (Bytes, Duration) {
-        let (faults, delta) = (self.switch.get_faults(), ObjectDelta { pages: vec![Some(chunk)] });
+        let (faults, delta) =
+            (self.switch.get_faults(), ObjectDelta { pages: vec![Some(chunk.into())] });
         let context = FaultContext { faults, sender: self.replica, now: WallTime::now() };
         let message = FetchMessage::Response { fetch_id: 0, delta: Some(delta) };
         match context.rewrite_fetch_message(recipient, message) {
             Some(Delivery {
                 message: FetchMessage::Response { delta: Some(delta), .. },
                 delay,
-            }) => (delta.pages.into_iter().flatten().next().unwrap_or_default(), delay),
+            }) => {
+                let chunk = delta.iter_changed_pages().next().map(|page| page.get_bytes().clone());
+                (chunk.unwrap_or_default(), delay)
+            }
             _ => (Bytes::new(), Duration::MAX),
         }
     }

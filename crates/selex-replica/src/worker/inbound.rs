@@ -17,7 +17,7 @@ use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
-    Digest, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, ReplicaSet,
+    BasePage, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, ReplicaSet,
     decode, get_encoded_length,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -25,7 +25,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::datasets::DatasetStore;
 use super::faults::FaultInjector;
 
-const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of::<Digest>() + 64;
+const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of::<BasePage>() + 64;
 const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 32;
 /// This and the following limits apply to each replica, and to all administrators together.
 const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
@@ -209,6 +209,7 @@ impl InboundConnections {
         }
         let Some(connection) = self.connections.get(&id) else { return };
         let (requester, sender) = (connection.requester, connection.sender.clone());
+        let hashed_bytes = count_hashed_bytes(&message);
         let related = self.connections.values().filter(|other| other.requester == requester);
         let unsent_bytes: usize = related.map(|other| other.sender.get_queued_bytes()).sum();
         if unsent_bytes + get_encoded_length(&message) > MAX_UNSENT_BYTES
@@ -216,10 +217,16 @@ impl InboundConnections {
         {
             *delta = None;
         }
-        let cost = BYTE_COST * get_encoded_length(&message) as u32;
+        let cost = BYTE_COST * (get_encoded_length(&message) + hashed_bytes) as u32;
         self.quotas[&requester].lock_rate().charge_cost(LocalTime::now(), cost);
         self.faults.send_message(&sender, requester, message);
     }
+}
+
+/// Returns the bytes that were hashed to omit them from `message`.
+fn count_hashed_bytes(message: &FetchMessage) -> usize {
+    let FetchMessage::Response { delta: Some(delta), .. } = message else { return 0 };
+    delta.iter_changed_pages().map(|page| page.get_kept_bytes()).sum()
 }
 
 /// The caller drops the stream after the first event that is not a request.

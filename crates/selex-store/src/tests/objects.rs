@@ -102,7 +102,8 @@ fn patch_is_stored_only_if_its_unchanged_pages_are() {
     let (_directory, store) = create_three_versions();
     let (key, object) = (create_key(7, 5), create_object(&[4, 9, 8]));
     let base = store.find_base_digests(key).unwrap();
-    let patch = ObjectPatch::verify(&base, object.compute_delta(&base), object.digest()).unwrap();
+    let pages = selex_types::BasePage::from_digests(&base);
+    let patch = ObjectPatch::verify(&base, object.compute_delta(&pages), object.digest()).unwrap();
     assert_eq!(patch.count_changed_bytes(), 2 * PAGE_BYTES);
     assert!(store.write_patch(key, &patch).unwrap());
     store.prune_superseded_versions(key.version).unwrap();

@@ -4,10 +4,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use crate::{ObjectDelta, ObjectError};
+use crate::{ChangedPage, ObjectDelta, ObjectError};
 
 /// A page is trimmed in steps of this size, and keeps at least one. So decoding expands a message at
 /// most 32 times.
@@ -18,6 +17,7 @@ enum EncodedPage<B> {
     Unchanged,
     Whole(B),
     Trimmed(B),
+    Appended { kept_bytes: u16, suffix: B, is_full: bool },
 }
 
 /// Returns `page` without its trailing zeros, if it is full and has any to omit.
@@ -31,9 +31,15 @@ impl BorshSerialize for ObjectDelta {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.pages.len() as u32).serialize(writer)?;
         self.pages.iter().try_for_each(|page| {
-            let encoded = page.as_deref().map_or(EncodedPage::Unchanged, |page| {
-                trim_page(page).map_or(EncodedPage::Whole(page), EncodedPage::Trimmed)
-            });
+            let encoded = match page {
+                None => EncodedPage::Unchanged,
+                Some(ChangedPage::Whole(page)) => {
+                    trim_page(page).map_or(EncodedPage::Whole(&page[..]), EncodedPage::Trimmed)
+                }
+                &Some(ChangedPage::Appended { kept_bytes, ref suffix, is_full }) => {
+                    EncodedPage::Appended { kept_bytes, suffix: &suffix[..], is_full }
+                }
+            };
             encoded.serialize(writer)
         })
     }
@@ -52,9 +58,12 @@ impl BorshDeserialize for ObjectDelta {
     }
 }
 
-fn decode_page(reader: &mut impl Read) -> io::Result<Option<Bytes>> {
+fn decode_page(reader: &mut impl Read) -> io::Result<Option<ChangedPage>> {
     let (page, trimmed_bytes) = match EncodedPage::<Vec<u8>>::deserialize_reader(reader)? {
         EncodedPage::Unchanged => return Ok(None),
+        EncodedPage::Appended { kept_bytes, suffix, is_full } => {
+            return Ok(Some(ChangedPage::Appended { kept_bytes, suffix: suffix.into(), is_full }));
+        }
         EncodedPage::Whole(page) => (page, None),
         EncodedPage::Trimmed(mut page) => {
             let byte_count = page.len();

@@ -117,6 +117,8 @@ define_predicates! {
     has_barriers: R4,
     /// An idempotency key is found only under its exact text, and expires by [`crate::KeyHorizon`].
     has_exact_keys: R4,
+    /// A table appends an entry to its leaf, instead of keeping the leaf in key order.
+    appends_table_entries: R4,
     /// An object's owner must be a registered client.
     checks_owners: R4,
     /// A revoked client or a former member gets access again only by an explicit command.

@@ -66,7 +66,7 @@ proptest! {
 
     #[test]
     fn fetch_encodings_are_canonical(mutation in generate_mutation()) {
-        let delta = Some(ObjectDelta { pages: vec![None, Some(Bytes::from_static(b"page"))] });
+        let delta = Some(ObjectDelta { pages: vec![None, Some("page".into())] });
         check_decoder(&FetchMessage::Response { fetch_id: 1, delta }, &mutation);
     }
 }

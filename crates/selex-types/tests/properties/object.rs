@@ -2,7 +2,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Object, ObjectDelta, Page, decode, encode};
+use selex_types::{ChangedPage, Object, ObjectDelta, Page, decode, encode};
 
 use crate::create_config;
 
@@ -22,6 +22,19 @@ fn generate_contents() -> impl Strategy<Value = Vec<u8>> {
 fn generate_page() -> impl Strategy<Value = Vec<u8>> {
     let length = prop_oneof![0..3usize, PAGE_BYTES - 1..=PAGE_BYTES + 1];
     (0..3u8, length).prop_map(|(fill, length)| vec![fill; length])
+}
+
+fn generate_changed_page() -> impl Strategy<Value = ChangedPage> {
+    let create_suffix = |(kept_bytes, suffix, is_full): (u16, Vec<u8>, _)| ChangedPage::Appended {
+        kept_bytes,
+        suffix: suffix.into(),
+        is_full,
+    };
+    let kept_bytes = prop_oneof![0..3u16, 8191..8194u16];
+    prop_oneof![
+        generate_page().prop_map(ChangedPage::from),
+        (kept_bytes, generate_page(), any::<bool>()).prop_map(create_suffix)
+    ]
 }
 
 fn create_object(contents: &[u8]) -> Object {
@@ -70,7 +83,7 @@ proptest! {
         base in generate_contents(),
         target in generate_contents(),
     ) {
-        let delta = create_object(&target).compute_delta(&create_object(&base).get_page_digests());
+        let delta = create_object(&target).compute_delta(&create_object(&base).list_base_pages(true));
         let pairs = delta.pages.iter().zip(target.chunks(PAGE_BYTES));
         for (index, (page, expected)) in pairs.enumerate() {
             prop_assert_eq!(page.is_none(), base.chunks(PAGE_BYTES).nth(index) == Some(expected));
@@ -81,11 +94,29 @@ proptest! {
     #[test]
     fn arbitrary_delta_is_rejected_or_has_the_digest_of_its_bytes(
         base in generate_contents(),
-        pages in vec(proptest::option::of(generate_page().prop_map(Bytes::from)), 0..6),
+        pages in vec(proptest::option::of(generate_changed_page()), 0..6),
     ) {
         if let Ok(object) = create_object(&base).apply_delta(ObjectDelta { pages }) {
             prop_assert_eq!(object.digest(), create_object(&object.to_vec()).digest());
         }
+    }
+}
+
+#[test]
+fn delta_has_only_the_suffix_of_a_page_that_starts_with_its_base() {
+    let pad = |bytes: &[u8]| [bytes, &vec![0; PAGE_BYTES - bytes.len()]].concat();
+    for (base, target, expected_bytes) in [
+        (vec![1, 0], vec![1, 0, 0, 2, 0], 3),
+        (pad(&[1, 0]), pad(&[1, 0, 0, 2, 0]), 3),
+        (vec![1, 2], vec![1, 3, 4], 3),
+        (pad(&[1, 2]), pad(&[1, 3, 4]), PAGE_BYTES),
+        (vec![1, 2], pad(&[1, 2, 3]), PAGE_BYTES),
+    ] {
+        let [base, target] = [base, target].map(|contents| create_object(&contents));
+        let delta = target.compute_delta(&base.list_base_pages(true));
+        assert_eq!(delta.count_bytes(), expected_bytes);
+        assert_eq!(base.apply_delta(decode(&encode(&delta)).unwrap()), Ok(target.clone()));
+        assert_eq!(target.compute_delta(&base.list_base_pages(false)).count_bytes(), target.len());
     }
 }
 

@@ -40,7 +40,7 @@ fn write_changes_at_most_two_pages_of_a_portfolio() {
         ("close_out", json!({"portfolio": 1, "destination": 2})),
     ] {
         let mut fixture = fixture.clone();
-        let base = fixture.objects[&ObjectId(1)].get_page_digests();
+        let base = fixture.objects[&ObjectId(1)].list_base_pages(false);
         assert_eq!(fixture.call(HOUSE, operation, fields)["status"], "applied");
         let delta = fixture.objects[&ObjectId(1)].compute_delta(&base);
         assert!((1..=2).contains(&delta.pages.iter().flatten().count()), "{operation}");

@@ -52,7 +52,7 @@ fn create_directory(worker_count: u16) -> Directory {
         thread_count: 1,
         proof: selex_types::Signature([0; 64]),
         max_logic_version: selex_types::LogicVersion::INITIAL,
-        is_draining: false,
+        is_draining: id > 0,
     };
     Directory {
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
@@ -74,7 +74,7 @@ struct SentRequest {
     source: WorkerAddress,
     fetch_id: u64,
     key: ObjectVersion,
-    base: Vec<Digest>,
+    base: Vec<BasePage>,
 }
 
 impl SentRequest {

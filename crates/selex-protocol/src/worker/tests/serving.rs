@@ -1,6 +1,6 @@
 use super::*;
 
-fn create_request(connection: u64, key: ObjectVersion, base: Vec<Digest>) -> Input {
+fn create_request(connection: u64, key: ObjectVersion, base: Vec<BasePage>) -> Input {
     let message = FetchMessage::Request { fetch_id: 0, key, base };
     Input::Message { sender: Peer::Connection(connection), message }
 }
@@ -11,7 +11,7 @@ fn exact_versions_are_served_from_memory_and_disk() {
     harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
     harness.run_executions();
     harness.disk.insert(create_key(2, 2), create_object(2));
-    let base = create_object(0).get_page_digests();
+    let base = create_object(0).list_base_pages(false);
     let keys = [create_key(1, 1), create_key(2, 2), create_key(2, 3)];
     harness.handle_inputs(keys.map(|key| create_request(0, key, base.clone())).into());
     let expected = [Some(1), Some(2), None].map(|value| value.map(create_object));

@@ -1,0 +1,153 @@
+//! An object relative to another version of it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
+use crate::{Digest, Object, ObjectError, Page};
+
+/// An object as the pages that differ from a base. `None` is the base's page at the same index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectDelta {
+    pub pages: Vec<Option<ChangedPage>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChangedPage {
+    Whole(Bytes),
+    /// The first `kept_bytes` of the base's page, then `suffix`, then zeros if it `is_full`.
+    Appended {
+        kept_bytes: u16,
+        suffix: Bytes,
+        is_full: bool,
+    },
+}
+
+/// What the sender of a delta knows of one page of the base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BasePage {
+    pub digest: Digest,
+    /// [`Page::get_used_bytes`], or 0 to exclude [`ChangedPage::Appended`].
+    pub used_bytes: u16,
+}
+
+impl BasePage {
+    /// Describes a base of which the receiver has only the `page_digests`.
+    pub fn from_digests(page_digests: &[Digest]) -> Vec<Self> {
+        page_digests.iter().map(|&digest| Self { digest, used_bytes: 0 }).collect()
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for ChangedPage {
+    fn from(bytes: T) -> Self {
+        Self::Whole(bytes.into())
+    }
+}
+
+impl ChangedPage {
+    /// Returns the bytes that the delta has.
+    pub fn get_bytes(&self) -> &Bytes {
+        let (Self::Whole(bytes) | Self::Appended { suffix: bytes, .. }) = self;
+        bytes
+    }
+
+    /// Returns how many bytes of the base's page it uses.
+    pub fn get_kept_bytes(&self) -> usize {
+        match *self {
+            Self::Whole(_) => 0,
+            Self::Appended { kept_bytes, .. } => kept_bytes.into(),
+        }
+    }
+
+    /// A page keeps no history, so its start is hashed to find out whether `base` is that start.
+    fn compute(page: &Page, base: Option<&BasePage>) -> Self {
+        let (bytes, is_full) = (page.bytes(), page.bytes().len() == PAGE_BYTES);
+        let is_start = |base: &&BasePage| {
+            let start = &bytes[..base.used_bytes.into()];
+            let digest = if is_full {
+                let mut padded = [0; PAGE_BYTES];
+                padded[..start.len()].copy_from_slice(start);
+                Digest::of_bytes(&padded)
+            } else {
+                Digest::of_bytes(start)
+            };
+            digest == base.digest
+        };
+        let is_shorter = |base: &&BasePage| (1..page.get_used_bytes()).contains(&base.used_bytes);
+        match base.filter(is_shorter).filter(is_start) {
+            Some(&BasePage { used_bytes: kept_bytes, .. }) => {
+                let suffix = bytes.slice(usize::from(kept_bytes)..page.get_used_bytes().into());
+                Self::Appended { kept_bytes, suffix, is_full }
+            }
+            None => Self::Whole(bytes.clone()),
+        }
+    }
+
+    /// Returns the page's contents, or `None` if `base` is too short for them.
+    pub(crate) fn apply_to(self, base: Option<&Page>) -> Option<Bytes> {
+        match self {
+            Self::Whole(bytes) => Some(bytes),
+            Self::Appended { kept_bytes, suffix, is_full } => {
+                let start = base?.bytes().get(..kept_bytes.into())?;
+                let byte_count = if is_full { PAGE_BYTES } else { start.len() + suffix.len() };
+                let mut bytes = Vec::with_capacity(byte_count);
+                bytes.extend_from_slice(start);
+                bytes.extend_from_slice(&suffix);
+                bytes.resize(byte_count, 0);
+                Some(bytes.into())
+            }
+        }
+    }
+}
+
+impl ObjectDelta {
+    pub fn iter_changed_pages(&self) -> impl Iterator<Item = &ChangedPage> {
+        self.pages.iter().flatten()
+    }
+
+    /// Returns how many bytes of pages it has.
+    pub fn count_bytes(&self) -> usize {
+        self.iter_changed_pages().map(|page| page.get_bytes().len()).sum()
+    }
+}
+
+impl Object {
+    /// Describes this object as the base of a delta. With `allows_suffixes`, the sender hashes each page
+    /// that has grown, which is only worthwhile if writes append to pages.
+    pub fn list_base_pages(&self, allows_suffixes: bool) -> Vec<BasePage> {
+        let describe_page = |page: &Page| BasePage {
+            digest: page.digest(),
+            used_bytes: if allows_suffixes { page.get_used_bytes() } else { 0 },
+        };
+        self.pages.iter().map(describe_page).collect()
+    }
+
+    /// Returns this object relative to a base with the pages `base`.
+    pub fn compute_delta(&self, base: &[BasePage]) -> ObjectDelta {
+        let pages = self.pages.iter().enumerate().map(|(index, page)| {
+            let base = base.get(index);
+            (base.is_none_or(|base| base.digest != page.digest()))
+                .then(|| ChangedPage::compute(page, base))
+        });
+        ObjectDelta { pages: pages.collect() }
+    }
+
+    /// Applies `delta` to this base. The caller compares the result's digest with a trusted one.
+    pub fn apply_delta(&self, delta: ObjectDelta) -> Result<Self, ObjectError> {
+        if delta.pages.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
+            return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
+        }
+        let is_sent = Vec::from_iter(delta.pages.iter().map(Option::is_some));
+        let contents = delta.pages.into_iter().enumerate().filter_map(|(index, page)| {
+            let bytes = page?.apply_to(self.pages.get(index));
+            Some(bytes.ok_or(ObjectError::MissingBasePage { index }))
+        });
+        let mut sent_pages = Page::hash_all(contents.collect::<Result<_, _>>()?).into_iter();
+        let mut pages = Vec::with_capacity(is_sent.len());
+        for (index, is_sent) in is_sent.into_iter().enumerate() {
+            let page = if is_sent { sent_pages.next() } else { self.pages.get(index).cloned() };
+            pages.push(page.ok_or(ObjectError::MissingBasePage { index })?);
+        }
+        Self::from_pages(pages)
+    }
+}

@@ -395,3 +395,25 @@ pub fn measure_refill_under_keyed_writes() -> f64 {
 fn refill_of_large_objects_finishes_under_keyed_writes() {
     measure_refill_under_keyed_writes();
 }
+
+#[test]
+fn substitute_releases_its_buckets_despite_leases_from_after_the_maintainer_returned() {
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(1) });
+    let [maintainer, substitute] = [0, 2].map(|rank| cluster.rank_replicas(OBJECT)[rank]);
+    cluster.crash_replica(maintainer, DataLoss::None);
+    cluster.run_for(70 * SECOND);
+    let early_height = cluster.get_status(substitute).stable_height;
+    let lease_repeatedly = |cluster: &mut Cluster, height: Option<_>| {
+        for _ in 0..30 {
+            let height = height.unwrap_or(cluster.get_status(substitute).stable_height);
+            let response = query_as_administrator(cluster, substitute, Query::LeaseObjects(height));
+            assert_eq!(response, QueryResponse::LeaseObjects { is_granted: true });
+            cluster.run_for(5 * SECOND);
+        }
+    };
+    cluster.resume_replica(maintainer);
+    lease_repeatedly(&mut cluster, Some(early_height));
+    assert!(cluster.get_holders(OBJECT).contains(substitute));
+    lease_repeatedly(&mut cluster, None);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..2));
+}

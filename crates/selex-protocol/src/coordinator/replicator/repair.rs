@@ -126,9 +126,8 @@ impl Replicator {
             self.inventory.bound_unknown_claims(context.state.position.height);
         }
         // Which workers keep outdated copies is unknown until the buckets have owners.
-        let can_release = context.workers.has_owners()
-            && context.workers.list_unreachable().is_empty()
-            && !self.retention.has_object_leases();
+        let can_release =
+            context.workers.has_owners() && context.workers.list_unreachable().is_empty();
         self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
         for bucket in context.state.placement.iter_buckets() {
             let natural = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
@@ -138,6 +137,8 @@ impl Replicator {
                 let is_needed = maintainers.union(natural).contains(context.config.replica)
                     || !maintainers.difference(complete).is_empty();
                 self.release_bucket(context, outbox, bucket, checkpoint, is_needed);
+            } else {
+                self.retention.cancel_release(bucket);
             }
         }
     }
@@ -160,10 +161,12 @@ impl Replicator {
     ) {
         let (height, sequence) = (checkpoint.get_height(), checkpoint.snapshot.position().sequence);
         if is_needed && self.inventory.get_complete_through(bucket) < Some(sequence) {
-            return;
+            return self.retention.cancel_release(bucket);
         }
         let owner = context.workers.get_owner(bucket);
-        for worker in self.inventory.release_holders(bucket, height, owner.filter(|_| is_needed)) {
+        let kept = owner.filter(|_| is_needed);
+        let Some(height) = self.retention.request_release(bucket, kept, height) else { return };
+        for worker in self.inventory.release_holders(bucket, height, kept) {
             if !self.outdated_copies.is_kept_by(bucket, worker) {
                 outbox.send_to_worker(worker, WorkerCommand::Release { bucket, sequence });
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
-    StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
+    BucketId, ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence,
+    Snapshot, StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
 };
 
 use super::Replicator;
@@ -52,6 +52,8 @@ pub(super) struct Retention {
     stable_positions: VecDeque<Position>,
     snapshot_leases: Vec<SnapshotLease>,
     object_leases: BTreeMap<Height, LocalTime>,
+    /// The arguments of each bucket's first [`Self::request_release`] that waits for a lease.
+    pending_releases: BTreeMap<BucketId, (Option<WorkerId>, Height)>,
     /// Stable checkpoints whose superseded versions are still on disk, each with their count.
     unpruned: VecDeque<(Position, usize)>,
     /// The versions that this checkpoint superseded may be deleted.
@@ -70,6 +72,7 @@ impl Retention {
             stable_positions: VecDeque::new(),
             snapshot_leases: Vec::new(),
             object_leases: grace.into_iter().collect(),
+            pending_releases: BTreeMap::new(),
             may_have_earlier_versions: is_restart,
             unpruned: VecDeque::new(),
             pruned: stable.position(),
@@ -92,8 +95,27 @@ impl Retention {
         self.pruned.sequence
     }
 
-    pub fn has_object_leases(&self) -> bool {
-        !self.object_leases.is_empty()
+    /// Records that the checkpoint at `height` needs no copy of `bucket` but that of `kept`. Returns the
+    /// height through which the others may be deleted, unless a lease is older than the first such
+    /// checkpoint. Later leases do not count, or a continuous backup would prevent every release.
+    pub fn request_release(
+        &mut self,
+        bucket: BucketId,
+        kept: Option<WorkerId>,
+        height: Height,
+    ) -> Option<Height> {
+        let pending = self.pending_releases.remove(&bucket).filter(|&(other, _)| other == kept);
+        let Some(&leased_height) = self.object_leases.keys().next() else { return Some(height) };
+        let first_height = pending.map_or(height, |(_, first_height)| first_height);
+        if leased_height >= first_height {
+            return Some(first_height);
+        }
+        self.pending_releases.insert(bucket, (kept, first_height));
+        None
+    }
+
+    pub fn cancel_release(&mut self, bucket: BucketId) {
+        self.pending_releases.remove(&bucket);
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.

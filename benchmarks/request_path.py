@@ -15,12 +15,14 @@ from run import format_toml
 
 ROOT = Path(__file__).resolve().parent.parent
 WARM_UP_S = 3
+COORDINATOR_FLAGS = ["--replicas=4", "--workers=1", "--coordinator-threads=8", "--no-pin"]
 # Each setup's workload, flags and default rates. Without rates, it searches for the capacity.
 SETUPS = {
-    "coordinator": (
+    "coordinator": ("many_firms", COORDINATOR_FLAGS, [20000, 35000, 50000]),
+    "one-client": (
         "many_firms",
-        ["--replicas=4", "--workers=1", "--coordinator-threads=8", "--no-pin"],
-        [20000, 35000, 50000],
+        [*COORDINATOR_FLAGS, "--set=state.firm_count=1", "--set=state.portfolio_count=50000"],
+        [40000, 60000],
     ),
     "trading-day": ("trading_day", ["--shared-connections"], None),
 }
@@ -81,7 +83,7 @@ def main():
         create_phase_flag(workload_path, rates, options.duration_s) if rates else "--find-capacity"
     )
     # A flag of the caller replaces the setup's.
-    extra_names = {flag.partition("=")[0] for flag in extra_flags}
+    extra_names = {flag.partition("=")[0] for flag in extra_flags} - {"--set"}
     flags = [flag for flag in flags if flag.partition("=")[0] not in extra_names]
     with tempfile.TemporaryDirectory() as directory:
         report_path = options.report or Path(directory) / "report.json"

@@ -36,6 +36,9 @@ struct Connection {
     process_id: u32,
 }
 
+/// How long `close` waits for the replicas to discard the last replies.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
 struct Session {
     client: Client,
     identity: Identity,
@@ -169,7 +172,9 @@ impl Connection {
     fn close(&self) {
         let session = self.session.try_lock().ok().and_then(|mut session| session.take());
         if self.process_id == std::process::id() {
-            drop(session);
+            if let Some(Session { client, identity, runtime, .. }) = &session {
+                runtime.block_on(client.close_sessions(identity, CLOSE_TIMEOUT));
+            }
         } else {
             // A forked process has no runtime thread to wait for.
             std::mem::forget(session);

@@ -151,6 +151,16 @@ impl Client {
         Ok(self.send_request(&request, timeout).await?.sequence)
     }
 
+    /// Tells the replicas to discard the replies that `identity` no longer needs, and waits up to
+    /// `timeout` for that. Call it before the program ends, or its last replies count against its
+    /// client's quota for 30 s. It sends nothing after sequential calls, which leave only one reply.
+    pub async fn close_sessions(&self, identity: &Identity, timeout: Duration) {
+        let requests = identity.close_sessions(Instant::now());
+        let calls = requests.iter().map(|request| self.send_request(request, timeout));
+        // An acknowledgement that fails loses nothing, since replicas evict idle sessions.
+        futures::future::join_all(calls).await;
+    }
+
     /// Sends `request`, and retries until it is answered or `timeout` has passed. It is never
     /// ordered later. [`Duration::MAX`] never passes. Dropping the future ends the retries, and the
     /// request then expires within 10 s. With an idempotency key, an error describes
@@ -190,7 +200,7 @@ impl Client {
             // A sample from after `now` would make the deadline late.
             let sample = *self.shared.time_sample.lock();
             let (now, (sender, receiver)) = (Instant::now(), oneshot::channel());
-            if request.is_session_exhausted() && request.try_renumber_after(None, now) {
+            if request.must_move() && request.try_renumber_after(None, now) {
                 continue;
             }
             request.record_call(context.started_at);

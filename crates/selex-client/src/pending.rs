@@ -35,6 +35,8 @@ pub(crate) struct Pending<S> {
     pub unordered_at: Option<Instant>,
     /// The outbox's offset at `submitted_at`. No frame for the request precedes it.
     pub outbox_offset: u64,
+    /// How far its number was ahead of its session's acknowledgement when it was last sent.
+    pub lead: u64,
     /// The congestion window in which the request still counts.
     pub flow: Option<FlowId>,
     /// The replicas whose queue for that flow was too long.
@@ -63,7 +65,7 @@ pub(crate) struct Pending<S> {
     pub polled_at: Option<Instant>,
     /// The time of the latest poll of any kind, or else of the submission.
     pub last_polled_at: Instant,
-    /// `None` while the poll waits for the retry budget.
+    /// `None` while the poll waits for the retry budget, or the request for the reply credit.
     pub poll_due_at: Option<Instant>,
     pub retry_due_at: Option<Instant>,
     /// Whether a retry waits for the retry budget.
@@ -88,7 +90,6 @@ impl<S: ResultSender> Pending<S> {
         attempt: Attempt,
         expires_at: Instant,
         now: Instant,
-        poll_due_at: Instant,
         last_timeout_at: Instant,
     ) -> Self {
         Self {
@@ -108,6 +109,7 @@ impl<S: ResultSender> Pending<S> {
             last_timeout_at,
             submitted_at: now,
             outbox_offset: 0,
+            lead: 0,
             answers: Vec::new(),
             first_answer_at: None,
             refusing: ReplicaSet::EMPTY,
@@ -121,7 +123,7 @@ impl<S: ResultSender> Pending<S> {
             resubmitted: ReplicaSet::EMPTY,
             polled_at: None,
             last_polled_at: now,
-            poll_due_at: Some(poll_due_at),
+            poll_due_at: None,
             retry_due_at: None,
             is_retry_queued: false,
             retried_at: None,
@@ -308,7 +310,7 @@ impl<S: ResultSender> Pending<S> {
             "this client exceeds its share of the replicas' history, so its requests would displace \
              those of others; send fewer, or have the cluster's operator raise the client's weight \
              or start `selex archive`"
-        } else if self.request.is_session_exhausted() {
+        } else if self.request.must_move() {
             "the replies after a request that this program keeps have filled its reply quota"
         } else if self.link_probe.is_link_slow() {
             "the link to the replicas was too slow for it"

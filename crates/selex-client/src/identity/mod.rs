@@ -48,14 +48,6 @@ struct Sessions {
 }
 
 impl Sessions {
-    /// Returns whether a retired session awaits its last request, and gives it the next number if so.
-    fn select_drained_session(&mut self, now: Instant) -> bool {
-        let is_drained =
-            |session: &Arc<Session>| !session.has_held_numbers() && session.is_open(now);
-        let index = self.retired.iter().position(is_drained);
-        index.inspect(|&index| self.retired.rotate_left(index)).is_some()
-    }
-
     fn allocate_number(
         &mut self,
         signer: &Arc<Signer>,
@@ -186,6 +178,34 @@ impl Identity {
     pub fn prepare_admin_request(&self, command: AdminCommand) -> PreparedRequest {
         let command = Command::Admin(Box::new(command));
         self.prepare_command(command, RequestOptions::default(), Instant::now())
+    }
+
+    /// Ends all sessions, and numbers an acknowledgement for each that retains several unneeded replies.
+    /// Later requests open a new session. [`crate::Client::close_sessions`] also sends these.
+    pub fn close_sessions(&self, now: Instant) -> Vec<PreparedRequest> {
+        let sessions = {
+            let Sessions { current, retired, .. } = &mut *self.sessions.lock();
+            retired.extend(current.take());
+            let is_drained = |session: &Arc<Session>| !session.has_held_numbers();
+            let (drained, held) = retired.drain(..).partition(is_drained);
+            *retired = held;
+            drained
+        };
+        self.prepare_acknowledgements(sessions.into(), now)
+    }
+
+    fn prepare_acknowledgements(
+        &self,
+        sessions: Vec<Arc<Session>>,
+        now: Instant,
+    ) -> Vec<PreparedRequest> {
+        let prepare = |session: Arc<Session>| {
+            let number = session.allocate_acknowledgement(now)?;
+            let (options, command) = (RequestOptions::default(), Command::Acknowledge);
+            let identity = self.clone();
+            Some(PreparedRequest::new(Contents { identity, session, number, options, command }))
+        };
+        sessions.into_iter().filter_map(prepare).collect()
     }
 
     /// Numbers any command, on the caller's own clock.

@@ -46,8 +46,6 @@ struct Prepared {
     was_sent: AtomicBool,
     /// Whether it also stands for a later call with its idempotency key.
     is_reused: AtomicBool,
-    /// Whether it must move to a retired session, to acknowledge that session's replies.
-    is_move_requested: AtomicBool,
     first_called_at: OnceLock<Instant>,
     /// The cluster's time at the first attempt.
     first_signed_at: OnceLock<Timestamp>,
@@ -282,25 +280,22 @@ impl PreparedRequest {
         }
     }
 
-    /// Returns whether the identity's next request would acknowledge the replies of a retired session.
-    pub(crate) fn select_drained_session(&self, now: Instant) -> bool {
-        let contents = self.0.contents.as_ref();
-        contents
-            .is_some_and(|contents| contents.identity.sessions.lock().select_drained_session(now))
+    /// Returns how far its number is ahead of what its session can acknowledge now.
+    pub(crate) fn measure_lead(&self) -> u64 {
+        self.0.contents.as_ref().map_or(0, |Contents { number, session, .. }| {
+            number.0.saturating_sub(session.get_acknowledged().0)
+        })
     }
 
-    /// Makes the request leave its session once its latest attempt is proven to have expired.
-    pub(crate) fn request_move(&self) {
-        self.0.is_move_requested.store(!self.is_restored(), Ordering::Relaxed);
-    }
-
-    /// Returns whether the request gets no further attempt in its session.
-    pub(crate) fn must_move(&self) -> bool {
-        self.0.is_move_requested.load(Ordering::Relaxed) || self.is_session_exhausted()
+    /// Numbers an acknowledgement for each session that the identity has left, and that needs one.
+    pub(crate) fn prepare_retired_acknowledgements(&self, now: Instant) -> Vec<Self> {
+        let Some(Contents { identity, .. }) = &self.0.contents else { return Vec::new() };
+        let retired = Vec::from_iter(identity.sessions.lock().retired.iter().cloned());
+        identity.prepare_acknowledgements(retired, now)
     }
 
     /// Returns whether only another session can get the request ordered.
-    pub(crate) fn is_session_exhausted(&self) -> bool {
+    pub(crate) fn must_move(&self) -> bool {
         self.0.contents.as_ref().is_some_and(|contents| contents.session.is_exhausted())
     }
 

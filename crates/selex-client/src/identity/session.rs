@@ -77,11 +77,21 @@ struct Numbers {
     blocker: Option<(u64, Instant)>,
     /// The number that blocked the session when the reply quota refused one of its requests.
     exhausting_number: Option<u64>,
+    /// That of the latest attempt of any request.
+    signed_acknowledgement: Option<u64>,
+    /// When the last [`Command::Acknowledge`] was numbered.
+    acknowledged_at: Option<Instant>,
     last_used: Instant,
     is_expired: bool,
 }
 
 impl Numbers {
+    fn hold_next_number(&mut self) -> RequestNumber {
+        self.held.insert(self.next, 0);
+        self.next += 1;
+        RequestNumber(self.next - 1)
+    }
+
     fn get_lowest_held(&self) -> u64 {
         self.held.keys().next().copied().unwrap_or(self.next)
     }
@@ -114,6 +124,8 @@ impl Session {
             held: BTreeMap::new(),
             blocker: None,
             exhausting_number: None,
+            signed_acknowledgement: None,
+            acknowledged_at: None,
             last_used: now,
             is_expired: false,
         };
@@ -130,17 +142,23 @@ impl Session {
             && !numbers.is_exhausted()
             && (!numbers.check_blocked(now) || released_count < MAX_RELEASED_COUNT);
         is_usable.then(|| {
-            let number = numbers.next;
-            numbers.next += 1;
-            numbers.held.insert(number, 0);
             numbers.last_used = now;
-            RequestNumber(number)
+            numbers.hold_next_number()
         })
     }
 
-    /// Returns whether the replicas probably still have the session.
-    pub fn is_open(&self, now: Instant) -> bool {
-        self.numbers.lock().is_open(now)
+    /// Returns the number for a [`Command::Acknowledge`], if no request is held and replicas may retain
+    /// several replies. A repeat gets one only after [`BLOCKING_TIMEOUT`].
+    pub fn allocate_acknowledgement(&self, now: Instant) -> Option<RequestNumber> {
+        let numbers = &mut *self.numbers.lock();
+        let is_due = match numbers.acknowledged_at {
+            Some(time) => time + BLOCKING_TIMEOUT <= now,
+            None => numbers.signed_acknowledgement.is_some_and(|number| number + 1 < numbers.next),
+        };
+        (is_due && numbers.held.is_empty() && numbers.is_open(now)).then(|| {
+            numbers.acknowledged_at = Some(now);
+            numbers.hold_next_number()
+        })
     }
 
     pub fn has_held_numbers(&self) -> bool {
@@ -188,10 +206,15 @@ impl Session {
     ) -> Request {
         let Signer { cluster, client, key, public_key, .. } = &*self.signer;
         let session = *self.id.get_or_init(|| self.signer.generate_session_id(time));
+        let acknowledged = {
+            let numbers = &mut *self.numbers.lock();
+            let lowest_held = numbers.get_lowest_held();
+            *numbers.signed_acknowledgement.insert(lowest_held)
+        };
         let body = RequestBody {
             id: RequestId { client: *client, session, number },
             key: *public_key,
-            acknowledged: self.get_acknowledged(),
+            acknowledged: RequestNumber(acknowledged),
             terms: Some(terms),
             command,
         };

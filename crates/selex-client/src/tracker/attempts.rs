@@ -163,7 +163,9 @@ impl<S: ResultSender> Tracker<S> {
             {
                 pending.request.extend_attempt(time, lifetime);
             }
-            if !pending.over_quota.is_empty() {
+            if !pending.over_quota.is_empty()
+                || self.credits.needs_acknowledgement(pending.attempt.id)
+            {
                 pending.request.update_acknowledgement(time);
             }
         }

@@ -172,10 +172,12 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Sends a request that has just become pending. One that was sent before goes to all, since an
     /// entry replica does not forward what it already has.
-    pub(super) fn send_first_submission(&mut self, digest: Digest, now: Instant) {
+    pub(super) fn send_first_submission(&mut self, pending: &mut Pending<S>, now: Instant) {
+        pending.outbox_offset = self.outbox.get_offset();
+        pending.lead = self.credits.measure_lead(pending);
+        pending.poll_due_at = Some(now + self.get_silence_delay());
         let delay = self.get_fallback_delay();
         let is_hop_short = self.clock.get_ordering_delay() < MAX_ORDERING_DELAY;
-        let pending = self.pending.get_mut(&digest).expect("the request is pending");
         let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.outbox);
         let entry = self
             .entries

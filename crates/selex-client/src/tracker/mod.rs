@@ -13,7 +13,7 @@
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window |
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
-//! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers, or move them if a kept request blocks it |
+//! | `ReplyQuotaExceeded` from f + 1 | halve the reply credit, and move the session's requests if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `TableNodeFull` from f + 1 | number the command again, once the request is 1 s old |
 //! | `IdempotencyKeyReserved` from f + 1 | number the command again, and state the reservation |
@@ -41,7 +41,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use selex_types::{
     Answer, ClientMessage, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId,
-    ServerMessage, Timestamp, encode,
+    ServerMessage, Timestamp, encode, update_average,
 };
 
 use self::abandoned::AbandonedRequests;
@@ -52,6 +52,7 @@ use self::entry::EntrySelector;
 pub(crate) use self::entry::Forwarding;
 pub(crate) use self::link_probe::{LinkProbe, MAX_LIFETIME};
 use self::outbox::{Outbox, parse_marker};
+use self::quota::ReplyCredits;
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::{Pending, scale_lifetime};
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -107,8 +108,7 @@ pub struct Tracker<S> {
     /// These polls are useless after their calls' timeouts, so they do not wait behind `repeats`.
     expiry_poll_budget: RetryBudget,
     congestion: Congestion<S>,
-    /// The requests that wait for the reply quota. Only the oldest of a session retries by itself.
-    quota_queue: BTreeSet<(RequestId, Digest)>,
+    credits: ReplyCredits,
     connected: ReplicaSet,
     entries: EntrySelector,
     /// When each replica last refused a request as overloaded.
@@ -143,7 +143,7 @@ impl<S: ResultSender> Tracker<S> {
             retry_budget: RetryBudget::new(now),
             expiry_poll_budget: RetryBudget::new(now),
             congestion: Congestion::default(),
-            quota_queue: BTreeSet::new(),
+            credits: ReplyCredits::default(),
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
@@ -244,35 +244,22 @@ impl<S: ResultSender> Tracker<S> {
             return self.defer_request(request, waiter, now);
         };
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
-        let mut added_flow = None;
-        let is_deferred = !request.was_sent() && self.try_defer_attempt(&attempt);
-        let (digest, mut is_due) = (attempt.digest, false);
-        self.pending.entry(digest).or_insert_with(|| {
-            let poll_due_at = now + MIN_SILENCE_DELAY;
-            let mut pending = Box::new(Pending::new(
-                request,
-                attempt.clone(),
-                expires_at,
-                now,
-                poll_due_at,
-                waiter.ends_at,
-            ));
+        let (digest, mut added_flow) = (attempt.digest, None);
+        if !self.pending.contains_key(&digest) {
+            let mut pending =
+                Box::new(Pending::new(request, attempt.clone(), expires_at, now, waiter.ends_at));
             pending.flow.take_if(|_| must_move);
             added_flow = pending.flow;
-            pending.outbox_offset = self.outbox.get_offset();
-            match is_deferred {
-                true => pending.refusing = self.quorums.all(),
-                false => is_due = true,
+            self.credits.add_request(attempt.id);
+            if pending.request.was_sent() || !self.credits.try_defer_request(&mut pending) {
+                self.send_first_submission(&mut pending, now);
             }
-            pending
-        });
-        if is_due {
-            self.send_first_submission(digest, now);
+            self.pending.insert(digest, pending);
         }
         let pending = self.pending.get_mut(&digest).expect("the request is pending");
         pending.last_timeout_at = pending.last_timeout_at.max(waiter.ends_at);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
-        if is_extended {
+        if is_extended && pending.request.was_sent() {
             self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
         }
         if is_extended || !awaits_renewal {
@@ -292,7 +279,8 @@ impl<S: ResultSender> Tracker<S> {
         let recipient = ReplicaSet::single(replica);
         self.entries.send_subscriptions(recipient, &mut self.outbox);
         self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
-        let mut requests: Vec<_> = self.pending.values().collect();
+        let sent = self.pending.values().filter(|pending| pending.request.was_sent());
+        let mut requests = Vec::from_iter(sent);
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
             let sent_at = pending.retried_at.unwrap_or(pending.submitted_at);
@@ -398,13 +386,17 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.remove_request(digest) else { return };
+        self.credits.remove_request(pending.attempt.id, digest);
+        self.credits.record_acceptance(&pending);
         let wrong_senders = pending.get_answered().difference(senders);
         // An answer that a poll or a retry has just fetched says nothing about the queue. Counting it would
         // postpone the polls of all other requests whose replies were lost.
         let contacted_at =
             pending.last_polled_at.max(pending.retried_at.unwrap_or(pending.submitted_at));
         if contacted_at == pending.submitted_at || now - contacted_at > MIN_SILENCE_DELAY {
-            self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
+            // A client with few calls would otherwise take a slow cluster for a silent one.
+            let length = self.statistics.answered_count.min(63) as u32 + 1;
+            update_average(&mut self.typical_latency, now - pending.submitted_at, length);
             self.last_accepted_at = Some(now);
         } else {
             self.retry_budget.record_success(now);
@@ -425,7 +417,7 @@ impl<S: ResultSender> Tracker<S> {
         }
         let id = pending.attempt.id;
         pending.notify_waiters(result);
-        self.send_deferred_requests(id, digest, now);
+        self.send_deferred_requests(id, now);
     }
 
     fn handle_refusal(
@@ -486,7 +478,7 @@ impl<S: ResultSender> Tracker<S> {
         modify: impl FnOnce(&mut Self, &mut Pending<S>),
     ) {
         if let Some(id) = self.modify_or_remove_request(digest, now, modify) {
-            self.send_deferred_requests(id, digest, now);
+            self.send_deferred_requests(id, now);
         }
     }
 
@@ -504,6 +496,7 @@ impl<S: ResultSender> Tracker<S> {
             if pending.refusing.len() < self.quorums.strong() {
                 self.abandoned.retain_request(&pending, now);
             }
+            self.credits.remove_request(pending.attempt.id, digest);
             self.record_abandonment(&pending, now);
             return Some(pending.attempt.id);
         }

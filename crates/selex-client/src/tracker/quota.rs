@@ -1,82 +1,175 @@
-//! Sends requests in the order of their numbers, for a session that has reached the reply quota.
+//! Keeps each client within its *reply credit*: how far a request's number may be ahead of its
+//! session's acknowledgement (journal/reply-credit.md).
 //!
-//! A reply is acknowledged only with all earlier ones. Any other order would fill the quota
-//! with replies to later requests, and leave only the oldest request, which is exempt, to proceed.
+//! Only the replicas know what a reply costs, and what the client's other sessions retain. So the
+//! credit is a window, which a refusal for the quota halves and ending requests widen. Requests
+//! beyond it wait without polls or retries, and leave in the order of their numbers.
 
-use std::collections::btree_set::Range;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Instant;
 
-use selex_types::{Digest, RequestId, RequestNumber};
+use selex_types::limits::SESSION_WINDOW;
+use selex_types::{ClientId, Digest, RequestId, RequestNumber, SessionId, Window};
 
 use super::{MIN_RETRY_DELAY, Tracker};
 use crate::ResultSender;
 use crate::identity::Attempt;
+use crate::pending::Pending;
 
-impl<S: ResultSender> Tracker<S> {
-    /// Makes the session's later requests wait, since f + 1 replicas have refused
-    /// this one for the quota.
-    pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
-        // They hold back the acknowledgements that free the quota.
-        self.abandoned.release_all();
-        self.modify_request(digest, now, |this, pending| {
-            this.quota_queue.insert((pending.attempt.id, digest));
-            pending.request.record_quota_refusal(now);
-            if pending.request.can_acknowledge_more(&pending.attempt) {
-                pending.retry_due_at = pending.retry_due_at.min(Some(now + MIN_RETRY_DELAY));
-            }
-        });
-        self.acknowledge_drained_session(digest, now);
+/// Below this, the credit doubles with each round trip.
+const MAX_DOUBLING_CREDIT: u64 = 256;
+/// From there on, one in this many requests widens it, and is signed again with a current
+/// acknowledgement when it leaves the queue. Replicas keep the highest one.
+const SAMPLING_INTERVAL: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct ReplyCredits {
+    /// In requests. A client that the quota has not refused has no limit.
+    windows: BTreeMap<ClientId, Window>,
+    /// The pending requests of each session that are not in `queue`.
+    sent_counts: HashMap<(ClientId, SessionId), usize, foldhash::fast::RandomState>,
+    pub queue: BTreeSet<(RequestId, Digest)>,
+}
+
+impl ReplyCredits {
+    /// Counts a new pending request as sent.
+    pub fn add_request(&mut self, id: RequestId) {
+        *self.sent_counts.entry((id.client, id.session)).or_default() += 1;
     }
 
-    /// Only a request in a retired session frees that session's quota, and no further call may start.
-    /// So the last queued request of the refused one's session moves there.
-    fn acknowledge_drained_session(&mut self, refused_digest: Digest, now: Instant) {
-        if let Some(refused) = self.pending.get(&refused_digest)
-            && refused.request.select_drained_session(now)
-            && let Some(&(_, digest)) = self.get_queued_range(refused.attempt.id).next_back()
-        {
-            self.modify_request(digest, now, |_, pending| pending.request.request_move());
+    /// Removes a pending request that has ended.
+    pub fn remove_request(&mut self, id: RequestId, digest: Digest) {
+        if !self.queue.remove(&(id, digest)) {
+            let key = (id.client, id.session);
+            let count = self.sent_counts.get_mut(&key).expect("a pending request is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.sent_counts.remove(&key);
+            }
         }
     }
 
-    /// Queues a first submission or a due retry if an earlier request of its session is queued, and returns whether it did.
-    pub(super) fn try_defer_attempt(&mut self, attempt: &Attempt) -> bool {
-        let entry = (attempt.id, attempt.digest);
-        let is_deferred = self.find_oldest_queued(entry.0).is_some_and(|oldest| oldest < entry);
+    /// Records that the quota had space for `pending`.
+    pub fn record_acceptance<S>(&mut self, pending: &Pending<S>) {
+        if let Some(window) = self.windows.get_mut(&pending.attempt.id.client) {
+            window.grow_to(pending.lead + 1);
+        }
+    }
+
+    /// Returns whether `pending` must wait. A session always has one request in flight, whose answer
+    /// shows whether the quota is still full.
+    fn is_beyond_credit<S>(&self, pending: &Pending<S>) -> bool {
+        let id = pending.attempt.id;
+        let Some(window) = self.windows.get(&id.client) else { return false };
+        let own_count = usize::from(!self.queue.contains(&(id, pending.attempt.digest)));
+        window.is_full(pending.request.measure_lead())
+            && self.sent_counts.get(&(id.client, id.session)) > Some(&own_count)
+    }
+
+    /// Iterates over the queued requests of the session of `id`, oldest first.
+    fn iter_queued(&self, id: RequestId) -> impl Iterator<Item = Digest> {
+        let start = (RequestId { number: RequestNumber(0), ..id }, Digest::ZERO);
+        let end = (RequestId { number: RequestNumber(u64::MAX), ..id }, Digest([u8::MAX; 32]));
+        self.queue.range(start..=end).map(|&(_, digest)| digest)
+    }
+
+    /// Queues a request that is about to be sent if it is beyond the credit, and returns whether it is.
+    pub fn try_defer_request<S>(&mut self, pending: &mut Pending<S>) -> bool {
+        let entry = (pending.attempt.id, pending.attempt.digest);
+        let is_deferred = self.is_beyond_credit(pending);
+        if is_deferred || self.queue.contains(&entry) {
+            self.remove_request(entry.0, entry.1);
+            match is_deferred {
+                true => _ = self.queue.insert(entry),
+                false => self.add_request(entry.0),
+            }
+        }
         if is_deferred {
-            self.quota_queue.insert(entry);
+            (pending.poll_due_at, pending.retry_due_at, pending.forwarding) = (None, None, None);
         }
         is_deferred
     }
 
-    /// Sends the two oldest queued requests of the session in which a request has ended. The number
-    /// in flight thus doubles with each round trip, until it reaches the free quota.
-    pub(super) fn send_deferred_requests(&mut self, id: RequestId, digest: Digest, now: Instant) {
-        self.quota_queue.remove(&(id, digest));
-        let mut sent_count = 0;
-        while sent_count < 2
-            && let Some(entry) = self.find_oldest_queued(id)
-        {
-            self.quota_queue.remove(&entry);
-            self.modify_or_remove_request(entry.1, now, |this, pending| {
-                this.end_timed_out_calls(pending, now);
-                if !pending.waiters.is_empty() {
-                    this.send_retry(pending, now);
-                    sent_count += 1;
-                }
-            });
+    /// Returns how far `pending` is ahead of the acknowledgement that replicas have when it arrives.
+    pub fn measure_lead<S>(&self, pending: &Pending<S>) -> u64 {
+        let Attempt { id, acknowledged, .. } = pending.attempt;
+        match self.windows.contains_key(&id.client) {
+            true => pending.request.measure_lead(),
+            false => id.number.0.saturating_sub(acknowledged.0),
         }
     }
 
-    /// Searches the session of `id`.
-    fn find_oldest_queued(&self, id: RequestId) -> Option<(RequestId, Digest)> {
-        self.get_queued_range(id).next().copied()
+    /// Returns whether a request that is sent late should acknowledge all that it can.
+    pub fn needs_acknowledgement(&self, id: RequestId) -> bool {
+        self.windows.get(&id.client).is_some_and(|window| is_sampled(window, id))
+    }
+}
+
+fn is_sampled(window: &Window, id: RequestId) -> bool {
+    window.get_limit() < MAX_DOUBLING_CREDIT || id.number.0.is_multiple_of(SAMPLING_INTERVAL)
+}
+
+impl<S: ResultSender> Tracker<S> {
+    /// Halves the credit, since f + 1 replicas have refused a request for the quota.
+    pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
+        // They hold back the acknowledgements that free the quota.
+        self.abandoned.release_all();
+        let mut exhausted_id = None;
+        self.modify_request(digest, now, |this, pending| {
+            let (id, was_exhausted) = (pending.attempt.id, pending.request.must_move());
+            let window = this.credits.windows.entry(id.client);
+            window.or_insert(Window::new(SESSION_WINDOW, 1)).shrink_to(pending.lead / 2);
+            pending.request.record_quota_refusal(now);
+            exhausted_id = (!was_exhausted && pending.request.must_move()).then_some(id);
+            if !this.credits.try_defer_request(pending)
+                && pending.request.can_acknowledge_more(&pending.attempt)
+            {
+                pending.retry_due_at = pending.retry_due_at.min(Some(now + MIN_RETRY_DELAY));
+            }
+            this.acknowledge_retired_sessions(pending, now);
+        });
+        // Their timers now await the proof of their expiry, after which they move to a new session.
+        let moving = exhausted_id.into_iter().flat_map(|id| self.credits.iter_queued(id));
+        for digest in Vec::from_iter(moving) {
+            self.modify_request(digest, now, |_, _| {});
+        }
     }
 
-    /// Returns the queued requests of the session of `id`.
-    fn get_queued_range(&self, id: RequestId) -> Range<'_, (RequestId, Digest)> {
-        let start = (RequestId { number: RequestNumber(0), ..id }, Digest::ZERO);
-        let end = (RequestId { number: RequestNumber(u64::MAX), ..id }, Digest([u8::MAX; 32]));
-        self.quota_queue.range(start..=end)
+    /// Frees the quota of the sessions that the identity has left. A further refusal repeats it.
+    fn acknowledge_retired_sessions(&mut self, refused: &Pending<S>, now: Instant) {
+        let Some(time) = self.get_cluster_time(now) else { return };
+        for request in refused.request.prepare_retired_acknowledgements(now) {
+            request.sign_attempt(time, request.get_max_lifetime());
+            let attempt = request.get_encoded_attempt().expect("it was just signed");
+            self.outbox.push_frame(
+                self.connected,
+                attempt.encode_submission(Default::default()),
+                now,
+            );
+        }
+    }
+
+    /// Widens the credit, since `id` has ended, and sends the queued requests of its session that fit.
+    pub(super) fn send_deferred_requests(&mut self, id: RequestId, now: Instant) {
+        let Some(window) = self.credits.windows.get_mut(&id.client) else { return };
+        window.grow_by(is_sampled(window, id).into());
+        loop {
+            let Some(digest) = self.credits.iter_queued(id).next() else { return };
+            let has_sent_request = self.credits.sent_counts.contains_key(&(id.client, id.session));
+            if has_sent_request
+                && (self.outbox.is_full() || self.credits.is_beyond_credit(&self.pending[&digest]))
+            {
+                return;
+            }
+            self.modify_or_remove_request(digest, now, |this, pending| {
+                this.end_timed_out_calls(pending, now);
+                if !pending.waiters.is_empty() {
+                    this.credits.queue.remove(&(pending.attempt.id, digest));
+                    this.credits.add_request(id);
+                    pending.refusing = this.quorums.all();
+                    this.send_retry(pending, now);
+                }
+            });
+        }
     }
 }

@@ -409,7 +409,7 @@ fn cancelled_calls_that_wait_for_the_reply_quota_are_not_sent() {
     fixture.advance_clock(2400);
     fixture.receivers.clear();
     assert_eq!(count_submissions(fixture.advance_clock(2000)), 0);
-    assert!(fixture.tracker.pending.is_empty() && fixture.tracker.quota_queue.is_empty());
+    assert!(fixture.tracker.pending.is_empty() && fixture.tracker.credits.queue.is_empty());
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl<S: ResultSender> Tracker<S> {
             pending.retry_due_at.get_or_insert(now);
         }
         if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some()
-            && !self.try_defer_attempt(&pending.attempt)
+            && !self.credits.try_defer_request(pending)
         {
             // The first retry is not queued, so one identity's backlog barely delays the others.
             if pending.retried_at.is_none() && !self.outbox.is_full() {
@@ -114,7 +114,10 @@ impl<S: ResultSender> Tracker<S> {
         self.end_timed_out_calls(pending, now);
         match repeat {
             _ if pending.waiters.is_empty() => return,
-            Repeat::Retry if self.try_defer_attempt(&pending.attempt) => return,
+            Repeat::Retry if self.credits.try_defer_request(pending) => {
+                pending.is_retry_queued = false;
+                return;
+            }
             Repeat::Retry => self.send_retry(pending, now),
             // An answer has scheduled another poll since.
             Repeat::Poll if pending.poll_due_at.is_some() => return,
@@ -125,7 +128,17 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     pub(super) fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
+        if !pending.request.was_sent() {
+            // Its wait for the reply credit says nothing about the cluster.
+            (pending.submitted_at, pending.last_polled_at) = (now, now);
+            (pending.retry_due_at, pending.is_retry_queued) = (None, false);
+            pending.refusing = ReplicaSet::EMPTY;
+            self.renew_attempt(pending, now);
+            return self.send_first_submission(pending, now);
+        }
         self.statistics.retry_count += 1;
+        pending.lead = self.credits.measure_lead(pending);
+        pending.poll_due_at.get_or_insert(now + MIN_SILENCE_DELAY);
         let is_extended = self.renew_attempt(pending, now);
         let refusing = pending.start_retry(now);
         let recipients = if is_extended { self.connected } else { refusing };
@@ -140,6 +153,11 @@ impl<S: ResultSender> Tracker<S> {
             let probe = ClientMessage::Poll { id, request_digest, deadline };
             self.outbox.push_frame(recipients, encode(&probe), now);
         }
+    }
+
+    /// Returns the time from a request's first submission until its poll after silence.
+    pub(super) fn get_silence_delay(&self) -> Duration {
+        (2 * self.typical_latency).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY)
     }
 
     /// Returns false for an unanswered request that is refused, or probably waits in the pools because

@@ -237,6 +237,13 @@ impl Cluster {
         self.clients.identities.insert(client, identity);
     }
 
+    /// Acknowledges the client's last replies, as a program does before it ends.
+    pub fn close_sessions(&mut self, client: ClientId) {
+        for request in self.clients.identities[&client].close_sessions(self.get_instant()) {
+            self.send_request(&request, Duration::MAX);
+        }
+    }
+
     /// Gives the client a new session with the short attempts of the command line and the gateway.
     pub fn shorten_attempts(&mut self, client: ClientId) {
         self.open_session(client, create_client_key(client));

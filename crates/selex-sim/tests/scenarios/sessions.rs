@@ -587,3 +587,27 @@ fn short_lived_writers_starve_no_new_session() {
         run_short_lived_sessions(&mut start_cluster(1), AccessMode::Write, 100, 20);
     assert!(failure_count == 0, "{failure_count} of 500 calls of the new session failed");
 }
+
+/// Returns the time that 15 programs take, one after the other. Together, their replies exceed the quota.
+fn measure_short_lived_writers(closes_sessions: bool) -> std::time::Duration {
+    let mut cluster = start_cluster(1);
+    let started_at = cluster.now();
+    for _ in 0..15 {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        for object in (0..40).map(ObjectId) {
+            let write = Operation::new(AccessMode::Write, [object]);
+            cluster.submit_operation(CLIENT, Operation { max_reply_bytes: 16_000, ..write });
+        }
+        cluster.wait_for_all_answers();
+        if closes_sessions {
+            cluster.close_sessions(CLIENT);
+        }
+    }
+    cluster.now().duration_since(started_at)
+}
+
+#[test]
+fn programs_that_close_their_sessions_leave_the_reply_quota_free() {
+    let [closed, unclosed] = [true, false].map(measure_short_lived_writers);
+    assert!(closed < 2 * SECOND && 2 * closed < unclosed, "{closed:?} against {unclosed:?}");
+}

@@ -149,9 +149,7 @@ fn throttled_backlog_beyond_the_reply_quota_keeps_its_rate() {
     assert_backlog_keeps_its_rate(SECOND / 2);
 }
 
-/// Shows the open part of journal/bugs/K18-client-at-its-reply-quota.md.
 #[test]
-#[should_panic(expected = "s below 100 answers/s")]
 fn throttled_backlog_keeps_its_rate_while_ordering_takes_2_s() {
     assert_backlog_keeps_its_rate(2 * SECOND);
 }

@@ -1,7 +1,7 @@
 //! Recovery of a client whose reply quota is filled by several sessions.
 
 use selex_types::limits::SESSION_WINDOW;
-use selex_types::{Command, RequestOptions};
+use selex_types::{Command, Request, RequestOptions};
 
 use super::*;
 use crate::identity::Attempt;
@@ -97,17 +97,35 @@ fn retired_session_is_acknowledged_after_a_long_backlog() {
 }
 
 #[test]
-fn waiting_request_acknowledges_a_retired_session_if_no_call_starts() {
+fn quota_refusal_acknowledges_a_retired_session_at_once_and_repeats_that() {
     let mut fixture = Fixture::new();
     let digest = fixture.send_request(&fixture.prepare_request(), Duration::MAX);
     let id = fixture.tracker.pending[&digest].attempt.id;
     fixture.fill_session_window();
-    let waiting = [(); 2].map(|()| fixture.prepare_request());
-    let digests = waiting.each_ref().map(|request| fixture.send_request(request, Duration::MAX));
+    let waiting = fixture.send_request(&fixture.prepare_request(), Duration::MAX);
     (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
-    digests.into_iter().rev().for_each(|digest| fixture.deliver_quota_refusal(digest));
-    assert!(waiting[1].get_successor().is_none(), "it moved without a proof of its expiry");
-    digests.into_iter().for_each(|digest| fixture.deliver_expiry(0..2, digest, 20 * SECOND));
-    assert!(waiting[0].get_successor().is_none());
-    assert_acknowledges_session(waiting[1].get_current(), id);
+    for _ in 0..2 {
+        fixture.advance_clock(600);
+        fixture.tracker.outbox.frames.clear();
+        fixture.deliver_quota_refusal(waiting);
+        let [(_, frame)] = &fixture.tracker.outbox.frames[..] else { panic!("expected one frame") };
+        let ClientMessage::Submit(Request { body, .. }, _) = decode(frame).unwrap() else {
+            panic!("expected a submission")
+        };
+        assert_eq!((body.command, body.id.session), (Command::Acknowledge, id.session));
+        assert!(body.acknowledged.0 >= id.number.0 + SESSION_WINDOW);
+    }
+}
+
+#[test]
+fn closing_acknowledges_concurrent_calls_but_no_held_request() {
+    let fixture = Fixture::new();
+    let count_acknowledgements = |call_count, is_held: bool| {
+        let requests = Vec::from_iter((0..call_count).map(|_| fixture.prepare_request()));
+        requests.iter().for_each(|request| _ = sign_attempt(request));
+        let _held = is_held.then_some(requests);
+        fixture.identity.close_sessions(fixture.now).len()
+    };
+    let cases = [(0, false), (1, false), (2, false), (2, true)];
+    assert_eq!(cases.map(|(count, is_held)| count_acknowledgements(count, is_held)), [0, 0, 1, 0]);
 }

@@ -13,7 +13,7 @@ use selex_checker::{
 };
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::{Failure, HistoryRecord, ObjectEntry, ObjectId, Sequence};
+use selex_types::{Command, Failure, HistoryRecord, ObjectEntry, ObjectId, Sequence};
 
 use crate::Generator;
 use crate::cluster::Cluster;
@@ -119,7 +119,8 @@ pub async fn record_order(
             block_times.push((sequence, times));
         }
         let id = request.body.id;
-        if matches!(outcome.result, Err(Failure::TableNodeFull(_))) {
+        let is_administrative = matches!(request.body.command, Command::Admin(_));
+        if is_administrative || matches!(outcome.result, Err(Failure::TableNodeFull(_))) {
             retried.push(sequence);
         } else if failed_ids.contains(&id) {
             late_requests.push(LateRequest { id, sequence, time, result: outcome.result });

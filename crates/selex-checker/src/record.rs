@@ -53,8 +53,8 @@ pub enum Record {
     LateRequests(Vec<LateRequest>),
     /// The times of each block of a run, with the sequence number of its first request.
     BlockTimes(Vec<(Sequence, RequestTimes)>),
-    /// The requests that failed on a full table node, according to the cluster. Their clients repeat
-    /// them with new numbers. The replay verifies that they had no effect.
+    /// According to the cluster, the administrative commands and the requests that failed on a full table
+    /// node, which clients repeat with new numbers. The replay verifies that they changed no object.
     RetriedSequences(Vec<Sequence>),
 }
 

@@ -78,6 +78,8 @@ impl WorkerInfo {
 /// Whom a worker fetches from and serves.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Directory {
+    /// The number of the revision in force. A worker that lacks it stops.
+    pub revision: u8,
     pub parameters: Parameters,
     pub membership: Membership,
     /// The live workers of each replica, as that replica announced them.
@@ -326,6 +328,8 @@ pub enum WorkerEvent {
     /// Whether workers of f + 1 other replicas are connected to this one's fetch address. It is sent
     /// at each change, and true is the initial value.
     Reachable(bool),
+    /// What the worker's build implements. It answers each [`WorkerCommand::Directory`].
+    Versions(crate::SupportedVersions),
     /// A stored version of this object was damaged and has been removed.
     Damaged(ObjectId),
     /// A worker of this replica served bytes that do not match their digest.

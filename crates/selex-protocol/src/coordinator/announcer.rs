@@ -88,6 +88,7 @@ impl Announcer {
         let administrator_keys = context.administrator_keys.as_slice();
         let is_current = self.directory.as_ref().is_some_and(|directory| {
             (directory.demoted, directory.suspected) == (demoted, suspected)
+                && directory.revision == context.get_revision()
                 && directory.membership.epoch == context.config.membership.epoch
                 && directory.administrator_keys == administrator_keys
                 && directory.workers.iter().eq(context.peers.iter_workers())
@@ -96,6 +97,7 @@ impl Announcer {
             return;
         }
         let directory = Box::new(Directory {
+            revision: context.get_revision(),
             parameters: context.config.parameters.clone(),
             membership: context.config.membership.clone(),
             workers: context.peers.iter_workers().cloned().collect(),

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use selex_types::{
     Activity, ActivityHistograms, BucketId, DurationHistogram, Placement, ReplicaId,
-    WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner,
+    SupportedVersions, WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner,
 };
 
 struct Worker {
     info: WorkerInfo,
     counters: WorkerCounters,
     is_reachable: bool,
+    versions: Option<SupportedVersions>,
 }
 
 #[derive(Default)]
@@ -67,7 +68,7 @@ impl Workers {
 
     pub fn insert(&mut self, info: WorkerInfo) {
         let counters = WorkerCounters::default();
-        self.workers.insert(info.id, Worker { info, counters, is_reachable: true });
+        self.workers.insert(info.id, Worker { info, counters, is_reachable: true, versions: None });
     }
 
     pub fn remove(&mut self, worker: WorkerId) {
@@ -102,6 +103,15 @@ impl Workers {
 
     pub fn set_reachable(&mut self, worker: WorkerId, is_reachable: bool) {
         self.workers.entry(worker).and_modify(|worker| worker.is_reachable = is_reachable);
+    }
+
+    pub fn set_versions(&mut self, worker: WorkerId, versions: SupportedVersions) {
+        self.workers.entry(worker).and_modify(|worker| worker.versions = Some(versions));
+    }
+
+    /// Returns `None` until the worker is connected and has reported them.
+    pub fn get_versions(&self, worker: WorkerId) -> Option<SupportedVersions> {
+        self.workers.get(&worker)?.versions
     }
 
     /// Returns the workers whose copies other replicas may be unable to fetch.

@@ -59,6 +59,9 @@ pub struct WorkerDriver {
     info: WorkerInfo,
     config: WorkerConfig,
     use_low_priority: bool,
+    data_directory: PathBuf,
+    /// The revision that `data_directory` has recorded.
+    revision: selex_types::Revision,
     service: Arc<dyn Service>,
     crash_log: CrashLog,
     faults: FaultSwitch,
@@ -81,6 +84,8 @@ impl WorkerDriver {
             select_listen_address(settings.listen_address.as_deref(), &settings.address).await;
         let listener = Listener::bind(&endpoint, &listen_address).await?;
         let bucket_count = cluster.parameters.bucket_count;
+        let data_directory = store_directory.with_file_name("");
+        let revision = crate::revision_file::load_revision(&data_directory)?;
         let crash_log_path = store_directory.with_file_name(CRASH_LOG_FILE);
         let dataset_directory = store_directory.with_file_name(DATASET_DIRECTORY);
         let open_store = move || {
@@ -118,6 +123,8 @@ impl WorkerDriver {
                 cache_bytes: settings.cache_bytes,
                 repair_bytes_per_second: settings.repair_bytes_per_second,
             },
+            data_directory,
+            revision,
             use_low_priority: settings.use_low_priority,
             service,
             crash_log: CrashLog::open(&crash_log_path)
@@ -129,6 +136,16 @@ impl WorkerDriver {
             disk: DiskThreads::spawn(store, thread_count.into())
                 .context("cannot start the disk threads")?,
         })
+    }
+
+    /// Fails if this build lacks the revision with `number`, which is in force.
+    fn adopt_revision(&mut self, number: u8) -> anyhow::Result<()> {
+        let revision = selex_types::Revision::from_number(number).map_err(anyhow::Error::msg)?;
+        if revision > self.revision {
+            crate::revision_file::record_revision(&self.data_directory, revision)?;
+            self.revision = revision;
+        }
+        Ok(())
     }
 
     pub fn get_info(&self) -> WorkerInfo {

@@ -143,6 +143,9 @@ impl<'a> Session<'a> {
                         self.driver.datasets.apply_assignment(assignment)
                     }
                     WorkerCommand::Directory(directory) => {
+                        self.driver.adopt_revision(directory.revision)?;
+                        self.coordinator
+                            .send_events(vec![WorkerEvent::Versions(Default::default())]);
                         self.inbound.set_directory(directory);
                         self.outbound.set_directory(directory);
                         self.driver.datasets.set_sources(&directory.workers);

@@ -109,6 +109,7 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
         TestWorker::start(&cluster, 1, root.path().join("1")).await,
     ];
     let directory = Directory {
+        revision: 0,
         parameters: cluster.parameters,
         membership: cluster.membership,
         workers: workers.iter().map(|worker| vec![worker.info.clone()]).collect(),

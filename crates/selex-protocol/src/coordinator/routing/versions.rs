@@ -11,13 +11,21 @@ impl Context {
     }
 
     pub(in crate::coordinator) fn find_common_versions(&self) -> CommonVersions {
-        CommonVersions { logic: self.find_common_logic_version(), revision: Revision::NEWEST as u8 }
+        // The build of a worker that is not connected is unknown.
+        let in_force = self.get_revision().max(Revision::CURRENT as u8);
+        let versions = self.config.expected_workers.iter().map(|&id| self.workers.get_versions(id));
+        let revisions = versions.map(|versions| versions.map_or(in_force, |it| it.max_revision));
+        let revision = revisions.fold(Revision::NEWEST as u8, Ord::min);
+        CommonVersions { logic: self.find_common_logic_version(), revision }
     }
 
     pub(in crate::coordinator) fn get_version_status(&self) -> VersionStatus {
         VersionStatus {
             revision: self.get_revision(),
             common_revision: self.find_common_versions().revision,
+            workers: (self.workers.iter_ids())
+                .filter_map(|id| Some((id, self.workers.get_versions(id)?)))
+                .collect(),
             ..Default::default()
         }
     }
@@ -32,5 +40,24 @@ impl TrackingHalf {
         {
             self.outbox.push(Action::Halt(reason));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{SupportedVersions, WorkerId};
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn oldest_worker_limits_the_common_revision() {
+        let mut context = create_context(2);
+        context.workers.set_versions(WorkerId(0), SupportedVersions::BUILD);
+        context.workers.set_versions(WorkerId(1), SupportedVersions::BUILD);
+        assert_eq!(context.find_common_versions().revision, Revision::NEWEST as u8);
+        let older = SupportedVersions { max_revision: 3, ..SupportedVersions::BUILD };
+        context.workers.set_versions(WorkerId(1), older);
+        assert_eq!(context.find_common_versions().revision, 3);
     }
 }

@@ -122,6 +122,7 @@ impl TrackingHalf {
             WorkerEvent::DiskSpace(space) => {
                 replicator.record_disk_space(context, outbox, worker, space)
             }
+            WorkerEvent::Versions(versions) => context.workers.set_versions(worker, versions),
             WorkerEvent::Reachable(is_reachable) => {
                 context.workers.set_reachable(worker, is_reachable)
             }

@@ -55,6 +55,7 @@ fn create_directory(worker_count: u16) -> Directory {
         is_draining: id > 0,
     };
     Directory {
+        revision: 0,
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
         membership: Membership { epoch: 0, first_height: Height(1), members: vec![member; 4] },
         workers: vec![(0..worker_count).map(create_info).collect(); 4],

@@ -43,6 +43,19 @@ The candidate's one usable run shows no regression: its saturated rate is within
 In its second run, over a third of the CPU time was stolen, and it accepted only 892 of 1,387 requests/s. The baseline's `peak` met no such host, so a regression under scarce CPU time is not excluded.
 Both are below the 1,642/s that shared connections and a longer run gave at dd64523, and below the target of 1,690/s.
 
+### Repeated on a quiet host
+
+The candidate was 72cb5f60, with seed 61203 and the phases 1,000 × 6, 560 × 5, 1,400 × 8, 2,000 × 2 and 2,000 × 6. Each run had 2.5 to 6.5 s of stolen time, 4,221 checked replies and no violation.
+
+| | Baseline | Candidate |
+|---|---|---|
+| p50 at 560/s, ms | 13.5, 15.2, 15.3 | 12.8, 12.8, 13.0 |
+| p99 at 560/s, ms | 25, 72, 66 | 35, 58, 25 |
+| p99 at 1,400/s, ms | 68, 117, 132 | 102, 68, 63 |
+| Accepted per second in the last 6 s | 1,508, 1,514, 1,506 | 1,566, 1,582, 1,522 |
+
+So `peak` is no slower on a quiet host. A shortage of CPU time was not tried again.
+
 ## The coordinator (`many_firms`)
 
 | | Baseline | Candidate |
@@ -94,6 +107,6 @@ In two runs it had not fully recovered during the 3 s after the overload. The ba
 
 ## Next
 
-1. Repeat `peak` on a quiet host with a timeout of 150 s, and under a fixed CPU shortage for both commits.
+1. Repeat `peak` under a fixed CPU shortage for both commits.
 2. Repeat `short_timeouts` with more generator cores, to tell the generator's limit at load 10 from the replicas'. Find out why so many failed calls take effect.
 3. Find the cause of the long log syncs in `trading_day`.

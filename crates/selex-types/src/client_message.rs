@@ -166,6 +166,12 @@ pub enum Query {
     Clock,
     /// Makes the replica verify all its stored objects at once.
     Scrub,
+    /// Starts or ends the drain of a connected worker, or without one, of the coordinator. The
+    /// response is the status. A drain also ends with its process, or with the worker's connection.
+    Drain {
+        worker: Option<crate::WorkerId>,
+        is_draining: bool,
+    },
 }
 
 /// The requests of an archive: those after `base` up to `last`.

@@ -13,6 +13,7 @@ mod codec;
 mod dashboard;
 mod dataset;
 mod demo;
+mod drain;
 mod finish_upgrade;
 mod gateway;
 mod history;
@@ -82,6 +83,8 @@ pub enum Command<A: Application> {
     FinishUpgrade(finish_upgrade::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
+    /// Move the work of a worker or a coordinator to the others, so that it can be stopped
+    Drain(drain::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired
     Scrub(scrub::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory, or keep it up to date
@@ -132,6 +135,7 @@ impl<A: Application> Command<A> {
             Self::Migrate(arguments) => migrate::run_command::<A>(arguments),
             Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
+            Self::Drain(arguments) => drain::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Dataset(arguments) => dataset::run_command(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),

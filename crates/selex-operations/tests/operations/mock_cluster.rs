@@ -284,6 +284,7 @@ impl MockState {
             | Query::Status
             | Query::Membership
             | Query::Clock
+            | Query::Drain { .. }
             | Query::Scrub => {
                 return None;
             }

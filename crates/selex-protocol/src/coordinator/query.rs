@@ -40,6 +40,10 @@ impl TrackingHalf {
                     self.history.list_entries(),
                 ),
             },
+            Query::Drain { worker, is_draining } => {
+                self.set_draining(worker, is_draining);
+                QueryResponse::Status(Box::new(self.get_status()))
+            }
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
                 self.history.serve_records(&mut self.outbox, requester, first)?

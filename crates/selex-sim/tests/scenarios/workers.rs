@@ -1,6 +1,6 @@
 //! Replicas that span several workers.
 
-use selex_sim::{Load, Operation};
+use selex_sim::{AgreementKind, Load, Operation};
 use selex_types::{DiskSpace, WorkerId};
 
 use crate::*;
@@ -75,6 +75,57 @@ fn worker_of_each_replica_is_wiped_as_soon_as_status_tolerates_it() {
         }
         drop(cluster.check_health());
     }
+}
+
+fn drain(cluster: &mut Cluster, replica: ReplicaId, worker: Option<WorkerId>) {
+    query_as_administrator(cluster, replica, Query::Drain { worker, is_draining: true });
+}
+
+#[test]
+fn workers_are_replaced_in_all_replicas_at_once_without_losing_a_holder() {
+    let mut cluster = start_cluster(1);
+    cluster.run_workload(SECOND, 50);
+    cluster.wait_until_healthy();
+    let (replicas, old_worker) = (cluster.get_replicas(), WorkerId(0));
+    replicas.iter().for_each(|replica| cluster.add_worker(replica));
+    cluster.run_workload(200 * MILLISECOND, 50);
+    replicas.iter().for_each(|replica| drain(&mut cluster, replica, Some(old_worker)));
+    let mut remaining = replicas;
+    for _ in 0..100 {
+        assert!(measure_max_latency(&mut cluster, 100 * MILLISECOND) < 500 * MILLISECOND);
+        assert_full_tolerance(&cluster);
+        for replica in remaining.iter() {
+            if cluster.get_status(replica).draining_workers == [(old_worker, 0)] {
+                // This counts as no fault, so the simulation demands f + 1 holders of every version.
+                cluster.remove_worker(replica, old_worker);
+                remaining.remove(replica);
+            }
+        }
+    }
+    assert_eq!(remaining, ReplicaSet::EMPTY);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn only_worker_does_not_drain() {
+    let mut cluster = start_cluster(1);
+    drain(&mut cluster, ReplicaId(0), Some(WorkerId(0)));
+    assert_eq!(cluster.get_status(ReplicaId(0)).draining_workers, []);
+}
+
+#[test]
+fn drained_coordinator_gets_no_requests_and_is_not_demoted() {
+    let options = Options { agreement: AgreementKind::Simplex, ..Options::new(1) };
+    let (mut cluster, replica) = (Cluster::start(options), ReplicaId(2));
+    cluster.wait_until_healthy();
+    drain(&mut cluster, replica, None);
+    cluster.run_workload(200 * MILLISECOND, 50);
+    let count_executions = |cluster: &Cluster| cluster.get_status(replica).counters.execution_count;
+    let earlier_count = count_executions(&cluster);
+    cluster.run_workload(6 * SECOND, 50);
+    assert_eq!(count_executions(&cluster), earlier_count);
+    assert_eq!(cluster.get_demoted(), ReplicaSet::EMPTY);
+    assert_full_tolerance(&cluster);
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use selex_config::ProcessId;
 use selex_replica::check_readiness;
 use selex_types::{ReplicaId, WorkerId};
+use serde_json::{Value, json};
 
 use crate::common::deposits::Deposits;
-use crate::common::{TIMEOUT, Workspace, wait_until};
+use crate::common::{ChildGuard, TIMEOUT, Workspace, wait_until};
 
 fn get_worker(replica: u8, worker: u16) -> ProcessId {
     ProcessId::worker(ReplicaId(replica), WorkerId(worker))
@@ -25,8 +26,9 @@ fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
     let mut cluster = workspace.start_cluster();
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();
-    // Workers 1 and 2 own different buckets, so each object keeps one of its two copies.
     cluster.kill(get_worker(0, 1)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 2, 2, 2]);
+    workspace.wait_until_healthy();
     cluster.wipe(get_worker(1, 2)).unwrap();
     wait_for_worker_counts(&workspace, [1, 1, 2, 2]);
     workspace.wait_until_healthy();
@@ -41,6 +43,74 @@ fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
     workspace.wait_until_healthy();
     deposits.finish();
     cluster.check_processes().unwrap();
+}
+
+#[test]
+fn one_worker_of_every_replica_is_lost_as_repair_allows() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    for replica in 0..4 {
+        workspace.wait_until_healthy();
+        cluster.wipe(get_worker(replica, 1)).unwrap();
+        workspace.wait_for_status("a lost holder without a faulty replica", |status| {
+            status["replicas"][usize::from(replica)]["status"]["worker_count"] == 1
+                && status["min_holder_count"] == 1
+                && status["tolerated_fault_count"] == 0
+                && status["faulty_replica_count"] == 0
+        });
+    }
+    workspace.wait_for_status("full tolerance", |status| status["tolerated_fault_count"] == 1);
+    deposits.finish();
+}
+
+#[test]
+fn drained_workers_of_all_replicas_are_replaced_without_losing_a_holder() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    workspace.wait_until_healthy();
+    workspace.assert_error("drain --replica 0 --worker 1", "no other worker can take its buckets");
+    for replica in 0..4 {
+        workspace.run_command(&format!("add-worker --replica {replica}"));
+        cluster.start_process(get_worker(replica, 2)).unwrap();
+    }
+    wait_for_worker_counts(&workspace, [2; 4]);
+    let start_drain = |replica| {
+        let arguments = format!("drain --replica {replica} --worker 1 --timeout 60");
+        ChildGuard(workspace.create_command(&arguments).spawn().unwrap())
+    };
+    let mut drains = [0, 1, 2, 3].map(start_drain);
+    workspace.wait_for_status("no bucket on a draining worker", |status| {
+        let reports = status["replicas"].as_array().unwrap();
+        let is_drained = |report: &Value| report["status"]["draining_workers"] == json!([[1, 0]]);
+        reports.iter().all(is_drained)
+    });
+    assert!(drains.iter_mut().all(|drain| drain.0.wait().unwrap().success()));
+    // Each object had two copies, so this would lose one that the drain had not moved.
+    (0..4).for_each(|replica| cluster.wipe(get_worker(replica, 1)).unwrap());
+    wait_for_worker_counts(&workspace, [1; 4]);
+    assert_eq!(workspace.get_status()["buckets_without_holder"], json!([]));
+    deposits.finish();
+    workspace.wait_until_healthy();
+    workspace.run_command("backup --output backup");
+}
+
+#[test]
+fn drained_coordinator_restarts_and_a_second_drain_is_refused() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    workspace.wait_until_healthy();
+    workspace.run_command("drain --replica 1");
+    assert_eq!(workspace.get_status()["replicas"][1]["state"], "draining");
+    workspace.assert_error("drain --replica 2", "does not tolerate the stop of replica 2");
+    workspace.run_command("drain --replica 1 --cancel");
+    workspace.wait_until_healthy();
+    workspace.run_command("drain --replica 2");
+    cluster.restart(ReplicaId(2)).unwrap();
+    workspace.wait_for_status("its return", |status| status["replicas"][2]["state"] == "healthy");
+    deposits.finish();
 }
 
 #[test]
@@ -88,7 +158,7 @@ fn replica_is_not_healthy_while_its_peers_cannot_reach_a_worker() {
         "worker --replica 1 --worker 2 --fetch-listen-address {wrong_address}"
     ));
     wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
-    let count_checkpoints = |status: &serde_json::Value| {
+    let count_checkpoints = |status: &Value| {
         status["replicas"][1]["status"]["counters"]["stable_checkpoint_count"].as_u64()
     };
     let earlier_count = count_checkpoints(&workspace.get_status()).unwrap_or(0);
@@ -97,7 +167,7 @@ fn replica_is_not_healthy_while_its_peers_cannot_reach_a_worker() {
     });
     assert_ne!(workspace.get_status()["replicas"][1]["state"], "healthy");
     workspace.wait_for_status("the worker to be named", |status| {
-        status["replicas"][1]["status"]["unreachable_workers"] == serde_json::json!([2])
+        status["replicas"][1]["status"]["unreachable_workers"] == json!([2])
     });
     drop(worker);
     cluster.start_process(get_worker(1, 2)).unwrap();

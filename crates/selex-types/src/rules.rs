@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::IDEMPOTENCY_KEY_RETENTION;
+use crate::limits::{IDEMPOTENCY_KEY_RETENTION, SESSION_WINDOW};
 use crate::{ClientRecord, DatasetTable, LogicVersion, Revision, Sequence, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
@@ -115,6 +115,59 @@ pub struct SessionRules {
     /// How far an attempt's deadline, and the time in its session's identifier, may be ahead of the
     /// block that orders it.
     pub max_lead_ms: u32,
+    /// Stored separately, from [`Revision::R4`] on.
+    #[borsh(skip)]
+    pub limits: SessionLimits,
+}
+
+/// The part of [`SessionRules`] that release 0.4 had as constants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionLimits {
+    /// How far the time in a session's identifier may be ahead of the block. It covers the error in a
+    /// client's estimate, and bounds how long the sessions of a stolen key can exclude the next key's.
+    pub max_session_lead_ms: u32,
+    /// What a retained reply costs beyond its declared size.
+    pub reply_overhead_bytes: u32,
+    /// A higher weight does not raise the quota of reply bytes, since every checkpoint copies, hashes and
+    /// writes all replies of an active client.
+    pub max_quota_weight: u16,
+    /// How long an idle session keeps the reply to a write without a key, within the other limits.
+    pub unrepeatable_reply_ttl_ms: u32,
+    /// Such sessions may hold the quota divided by this, while the client needs it.
+    pub idle_quota_divisor: u64,
+    /// The requests that are exempt from the quota may raise a client's replies to this multiple of it,
+    /// plus its reserve and the largest discount.
+    pub max_quota_multiple: u64,
+    /// The latest records of evictions are kept whatever their age.
+    pub min_eviction_record_count: u32,
+    /// The limit on [`crate::SessionEviction::unused_ranges`] in all records of a client.
+    pub max_unused_range_count: u32,
+    /// A session is inactive once it is unused for this long.
+    pub inactivity_timeout_ms: u32,
+    /// A session of this age may have half of the largest discount for inactive sessions' replies.
+    pub half_discount_age_ms: u32,
+}
+
+impl SessionLimits {
+    /// The values in a state that does not store them.
+    pub const INITIAL: Self = Self {
+        max_session_lead_ms: 1_000,
+        reply_overhead_bytes: 160,
+        max_quota_weight: 16,
+        unrepeatable_reply_ttl_ms: 3_600_000,
+        idle_quota_divisor: 4,
+        max_quota_multiple: 2,
+        min_eviction_record_count: 256,
+        max_unused_range_count: SESSION_WINDOW as u32 / 2,
+        inactivity_timeout_ms: 1_000,
+        half_discount_age_ms: 10_000,
+    };
+}
+
+impl Default for SessionLimits {
+    fn default() -> Self {
+        Self::INITIAL
+    }
 }
 
 impl SessionRules {
@@ -159,6 +212,7 @@ impl Rules {
             reply_bytes_per_weight: 4 << 20,
             max_read_reply_bytes: 4 << 10,
             max_lead_ms: 60_000,
+            limits: SessionLimits::INITIAL,
         },
         selection: SelectionRules {
             base_penalty_us: 3_000,
@@ -242,6 +296,7 @@ mod tests {
         for (has_unchecked_owners, has_dataset) in [(true, false), (false, true), (true, true)] {
             let (mut rules, mut bytes) =
                 (Rules { has_unchecked_owners, ..Rules::default() }, vec![]);
+            rules.sessions.limits.max_quota_weight += 1;
             if has_dataset {
                 let content = crate::DatasetContent { digest: crate::Digest::ZERO, byte_count: 1 };
                 rules.datasets.stage_version("risk", content).unwrap();

@@ -5,8 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ClientRecord, DatasetTable, DemotionRules, KeyHorizon, LogicVersion, Revision, Rules,
-    SelectionRules, SessionRules, Timestamp,
+    ClientRecord, DatasetTable, DemotionRules, LogicVersion, Revision, Rules, SelectionRules,
+    SessionRules, Timestamp,
 };
 
 /// The selection rules in every state of version 3. They are kept only because its root covers them.
@@ -101,7 +101,7 @@ impl Rules {
             if has_datasets {
                 self.datasets.serialize(writer)?;
             }
-            self.key_horizon.serialize(writer)?;
+            (self.key_horizon, self.sessions.limits).serialize(writer)?;
         }
         Ok(())
     }
@@ -145,7 +145,8 @@ impl Rules {
             if flags >> 1 != u8::from(rules.datasets.last_number > 0) {
                 return Err(io::Error::other(format!("the rules have the invalid flags {flags}")));
             }
-            rules.key_horizon = KeyHorizon::deserialize_reader(reader)?;
+            (rules.key_horizon, rules.sessions.limits) =
+                BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

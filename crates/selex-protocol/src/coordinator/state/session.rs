@@ -22,17 +22,9 @@ use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
 const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
-/// The same from revision 3 on. It covers the error in a client's estimate of block time, and bounds
-/// how long the sessions of a stolen key can exclude those of the next key.
-const MAX_SESSION_LEAD: Duration = Duration::from_secs(1);
 /// Each process numbers its requests from a random start. A number that is further than this from
 /// its session's is from another process, which has chosen the same session identifier.
 const MAX_NUMBER_DISTANCE: u64 = 1 << 40;
-/// What a retained reply costs beyond its declared size.
-const REPLY_OVERHEAD_BYTES: u32 = 160;
-/// A higher weight does not raise the quota of reply bytes, since every checkpoint copies, hashes and
-/// writes all replies of an active client.
-const MAX_QUOTA_WEIGHT: u16 = 16;
 
 /// What the replicated state says about a request.
 #[derive(Debug)]
@@ -133,7 +125,8 @@ fn is_premature(rules: &SessionRules, body: &RequestBody, time: Timestamp) -> bo
     };
     let opened_at = get_opening_time(body.id.session);
     deadline.max(opened_at) > time + Duration::from_millis(rules.max_lead_ms.into())
-        || (body.get_revision().limits_session_numbers() && opened_at > time + MAX_SESSION_LEAD)
+        || (body.get_revision().limits_session_numbers()
+            && opened_at > time + Duration::from_millis(rules.limits.max_session_lead_ms.into()))
 }
 
 /// Returns the block time at which the client claims to have opened `session`.
@@ -165,9 +158,12 @@ pub(super) fn record_request(
     let is_exempt = body.id.number == session.acknowledged;
     let lead = body.id.number.0.abs_diff(session.acknowledged.0);
 
-    let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
-    let max_weight =
-        if body.get_revision().has_reply_reserve() { MAX_QUOTA_WEIGHT } else { u16::MAX };
+    let reserved_bytes = request.plan.max_reply_bytes + rules.limits.reply_overhead_bytes;
+    let max_weight = if body.get_revision().has_reply_reserve() {
+        rules.limits.max_quota_weight
+    } else {
+        u16::MAX
+    };
     let quota = u64::from(record.profile.weight.min(max_weight)) * rules.reply_bytes_per_weight;
     let is_retained = is_reply_retained(rules, request);
     let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());

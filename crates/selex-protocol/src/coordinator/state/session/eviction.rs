@@ -10,7 +10,6 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
-use selex_types::limits::SESSION_WINDOW;
 use selex_types::{
     Answer, ClientRecord, RequestId, RequestNumber, Revision, Session, SessionEviction, SessionId,
     SessionRules, Timestamp,
@@ -18,19 +17,6 @@ use selex_types::{
 
 use super::get_opening_time;
 use super::reserve::{get_max_discount_bytes, is_inactive};
-
-// These affect checkpoints, so other values need a new revision.
-/// How long an idle session keeps an unrepeatable reply, within the other limits.
-const UNREPEATABLE_REPLY_TTL: Duration = Duration::from_secs(3600);
-/// Such sessions may hold the quota divided by this, while the client needs it.
-const IDLE_QUOTA_DIVISOR: u64 = 4;
-/// The requests that are exempt from the quota may raise a client's replies to this multiple of it,
-/// plus its reserve and the largest discount.
-const MAX_QUOTA_MULTIPLE: u64 = 2;
-/// The latest records of evictions are kept whatever their age.
-const MIN_EVICTION_RECORD_COUNT: usize = 256;
-/// The limit on [`SessionEviction::unused_ranges`] in all records of a client. One session has no more.
-const MAX_UNUSED_RANGE_COUNT: usize = SESSION_WINDOW as usize / 2;
 
 /// Why a session may be evicted. The least one is evicted first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -84,7 +70,9 @@ impl Evictor<'_> {
         let is_protected = |session: &Session| {
             revision.protects_unrepeatable_replies()
                 && session.unrepeatable_count > 0
-                && self.time < session.last_used + UNREPEATABLE_REPLY_TTL
+                && self.time
+                    < session.last_used
+                        + Duration::from_millis(self.rules.limits.unrepeatable_reply_ttl_ms.into())
         };
         // These are kept only for their unrepeatable replies, in addition to `base_count` others.
         let (extra_count, extra_bytes) = (record.sessions.iter())
@@ -92,12 +80,12 @@ impl Evictor<'_> {
             .fold((0, 0), |(count, bytes), (_, session)| {
                 (count + 1, bytes + session.reserved_bytes)
             });
-        let is_over_idle_share = extra_bytes > self.quota / IDLE_QUOTA_DIVISOR;
+        let is_over_idle_share = extra_bytes > self.quota / self.rules.limits.idle_quota_divisor;
         let is_over_base = record.sessions.len() - extra_count > base_count;
         // Short-lived processes leave many sessions, which must not displace one that is in use.
         // Neither must the replies that the reserve has admitted.
         let max_bytes = if revision.has_reply_reserve() {
-            MAX_QUOTA_MULTIPLE * self.quota
+            self.rules.limits.max_quota_multiple * self.quota
                 + SessionRules::get_reserve_bytes(self.quota)
                 + get_max_discount_bytes(self.rules)
         } else {
@@ -111,7 +99,7 @@ impl Evictor<'_> {
             })
             .map_or(Timestamp(0), |(id, _)| get_opening_time(id));
         let is_superseded = |session: &Session| {
-            session.last_used < superseded_before && is_inactive(session, self.time)
+            session.last_used < superseded_before && is_inactive(self.rules, session, self.time)
         };
         let rank_session = |session: &Session| match (is_idle(session), is_protected(session)) {
             (true, false) => (is_over_base || lacks_bytes).then_some(Rank::Idle),
@@ -155,7 +143,7 @@ impl Evictor<'_> {
                     time,
                 });
                 if has_ranges {
-                    prune_unused_ranges(record);
+                    prune_unused_ranges(record, self.rules.limits.max_unused_range_count);
                 }
             }
             None => raise_record_floor(record, id),
@@ -164,7 +152,7 @@ impl Evictor<'_> {
     }
 
     fn prune_eviction_records(&self, record: &mut ClientRecord) {
-        while record.evictions.len() > MIN_EVICTION_RECORD_COUNT {
+        while record.evictions.len() > self.rules.limits.min_eviction_record_count as usize {
             let is_full = record.evictions.len() > 4 * self.rules.max_count as usize;
             let is_pruned =
                 |oldest: &mut SessionEviction| is_full || oldest.time < self.get_idle_before();
@@ -192,8 +180,8 @@ fn list_unused_ranges(session: &Session) -> Vec<Range<RequestNumber>> {
 }
 
 /// Keeps the ranges of the latest evictions.
-fn prune_unused_ranges(record: &mut ClientRecord) {
-    let mut free_count = MAX_UNUSED_RANGE_COUNT;
+fn prune_unused_ranges(record: &mut ClientRecord, max_count: u32) {
+    let mut free_count = max_count as usize;
     for SessionEviction { unused_ranges, .. } in record.evictions.iter_mut().rev() {
         unused_ranges.truncate(free_count);
         unused_ranges.shrink_to_fit();
@@ -253,7 +241,10 @@ mod tests {
             };
             answer_below_floor(&record, id)
         };
-        assert!(record.evictions.len() <= MIN_EVICTION_RECORD_COUNT + 1);
+        assert!(
+            record.evictions.len()
+                <= selex_types::SessionLimits::INITIAL.min_eviction_record_count as usize + 1
+        );
         assert!((1..900).all(|index| get_answer(2 * index) == Answer::SessionExpired));
         assert_eq!([3, 1799].map(get_answer), [Answer::SessionExpired, Answer::SessionClosed]);
     }

@@ -9,14 +9,8 @@ use std::time::Duration;
 
 use selex_types::{ClientRecord, Session, SessionRules, Timestamp};
 
-// These affect checkpoints, so other values need a new revision.
-/// A session is inactive once it is unused for this long.
-const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
-/// A session of this age may have half of the largest discount.
-const HALF_DISCOUNT_AGE: Duration = Duration::from_secs(10);
-
-pub(super) fn is_inactive(session: &Session, time: Timestamp) -> bool {
-    session.last_used + INACTIVITY_TIMEOUT <= time
+pub(super) fn is_inactive(rules: &SessionRules, session: &Session, time: Timestamp) -> bool {
+    session.last_used + Duration::from_millis(rules.limits.inactivity_timeout_ms.into()) <= time
 }
 
 /// Returns the discount that no session exceeds, whatever age its identifier claims.
@@ -33,7 +27,7 @@ pub(super) fn sum_charged_bytes(
 ) -> u64 {
     let (mut active_bytes, mut inactive_bytes) = (0, 0u64);
     for (_, session) in record.sessions.iter() {
-        if is_inactive(session, time) {
+        if is_inactive(rules, session, time) {
             inactive_bytes += get_nonexempt_bytes(session);
         } else {
             active_bytes += session.reserved_bytes;
@@ -51,5 +45,6 @@ fn get_nonexempt_bytes(session: &Session) -> u64 {
 
 fn compute_discount_limit(rules: &SessionRules, session_age: Duration) -> u64 {
     let max_bytes = u128::from(get_max_discount_bytes(rules));
-    (max_bytes * session_age.as_micros() / (session_age + HALF_DISCOUNT_AGE).as_micros()) as u64
+    let half_age = Duration::from_millis(rules.limits.half_discount_age_ms.into());
+    (max_bytes * session_age.as_micros() / (session_age + half_age).as_micros()) as u64
 }

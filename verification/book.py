@@ -16,6 +16,7 @@ from risk import (
     Balance,
     Instrument,
     Market,
+    RiskArrays,
     RiskClass,
     format_amount,
     round_up,
@@ -48,6 +49,8 @@ CONTRACTS = {
     "CLG7": ("71.43", "0.01", 4, "ENERGY"),
     "CLK7": ("0", "0.01", 100, "ENERGY"),
 }
+# The traffic lists these options once risk arrays are in force.
+OPTIONS = [f"ESH7-C{strike}" for strike in range(60, 66)]
 OFFSET_GROUPS = {
     "EQUITY": "INDEXES",
     "TECHNOLOGY": "INDEXES",
@@ -80,6 +83,17 @@ def generate_price(generator: random.Random, instrument: str) -> Decimal:
 def generate_shocks(generator: random.Random, count: int = SCENARIO_COUNT) -> list[int]:
     shocks = [-900, 800, *(generator.randint(-1500, 1500) for _ in range(count - 2))]
     return generator.sample(shocks, count)
+
+
+def generate_arrays(number: int) -> RiskArrays:
+    """Versions differ in their length, their tail and the futures that they leave out."""
+    generator = random.Random(number)
+    scenario_count = generator.choice([16, 251, 2500])
+    names = [*OPTIONS, *generator.sample(list(CONTRACTS), len(CONTRACTS) - 2)]
+    profits = {
+        name: [round(generator.gauss(0, 1200)) for _ in range(scenario_count)] for name in names
+    }
+    return RiskArrays(number, generator.choice([1, 3, scenario_count // 10]), profits)
 
 
 @dataclass

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise, zip_longest
 
-from book import OWNER
+from book import OWNER, generate_arrays
 from ledger import Ledger
 from model import Model, has_required_role, list_portfolio_names
 from risk import Json
@@ -233,6 +233,8 @@ def _check_serial_execution(
         match record.get("command"):
             case {"command": "set_logic_version", "version": version}:
                 model.market.logic_version = version
+            case {"command": "activate_dataset", "version": version} if "error" not in record:
+                model.market.arrays = generate_arrays(version["number"])
             case {"command": "update_client", "roles": roles} if roles:
                 # Only an upgrade sets roles, before any trade of the new release.
                 model.upgrade_release(max(call.old_release or "" for call in executed.values()))

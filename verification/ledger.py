@@ -19,8 +19,8 @@ VALUE = "value"
 class Ledger:
     def __init__(self, model: Model) -> None:
         self.model = model
-        # The uncancelled lots of `book_trade`, by portfolio and trade identifier.
-        self.external_lots: dict[tuple[str, str], Lot] = {}
+        # The uncancelled lots of `book_trade` and `book_legs`, by portfolio and trade identifier.
+        self.external_lots: dict[tuple[str, str], list[Lot]] = {}
         self.violations: list[str] = []
 
     def execute_operation(self, operation: Json, client: str, time: int) -> Json:
@@ -48,17 +48,22 @@ class Ledger:
         return totals
 
     def _update_external_lot(self, portfolio: str, operation: Json, totals: Counter[str]) -> None:
-        key, instrument = (portfolio, operation.get("trade_id", "")), None
-        if operation["operation"] == "book_trade":
-            instrument = operation["instrument"]
-        elif old := self.external_lots.pop(key, None):
-            instrument = old.instrument
-            totals.subtract(self._compute_lot_totals(old))
-        if instrument and operation["operation"] != "cancel_trade":
+        key, name = (portfolio, operation.get("trade_id", "")), operation["operation"]
+        old_lots = self.external_lots.pop(key, [])
+        for lot in old_lots:
+            totals.subtract(self._compute_lot_totals(lot))
+        if name.startswith("book_") or (old_lots and name != "cancel_trade"):
             sign = 1 if portfolio == operation["portfolio"] else -1
-            lot = Lot(instrument, sign * operation["quantity"], Decimal(operation["price"]))
-            self.external_lots[key] = lot
-            totals.update(self._compute_lot_totals(lot))
+            self.external_lots[key] = lots = [
+                Lot(
+                    leg.get("instrument") or old_lots[0].instrument,
+                    sign * leg["quantity"],
+                    Decimal(leg["price"]),
+                )
+                for leg in operation.get("legs", [operation])
+            ]
+            for lot in lots:
+                totals.update(self._compute_lot_totals(lot))
 
     def _compute_lot_totals(self, lot: Lot) -> dict[str, int]:
         gain = self.model.market.compute_gain(lot.instrument, lot.quantity, lot.price)

@@ -24,7 +24,13 @@ from risk import (
 
 PORTFOLIO_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller", "counterparty")
 RETAINED_SETTLEMENT_COUNT = 8
-TRADE_STATUS_PRECEDENCE = ("outside_band", "reduce_only", "insufficient_margin", "applied")
+TRADE_STATUS_PRECEDENCE = (
+    "expired",
+    "outside_band",
+    "reduce_only",
+    "insufficient_margin",
+    "applied",
+)
 
 
 class RejectedError(Exception):
@@ -52,7 +58,7 @@ class Settlement:
 def has_required_role(client: str, operation: Json) -> bool:
     """Covers the operations that the traffic sends as a firm."""
     match operation["operation"]:
-        case "book_trade":
+        case "book_trade" | "book_legs":
             is_trade_source = client in (FIRM, RESTRICTED_FIRM)
             return client == HOUSE or (is_trade_source and not operation.get("confirm"))
         case "adjust_collateral":
@@ -104,6 +110,9 @@ class Model:
                 portfolio.has_newly_settled_credit = False
                 portfolio.stored_unreported_amount = portfolio.unreported_amount
         versions = {"price_version": self.price_version, "logic_version": self.market.logic_version}
+        arrays = self.market.get_used_arrays()
+        if arrays and (list_portfolio_names(operation) or "portfolios" in operation):
+            versions["risk_array_version"] = arrays.number
         return versions | body
 
     def is_rejected(self, operation: Json, client: str, time: int) -> bool:
@@ -165,11 +174,12 @@ class Model:
         return {"margin": self._format_margin(total)}
 
     def _get_positions(self, portfolio: Portfolio, offset: int, limit: int) -> Json:
-        lots = portfolio.lots[offset : offset + limit]
+        live_lots = [lot for lot in portfolio.lots if lot.instrument not in self.market.expired]
+        lots = live_lots[offset : offset + limit]
         return {
             "owner": portfolio.owner,
             "collateral": format_amount(portfolio.balance.collateral),
-            "lot_count": len(portfolio.lots),
+            "lot_count": len(live_lots),
             "lots": [vars(lot) | {"price": format_price(lot.price)} for lot in lots],
         }
 
@@ -203,23 +213,45 @@ class Model:
         return max(0, self.market.compute_gain(lot.instrument, lot.quantity, lot.price))
 
     def _prepare_booking(
-        self, portfolio: Portfolio, lot: Lot, order_id: str | None = None, confirm: bool = False
+        self,
+        portfolio: Portfolio,
+        lot: Lot,
+        order_id: str | None = None,
+        confirm: bool = False,
+        allow_deficit: bool = False,
     ) -> Booking:
-        balance, position = portfolio.balance.copy(), portfolio.balance.positions[lot.instrument]
-        self._add_lot(balance, lot, self._compute_credit(lot))
-        is_reserved = order_id is not None and self._fill_order(balance, order_id, lot)
-        if not confirm and not self._is_within_band(lot.instrument, lot.price):
-            return Booking(portfolio, lot, balance, "outside_band")
+        status, balance = self._decide_lots(portfolio, [lot], order_id, confirm, allow_deficit)
+        return Booking(portfolio, lot, balance, status)
+
+    def _decide_lots(
+        self,
+        portfolio: Portfolio,
+        lots: list[Lot],
+        order_id: str | None = None,
+        confirm: bool = False,
+        allow_deficit: bool = False,
+    ) -> tuple[str, Balance]:
+        """Returns the status of booking all `lots`, and the balance after them."""
+        balance, positions = portfolio.balance.copy(), portfolio.balance.positions
+        for lot in lots:
+            self._add_lot(balance, lot, self._compute_credit(lot))
+        is_reserved = order_id is not None and self._fill_order(balance, order_id, lots[0])
+        if any(lot.instrument in self.market.expired for lot in lots):
+            return "expired", balance
+        if not confirm and not all(self._is_within_band(it.instrument, it.price) for it in lots):
+            return "outside_band", balance
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
         if self.is_reduce_only and not _is_risk_lowered(before, after, is_reserved):
-            return Booking(portfolio, lot, balance, "reduce_only")
+            return "reduce_only", balance
+        is_reducing = all(_is_part_of(-it.quantity, positions[it.instrument]) for it in lots)
         is_passed = (
             is_reserved
+            or allow_deficit
             or after.compute_excess() >= 0
             or after.compute_exact_excess() > before.compute_exact_excess()
-            or (self.is_house and _is_part_of(-lot.quantity, position))
+            or (self.is_house and is_reducing)
         )
-        return Booking(portfolio, lot, balance, "applied" if is_passed else "insufficient_margin")
+        return "applied" if is_passed else "insufficient_margin", balance
 
     def _commit_bookings(self, bookings: dict[str, Booking]) -> Json:
         """Each key names the side's margin in the reply."""
@@ -237,7 +269,7 @@ class Model:
                 booking.portfolio.balance = booking.balance
                 counterparty = None if other is booking else other.portfolio
                 credit = self._compute_credit(booking.lot)
-                _record_lot(booking.portfolio, booking.lot, credit, counterparty)
+                record_lot(booking.portfolio, booking.lot, credit, counterparty)
         return self._create_reply(status, **{name: it.balance for name, it in bookings.items()})
 
     def _book_trade(
@@ -265,12 +297,17 @@ class Model:
         buyer_order_id: str | None = None,
         seller_order_id: str | None = None,
         confirm: bool = False,
+        allow_deficit: bool = False,
     ) -> Json:
         purchase, sale = (Lot(instrument, it, price, trade_id) for it in (quantity, -quantity))
         return self._commit_bookings(
             {
-                "buyer_margin": self._prepare_booking(buyer, purchase, buyer_order_id, confirm),
-                "seller_margin": self._prepare_booking(seller, sale, seller_order_id, confirm),
+                "buyer_margin": self._prepare_booking(
+                    buyer, purchase, buyer_order_id, confirm, allow_deficit
+                ),
+                "seller_margin": self._prepare_booking(
+                    seller, sale, seller_order_id, confirm, allow_deficit
+                ),
             }
         )
 
@@ -306,7 +343,7 @@ class Model:
         confirm: bool = False,
     ) -> Json:
         """A `quantity` of 0 cancels."""
-        status = _classify_amendment(portfolio, counterparty, trade_id, quantity, price)
+        status = classify_amendment(portfolio, counterparty, trade_id, quantity, price)
         if status == "applied":
             instrument = portfolio.trades[trade_id].lot.instrument
             if quantity and not confirm and not self._is_within_band(instrument, price):
@@ -317,6 +354,11 @@ class Model:
                 self._replace_trade(portfolio, counterparty, trade_id, quantity, price)
                 if counterparty:
                     self._replace_trade(counterparty, portfolio, trade_id, -quantity, price)
+        return self._create_amendment_reply(status, portfolio, counterparty)
+
+    def _create_amendment_reply(
+        self, status: str, portfolio: Portfolio, counterparty: Portfolio | None
+    ) -> Json:
         other_margin = self._format_margin(counterparty.balance) if counterparty else None
         reply = self._create_reply(status, margin=portfolio.balance)
         return reply | {"counterparty_margin": other_margin}
@@ -343,7 +385,7 @@ class Model:
             improvement = quantity * instrument.compute_value(old.price - price)
             credit = max(0, min(credit, old_credit // old.quantity * quantity + improvement))
         self._add_lot(portfolio.balance, lot, credit)
-        _record_lot(portfolio, lot, credit, None if trade.kind == "booked" else counterparty)
+        record_lot(portfolio, lot, credit, None if trade.kind == "booked" else counterparty)
 
     # Reservations
 
@@ -365,6 +407,8 @@ class Model:
         balance = portfolio.balance.copy()
         balance.orders[order_id] = order
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
+        if instrument in self.market.expired:
+            return self._create_reply("expired", margin=balance) | {"expiry": None}
         if self.is_reduce_only and (
             after.reserved > before.reserved or not self._lowers_requirement(portfolio, order)
         ):
@@ -506,6 +550,9 @@ class Model:
         updates = {update["instrument"]: Decimal(update["price"]) for update in prices}
         if any(updates[it["instrument"]] != Decimal(it["price"]) for it in prices):
             raise RejectedError
+        final_names = self.market.expired & updates.keys()
+        if any(updates[name] != self.market.instruments[name].price for name in final_names):
+            raise RejectedError
         outside_band = [name for name in updates if not self._is_within_band(name, updates[name])]
         if outside_band and not confirm:
             return {"status": "outside_band", "outside_band": outside_band}
@@ -578,9 +625,7 @@ def _create_settlement_reply(settlement: Settlement, is_applied: bool) -> Json:
     }
 
 
-def _record_lot(
-    portfolio: Portfolio, lot: Lot, credit: int, counterparty: Portfolio | None
-) -> None:
+def record_lot(portfolio: Portfolio, lot: Lot, credit: int, counterparty: Portfolio | None) -> None:
     portfolio.lots.append(lot)
     if lot.trade_id:
         trade = Trade(lot, "cleared", counterparty.name) if counterparty else Trade(lot, "booked")
@@ -608,7 +653,7 @@ def _classify_repeat(portfolio: Portfolio, lot: Lot) -> str | None:
     return "cancelled_trade" if trade.is_cancelled else "duplicate_trade"
 
 
-def _classify_amendment(
+def classify_amendment(
     portfolio: Portfolio,
     counterparty: Portfolio | None,
     trade_id: str,

@@ -10,6 +10,7 @@ from book import (
     IMPORTED_TRADE_ID,
     LARGE_PORTFOLIO_COUNT,
     OFFSET_GROUPS,
+    OPTIONS,
     OTHER_FIRM,
     OTHER_PORTFOLIO,
     PORTFOLIO_COUNT,
@@ -41,9 +42,12 @@ class OperationGenerator:
         self.orders: deque[Json] = deque(maxlen=RECENT_COUNT)
         self.opened_count = 0
         self.settlement_id = 1
+        self.has_risk_arrays = False
+        self.leg_trades: deque[Json] = deque(maxlen=RECENT_COUNT)
 
     def observe_reply(self, reply: Json) -> None:
         self.settlement_id = max(self.settlement_id, reply.get("settlement_id", 0))
+        self.has_risk_arrays |= "risk_array_version" in reply
 
     def generate_operation(self) -> tuple[str, Json]:
         """Returns the name of a client that has the role for the operation, and the operation."""
@@ -112,12 +116,15 @@ class OperationGenerator:
             *self._list_settlement_choices(portfolio),
             *self._list_trade_choices(anyone),
             *self._list_order_choices(anyone),
+            *(self._list_leg_choices(anyone, sides, terms) if self.has_risk_arrays else []),
         ]
         [(_, client, name, parameters)] = generator.choices(choices, [it[0] for it in choices])
         operation = parameters | {"operation": name}
         if name in TRADE_OPERATIONS:
             self.trades.append(operation)
             self.all_trades.append(operation)
+        elif name in ("book_legs", "clear_legs"):
+            self.leg_trades.append(operation)
         elif name == "reserve_margin":
             self.orders.append(operation)
         elif name == "open_portfolio":
@@ -144,7 +151,50 @@ class OperationGenerator:
         return [get_portfolio_name(index) for index in indexes]
 
     def _generate_price(self, instrument: str) -> str:
-        return f"{generate_price(self.generator, instrument):f}"
+        """An option has the prices of its underlying."""
+        return f"{generate_price(self.generator, instrument.partition('-')[0]):f}"
+
+    def _generate_leg(self, instrument: str) -> Json:
+        quantity = self.generator.choice([-1, 1]) * self.generator.randint(1, 40)
+        price = self._generate_price(instrument)
+        return {"instrument": instrument, "quantity": quantity, "price": price}
+
+    def _list_leg_choices(self, anyone: str, sides: Json, terms: Json) -> list[Choice]:
+        """Returns choices with several legs, options, expiry or a deficit."""
+        generator, option = self.generator, self.generator.choice(OPTIONS)
+        names = generator.sample([*CONTRACTS, option], generator.randint(1, 4))
+        legs, portfolio = list(map(self._generate_leg, names)), {"portfolio": sides["buyer"]}
+        confirm, allowance = self._choose_option("confirm", True), {"allow_deficit": True}
+        trade = {"trade_id": f"L{sides['trade_id']}", "legs": legs}
+        unpriced = [{key: it[key] for key in ("instrument", "quantity")} for it in legs]
+        listing = {"instrument": option, "type": "call", "currency": "USD", "price": "60.25"}
+        listing |= {"multiplier": 5, "price_floor": "30", "risk_class": "EQUITY"}
+        expiring = generator.choice(["ZFH7", *OPTIONS[:2]])
+        final_price = {"instrument": expiring, "price": generator.choice(["61.25", "107.25"])}
+        choices: list[Choice] = [
+            (6, anyone, "check_trades", portfolio | {"trades": generator.choice([legs, unpriced])}),
+            (8, anyone, "book_legs", portfolio | trade),
+            (12, HOUSE, "clear_legs", sides | trade | confirm),
+            (2, HOUSE, "clear_legs", sides | trade | allowance),
+            (2, HOUSE, "clear_trade", sides | terms | allowance | {"quantity": 90}),
+            (5, HOUSE, "list_instrument", listing),
+            (1, HOUSE, "expire_instruments", {"prices": [final_price], "confirm": bool(confirm)}),
+        ]
+        if not self.leg_trades:
+            return choices
+        old = generator.choice(self.leg_trades)
+        booked = {"portfolio": old.get("portfolio") or old["buyer"], "trade_id": old["trade_id"]}
+        amended = booked | ({"counterparty": old["seller"]} if "seller" in old else {})
+        new_legs = [
+            generator.choice([it, self._generate_leg(it["instrument"])]) for it in old["legs"]
+        ]
+        return [
+            *choices,
+            (4, HOUSE, old["operation"], old | {"legs": new_legs}),
+            (3, anyone, "get_trade", booked),
+            (3, HOUSE, "cancel_trade", amended),
+            (6, HOUSE, "correct_legs", amended | {"legs": new_legs} | confirm),
+        ]
 
     def _choose_option(self, name: str, *values: object) -> Json:
         """Returns no parameter, or `name` with one of `values`."""

@@ -11,6 +11,8 @@ from decimal import Decimal
 from typing import Any
 
 Json = dict[str, Any]
+# Each has an instrument and a quantity.
+Positions = Iterable[tuple[str, int]]
 
 # A millionth of a cent, times a basis point, times the concentration charge.
 VALUES_PER_DOLLAR = 10**13
@@ -118,15 +120,50 @@ class Valuation:
         return {name: format_amount(value) for name, value in amounts.items()}
 
 
+@dataclass(frozen=True)
+class RiskArrays:
+    number: int
+    tail_count: int
+    # In cents per long contract.
+    profits: dict[str, list[int]]
+
+    def __deepcopy__(self, memo: object) -> "RiskArrays":
+        return self
+
+    def compute_tail_loss(self, positions: Positions, orders: Positions) -> int:
+        """An order counts in the scenarios in which it loses."""
+        rows = [[q * it for it in self.profits[name]] for name, q in positions if q]
+        rows += [[min(0, q * it) for it in self.profits[name]] for name, q in orders]
+        worst = sorted(map(sum, zip(*rows, strict=True)))[: self.tail_count]
+        return max(0, -(sum(worst) * VALUES_PER_CENT // self.tail_count))
+
+
 @dataclass
 class Market:
     instruments: dict[str, Instrument]
     risk_classes: dict[str, RiskClass]
     logic_version: int = 1
+    arrays: RiskArrays | None = None
+    expired: set[str] = field(default_factory=set)
 
-    def compute_requirement(self, positions: Iterable[tuple[str, int]]) -> int:
+    def get_used_arrays(self) -> RiskArrays | None:
+        return self.arrays if self.logic_version >= 3 else None
+
+    def _select_positions(self, positions: Positions, has_array: bool) -> Positions:
+        names = arrays.profits if (arrays := self.get_used_arrays()) else {}
+        live = (it for it in positions if it[0] not in self.expired)
+        return [it for it in live if (it[0] in names) == has_array]
+
+    def compute_requirement(self, positions: Positions) -> int:
+        return self._compute_class_loss(positions) + self._compute_tail_loss(positions, [])
+
+    def _compute_tail_loss(self, positions: Positions, orders: Positions) -> int:
+        selected = (self._select_positions(it, has_array=True) for it in (positions, orders))
+        return arrays.compute_tail_loss(*selected) if (arrays := self.get_used_arrays()) else 0
+
+    def _compute_class_loss(self, positions: Positions) -> int:
         losses: dict[tuple[str, str], list[int]] = {}
-        for name, quantity in positions:
+        for name, quantity in self._select_positions(positions, has_array=False):
             instrument = self.instruments[name]
             risk_class = self.risk_classes[instrument.risk_class]
             group = risk_class.offset_group
@@ -152,15 +189,17 @@ class Market:
     def value_balance(self, balance: Balance) -> Valuation:
         """Tries every combination of whole fills. No partial fill needs more than all of them."""
         orders = [order for order in balance.orders.values() if order.remaining_quantity]
+        orders = [order for order in orders if order.instrument not in self.expired]
         fills = [(order.instrument, order.remaining_quantity) for order in orders]
         requirements = [
-            self.compute_requirement([*balance.positions.items(), *combination])
+            self._compute_class_loss([*balance.positions.items(), *combination])
             for count in range(len(fills) + 1)
             for combination in itertools.combinations(fills, count)
         ]
         gains = (self.compute_gain(it.instrument, it.remaining_quantity, it.price) for it in orders)
         reserved = max(requirements) - requirements[0] + sum(max(0, -gain) for gain in gains)
-        profit = self.compute_profit(balance)
-        return Valuation(
-            balance.collateral, profit, requirements[0], reserved, balance.pending_credit
-        )
+        tail_loss = self._compute_tail_loss(balance.positions.items(), [])
+        if fills:
+            reserved += self._compute_tail_loss(balance.positions.items(), fills) - tail_loss
+        requirement, profit = requirements[0] + tail_loss, self.compute_profit(balance)
+        return Valuation(balance.collateral, profit, requirement, reserved, balance.pending_credit)

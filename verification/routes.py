@@ -127,5 +127,6 @@ def _format_arguments(operation: Json) -> list[str]:
     parameters = dict(operation)
     arguments = [parameters.pop("operation")]
     arguments += [parameters.pop(name) for name in POSITIONAL_PARAMETERS if name in parameters]
-    arguments += ["--confirm"] if parameters.pop("confirm", False) else []
+    flags = [name for name in ("confirm", "allow_deficit") if parameters.pop(name, False)]
+    arguments += [f"--{name.replace('_', '-')}" for name in flags]
     return arguments + [f"--{name.replace('_', '-')}={it}" for name, it in parameters.items()]

@@ -13,10 +13,11 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
+from arrays import replace_arrays_forever
 from book import write_import
 from checker import Call, StatusSample, find_status_violations, find_violations
 from cluster import Cluster
-from model import Model
+from legs import FullModel
 from monitors import Monitors
 from risk import Json
 from scenarios import SCENARIOS, Scenario
@@ -75,10 +76,15 @@ async def run_scenario(
         targets = random.Random(seed).sample(cluster.replicas, cluster.fault_limit)
         print(f"seed {seed}: targets {targets}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
+        tasks = [monitor]
+        if options.risk_arrays:
+            tasks.append(asyncio.create_task(replace_arrays_forever(cluster)))
         try:
             await asyncio.wait_for(scenario(cluster, targets), timeout_s)
         finally:
-            monitor.cancel()
+            for task in tasks:
+                if not task.cancel():
+                    task.result()
 
     return await record_history(cluster, options, inject_faults)
 
@@ -183,7 +189,7 @@ def check_history(
     print_summary(history)
     failures = [
         *history.failures,
-        *find_violations(history.calls, history.records, history.changes, Model(seed)),
+        *find_violations(history.calls, history.records, history.changes, FullModel(seed)),
         *find_status_violations(history.calls, history.status_samples),
     ]
     print(f"violations: {len(failures)}", *(line[:1500] for line in failures[:5]), sep="\n")
@@ -197,6 +203,9 @@ def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--program", default="selex", help="the selex binary")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=float, default=200, help="requests per second")
+    parser.add_argument(
+        "--risk-arrays", action="store_true", help="replace risk arrays, and send options and legs"
+    )
     parser.add_argument(
         "--hot-share",
         type=float,

@@ -1,5 +1,6 @@
 """The model and a real cluster agree. It runs `$SELEX`, or else this checkout's debug build."""
 
+import asyncio
 import os
 from argparse import Namespace
 from pathlib import Path
@@ -17,10 +18,23 @@ PROGRAM = os.environ.get("SELEX", str(DEBUG_BUILD))
 
 def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
     cluster = Cluster(PROGRAM, tmp_path / "run")
-    options = Namespace(seed=1, rate=100, hot_share=0)
+    options = Namespace(seed=1, rate=100, hot_share=0, risk_arrays=False)
     history = check_history(cluster, options.seed, run_scenario(cluster, inject_no_fault, options))
     statuses = {outcome.get("status") for call in history.calls for outcome in call.outcomes}
     assert statuses >= {"applied", "insufficient_margin", "insufficient_position", "outside_band"}
+
+
+def test_every_reply_names_the_risk_arrays_that_it_used(tmp_path: Path) -> None:
+    async def wait_for_uploads(cluster: Cluster, targets: list[int]) -> None:
+        await asyncio.sleep(10)
+
+    cluster = Cluster(PROGRAM, tmp_path / "run", replica_count=4)
+    options = Namespace(seed=1, rate=100, hot_share=0, risk_arrays=True)
+    history = check_history(cluster, options.seed, run_scenario(cluster, wait_for_uploads, options))
+    outcomes = [outcome for call in history.calls for outcome in call.outcomes]
+    assert {outcome.get("risk_array_version") for outcome in outcomes} >= {None, 1, 2}
+    applied = {it["operation"] for it in outcomes if it.get("status") == "applied"}
+    assert applied >= {"book_legs", "clear_legs", "correct_legs", "list_instrument"}
 
 
 @pytest.mark.parametrize(

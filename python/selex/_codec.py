@@ -4,6 +4,7 @@ import json
 import operator
 import re
 from collections.abc import Callable, Sequence
+from datetime import date
 from decimal import Decimal
 from typing import Any, get_args
 
@@ -22,7 +23,9 @@ _REPLY_TYPES: dict[str, type[replies.Reply]] = {
 def _convert_value(value: Any) -> object:
     if isinstance(value, Decimal):
         return format(value, "f")
-    if isinstance(value, operations.PriceUpdate):
+    if isinstance(value, date):
+        return value.strftime("%Y-%m-%d")
+    if isinstance(value, operations.PriceUpdate | operations.Leg):
         return vars(value)
     # `operator.index` accepts other integer types, such as NumPy's.
     return list(value) if isinstance(value, Sequence) else operator.index(value)
@@ -67,6 +70,9 @@ _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
         for prefix in ["", "source_", "destination_", "buyer_", "seller_", "counterparty_"]
     },
     "lots": lambda lots: [replies.Lot(**_decode_fields(lot)) for lot in lots],
+    "legs": lambda legs: [replies.TradeLeg(**_decode_fields(leg)) for leg in legs],
+    # The `expiry` of a reservation is a time, and that of an instrument a date.
+    "expiry": lambda value: date.fromisoformat(value) if isinstance(value, str) else value,
     "trade": lambda trade: replies.Trade(**_decode_fields(trade)),
     "risk_classes": lambda classes: [replies.RiskClass(**fields) for fields in classes],
 }

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 from typing import Generic, TypeVar
 
@@ -162,7 +163,7 @@ class GetMarket(Operation[replies.MarketReply]):
 class ClearTrade(Operation[replies.ClearingReply]):
     """For the clearing house: books a trade in both portfolios or in neither.
 
-    `confirm` accepts a price outside the band.
+    `confirm` accepts a price outside the band. `allow_deficit` books it whatever the margin.
     """
 
     buyer: Name
@@ -174,6 +175,7 @@ class ClearTrade(Operation[replies.ClearingReply]):
     buyer_order_id: Name | None = None
     seller_order_id: Name | None = None
     confirm: bool = False
+    allow_deficit: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -202,7 +204,10 @@ class CorrectTrade(Operation[replies.AmendmentReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class ListInstrument(Operation[replies.StatusReply]):
-    """For the clearing house: adds an instrument. `currency` is required if the book has one."""
+    """For the clearing house: adds an instrument. `currency` is required if the book has one.
+
+    `expiry` is the last day, in UTC, on which firms may trade it.
+    """
 
     instrument: Name
     type: str
@@ -211,6 +216,7 @@ class ListInstrument(Operation[replies.StatusReply]):
     risk_class: Name
     currency: str | None = None
     price_floor: Number | None = None
+    expiry: date | str | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -283,4 +289,62 @@ class FinishSettlement(Operation[replies.SettlementStatusReply]):
     """
 
     settlement_id: int
+    confirm: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ExpireInstruments(Operation[replies.PricesReply]):
+    """For the clearing house: sets final prices, which ends positions and trading."""
+
+    prices: Sequence[PriceUpdate]
+    confirm: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Leg:
+    """`price` is required, except in `CheckTrades`, where it defaults to the market price."""
+
+    instrument: Name
+    quantity: int
+    price: Number | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class CheckTrades(Operation[replies.OrderReply]):
+    """Returns the margin as if up to 1,000 trades filled, and whether they would pass together."""
+
+    portfolio: Name
+    trades: Sequence[Leg]
+
+
+@dataclass(frozen=True, kw_only=True)
+class BookLegs(Operation[replies.WriteReply]):
+    """Like `BookTrade`, for all of up to 12 legs or none."""
+
+    portfolio: Name
+    trade_id: Name
+    legs: Sequence[Leg]
+    confirm: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClearLegs(Operation[replies.ClearingReply]):
+    """Like `ClearTrade`, for all of up to 12 legs or none. The quantities are the buyer's."""
+
+    buyer: Name
+    seller: Name
+    trade_id: Name
+    legs: Sequence[Leg]
+    confirm: bool = False
+    allow_deficit: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class CorrectLegs(Operation[replies.AmendmentReply]):
+    """Like `CorrectTrade`. `legs` must have the trade's instruments, in their order."""
+
+    portfolio: Name
+    trade_id: Name
+    legs: Sequence[Leg]
+    counterparty: Name | None = None
     confirm: bool = False

@@ -1,6 +1,7 @@
 """What the margin service answers. Times are microseconds since the Unix epoch."""
 
 from dataclasses import dataclass, field
+from datetime import date
 from decimal import Decimal
 from typing import Literal
 
@@ -23,6 +24,7 @@ Status = Literal[
     "portfolio_full",
     "retention_full",
     "outside_band",
+    "expired",
 ]
 """Only `applied` changes anything. With the next two, the write had already taken effect."""
 
@@ -50,13 +52,21 @@ class Lot:
 
 
 @dataclass(frozen=True, slots=True)
+class TradeLeg:
+    instrument: Name
+    quantity: int
+    price: Amount
+
+
+@dataclass(frozen=True, slots=True)
 class Trade:
-    """A trade as it stands after any correction."""
+    """A trade as it stands. With several `legs`, the other terms are those of the first."""
 
     instrument: Name
     quantity: int
     price: Amount
     is_cancelled: bool
+    legs: list[TradeLeg] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,13 +79,17 @@ class RiskClass:
 
 @dataclass(frozen=True, slots=True)
 class Reply:
-    """`sequence` is the request's position in the total order, and `time` that of its block."""
+    """`sequence` is the request's position in the total order, and `time` that of its block.
+
+    `risk_array_version` is the version of the dataset `risk_arrays` that it used, if any.
+    """
 
     sequence: int
     time: int
     logic_version: int
     price_version: int
     work_result: int
+    risk_array_version: int | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True, slots=True)
@@ -204,6 +218,9 @@ class InstrumentReply(Reply):
     multiplier: Amount
     price_floor: Amount
     risk_class: Name
+    is_option: bool = False
+    is_expired: bool = False
+    expiry: date | None = None
 
 
 @dataclass(frozen=True, slots=True)

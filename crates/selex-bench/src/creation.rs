@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Context;
 use selex_config::{ClusterDirectory, read_toml};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{ClientRecord, ExecutionMode, Parameters, SecretKey, Sequence};
+use selex_types::{ClientRecord, ExecutionMode, Parameters, Rules, SecretKey, Sequence};
 
 use crate::interrupt::{InterruptGuard, check_interrupt};
 use crate::workload::Cost;
@@ -34,8 +34,14 @@ pub fn create_cluster(
         let (id, key) = (client.id, SecretKey::generate());
         builder.add_client(id, ClientRecord::new(client.into_profile(key.public_key())), Some(key));
     }
+    builder.loader_mut().set_rules(create_rules(generator));
     generate_state(builder.loader(), generator)?;
     builder.finish(Sequence(0))
+}
+
+/// Returns the rules with which the cluster of `generator` starts.
+pub fn create_rules(generator: &dyn Generator) -> Rules {
+    Rules { logic_version: generator.get_logic_version(), ..Rules::default() }
 }
 
 /// Generates the objects that `loader` needs, on all cores. Ctrl-C makes it fail.

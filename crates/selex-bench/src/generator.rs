@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_checker::Model;
-use selex_types::{ClientId, ClientTemplate, ObjectId};
+use selex_types::{ClientId, ClientTemplate, LogicVersion, ObjectId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,11 @@ pub trait Generator: Model {
         None
     }
 
+    /// Returns the logic version with which a new cluster starts.
+    fn get_logic_version(&self) -> LogicVersion {
+        LogicVersion::INITIAL
+    }
+
     /// Returns the service's settings for a new cluster. A service that simulates work uses `cost`.
     fn create_settings(&self, _cost: Cost) -> anyhow::Result<Bytes> {
         Ok(Bytes::new())
@@ -81,7 +86,7 @@ pub(crate) mod tests {
     use std::sync::atomic::{AtomicU8, Ordering};
 
     use selex_service::{Context, ObjectView, Service};
-    use selex_types::{LogicVersion, Object, Plan, encode};
+    use selex_types::{Object, Plan, encode};
 
     use super::*;
     use crate::workload::tests::build_workload;

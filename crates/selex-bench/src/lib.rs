@@ -35,7 +35,7 @@ pub mod workload;
 pub use capacity::Capacity;
 pub use cluster::{Cluster, ClusterSource, TemporaryCluster};
 pub use connection::Connection;
-pub use creation::{create_cluster, generate_state, load_state_parameters};
+pub use creation::{create_cluster, create_rules, generate_state, load_state_parameters};
 pub use determinism::check_determinism;
 pub use generator::{Generator, GeneratorFactory, StateParameters};
 pub use progress::{Progress, SecondProgress};

@@ -51,9 +51,20 @@ impl RemoteCluster {
         &self,
         directory: &Path,
         content: DatasetContent,
+        report_progress: impl FnMut(),
+    ) -> Result<()> {
+        self.download_dataset_file(get_dataset_path(directory, content), content, report_progress)
+            .await
+    }
+
+    /// Puts `content` durably into the file at `path`, or completes it there.
+    pub async fn download_dataset_file(
+        &self,
+        path: PathBuf,
+        content: DatasetContent,
         mut report_progress: impl FnMut(),
     ) -> Result<()> {
-        let file = Arc::new(DatasetFile::new(get_dataset_path(directory, content), content));
+        let file = Arc::new(DatasetFile::new(path, content));
         let (replicas, mut progress_at) = (self.get_quorums().all(), Instant::now());
         for round in 0.. {
             let target = file.clone();

@@ -1,7 +1,9 @@
 //! The operations of `selex call`.
 
+use anyhow::Context;
 use selex_margin::{
-    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Decimal, Name, Operation, PriceUpdate,
+    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Decimal, ExpiryDate, Leg, Name, Operation,
+    PriceUpdate,
 };
 
 /// A positive quantity is long or a purchase. In a book with a currency, prices are as quoted and an
@@ -51,13 +53,7 @@ pub enum OperationArguments {
         portfolios: Vec<Name>,
     },
     /// Set prices
-    UpdatePrices {
-        #[arg(required = true, value_name = "INSTRUMENT=PRICE", value_parser = parse_price_update)]
-        prices: Vec<PriceUpdate>,
-        /// Accept prices outside their band
-        #[arg(long)]
-        confirm: bool,
-    },
+    UpdatePrices(Prices),
     /// Create an empty portfolio
     OpenPortfolio {
         portfolio: Name,
@@ -118,8 +114,11 @@ pub enum OperationArguments {
         /// Accept a price outside its band
         #[arg(long)]
         confirm: bool,
+        /// Book a matched trade whatever the margin
+        #[arg(long = "allow-deficit")]
+        allow_deficit: bool,
     },
-    /// Reverse a trade at its own price (clearing house)
+    /// Reverse all legs of a trade at their own prices (clearing house)
     CancelTrade {
         #[command(flatten)]
         booked: BookedTrade,
@@ -140,7 +139,7 @@ pub enum OperationArguments {
     /// Add an instrument (clearing house)
     ListInstrument {
         instrument: Name,
-        /// future, forward, stock, spot or cfd
+        /// future, forward, stock, spot, cfd, option, call or put
         #[arg(long = "type", value_name = "TYPE")]
         instrument_type: String,
         /// The book's currency; required if it has one
@@ -156,6 +155,9 @@ pub enum OperationArguments {
         /// The least price to which shocks apply [default: half the absolute price]
         #[arg(long = "price-floor")]
         price_floor: Option<Decimal>,
+        /// The last day, in UTC, on which firms may trade it, such as 2027-03-19
+        #[arg(long)]
+        expiry: Option<ExpiryDate>,
     },
     /// Change the least price to which an instrument's shocks apply (clearing house)
     SetPriceFloor {
@@ -207,6 +209,63 @@ pub enum OperationArguments {
         #[arg(long)]
         confirm: bool,
     },
+    /// Set final prices, which ends the instruments' positions and trading (clearing house)
+    ExpireInstruments(Prices),
+    /// Print the margin as if all trades filled, and whether they would pass together
+    CheckTrades {
+        portfolio: Name,
+        /// Such as CLG7=1000 CLH7=-1000@70.98. The price defaults to the market's
+        #[arg(required = true, value_name = "INSTRUMENT=QUANTITY[@PRICE]", value_parser = parse_leg)]
+        trades: Vec<Leg>,
+    },
+    /// Like book_trade, for all legs or none (trade source, clearing house)
+    BookLegs {
+        portfolio: Name,
+        /// A repeated identifier books nothing
+        #[arg(long = "trade-id")]
+        trade_id: Name,
+        #[command(flatten)]
+        legs: Legs,
+    },
+    /// Like clear_trade, for all legs or none. The quantities are the buyer's (clearing house)
+    ClearLegs {
+        buyer: Name,
+        seller: Name,
+        /// A repeated identifier books nothing
+        #[arg(long = "trade-id")]
+        trade_id: Name,
+        #[command(flatten)]
+        legs: Legs,
+        /// Book a matched trade whatever the margin
+        #[arg(long = "allow-deficit")]
+        allow_deficit: bool,
+    },
+    /// Replace the quantities and prices of all legs of a trade (clearing house)
+    CorrectLegs {
+        #[command(flatten)]
+        booked: BookedTrade,
+        #[command(flatten)]
+        legs: Legs,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Prices {
+    #[arg(required = true, value_name = "INSTRUMENT=PRICE", value_parser = parse_price_update)]
+    prices: Vec<PriceUpdate>,
+    /// Accept prices outside their band
+    #[arg(long)]
+    confirm: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Legs {
+    /// Such as CLG7=1000@71.43 CLH7=-1000@70.98
+    #[arg(required = true, value_name = "INSTRUMENT=QUANTITY@PRICE", value_parser = parse_leg)]
+    legs: Vec<Leg>,
+    /// Accept prices outside their band (clearing house)
+    #[arg(long)]
+    confirm: bool,
 }
 
 #[derive(clap::Args)]
@@ -246,6 +305,14 @@ fn parse_price_update(text: &str) -> anyhow::Result<PriceUpdate> {
     Ok(PriceUpdate { instrument: instrument.parse()?, price: price.parse()? })
 }
 
+fn parse_leg(text: &str) -> anyhow::Result<Leg> {
+    let usage = "expected an instrument, a quantity and a price, such as CLH7=-1000@70.98";
+    let (instrument, terms) = text.rsplit_once('=').context(usage)?;
+    let (quantity, price) = terms.split_once('@').map_or((terms, None), |it| (it.0, Some(it.1)));
+    let (quantity, price) = (quantity.parse().context(usage)?, price.map(str::parse).transpose()?);
+    Ok(Leg { instrument: instrument.parse()?, quantity, price })
+}
+
 impl From<OperationArguments> for Operation {
     fn from(arguments: OperationArguments) -> Self {
         use OperationArguments::*;
@@ -277,7 +344,21 @@ impl From<OperationArguments> for Operation {
                 Self::TransferPosition { source, destination, instrument, quantity }
             }
             GetGroupMargin { portfolios } => Self::GetGroupMargin { portfolios },
-            UpdatePrices { prices, confirm } => Self::UpdatePrices { prices, confirm },
+            UpdatePrices(Prices { prices, confirm }) => Self::UpdatePrices { prices, confirm },
+            ExpireInstruments(Prices { prices, confirm }) => {
+                Self::ExpireInstruments { prices, confirm }
+            }
+            CheckTrades { portfolio, trades } => Self::CheckTrades { portfolio, trades },
+            BookLegs { portfolio, trade_id, legs: Legs { legs, confirm } } => {
+                Self::BookLegs { portfolio, trade_id, legs, confirm }
+            }
+            ClearLegs { buyer, seller, trade_id, legs: Legs { legs, confirm }, allow_deficit } => {
+                Self::ClearLegs { buyer, seller, trade_id, legs, confirm, allow_deficit }
+            }
+            CorrectLegs { booked, legs: Legs { legs, confirm } } => {
+                let BookedTrade { portfolio, trade_id, counterparty } = booked;
+                Self::CorrectLegs { portfolio, trade_id, counterparty, legs, confirm }
+            }
             OpenPortfolio { portfolio, owner } => Self::OpenPortfolio { portfolio, owner },
             GetPositions { portfolio, offset, limit } => {
                 Self::GetPositions { portfolio, offset, limit }
@@ -297,19 +378,26 @@ impl From<OperationArguments> for Operation {
             ReleaseMargin { portfolio, order_id } => Self::ReleaseMargin { portfolio, order_id },
             GetInstrument { instrument } => Self::GetInstrument { instrument },
             GetMarket => Self::GetMarket {},
-            ClearTrade { buyer, seller, trade, buyer_order_id, seller_order_id, confirm } => {
-                Self::ClearTrade {
-                    buyer,
-                    seller,
-                    trade_id: trade.trade_id,
-                    instrument: trade.position.instrument,
-                    quantity: trade.position.quantity,
-                    price: trade.price,
-                    buyer_order_id,
-                    seller_order_id,
-                    confirm,
-                }
-            }
+            ClearTrade {
+                buyer,
+                seller,
+                trade,
+                buyer_order_id,
+                seller_order_id,
+                confirm,
+                allow_deficit,
+            } => Self::ClearTrade {
+                buyer,
+                seller,
+                trade_id: trade.trade_id,
+                instrument: trade.position.instrument,
+                quantity: trade.position.quantity,
+                price: trade.price,
+                buyer_order_id,
+                seller_order_id,
+                confirm,
+                allow_deficit,
+            },
             CancelTrade { booked: BookedTrade { portfolio, trade_id, counterparty } } => {
                 Self::CancelTrade { portfolio, trade_id, counterparty }
             }
@@ -325,6 +413,7 @@ impl From<OperationArguments> for Operation {
                 multiplier,
                 risk_class,
                 price_floor,
+                expiry,
             } => Self::ListInstrument {
                 instrument,
                 instrument_type,
@@ -333,6 +422,7 @@ impl From<OperationArguments> for Operation {
                 multiplier,
                 risk_class,
                 price_floor,
+                expiry,
             },
             SetPriceFloor { instrument, price_floor } => {
                 Self::SetPriceFloor { instrument, price_floor }

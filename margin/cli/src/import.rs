@@ -8,8 +8,7 @@ use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_cli::output::{escape_invisible_characters, print_message};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
-use selex_margin::limits::MAX_INSTRUMENT_COUNT;
-use selex_margin::{Settings, is_portfolio_object, list_standard_clients};
+use selex_margin::{RiskArrays, is_portfolio_object, list_standard_clients};
 use selex_margin_csv::{
     ControlTotals, ErrorReport, ExpectedTotal, Import, ImportOptions, ImportedClient, Omissions,
     RowAddress,
@@ -19,11 +18,12 @@ use selex_types::{
     ClientId, ClientRecord, ClientTemplate, Digest, ExecutionMode, Parameters, SecretKey, Sequence,
 };
 
+use crate::arrays::write_temporary_file;
 use crate::export::omissions::{Omission, check_omissions};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// Read the state from portfolios.csv, positions.csv, prices.csv and scenarios.csv in this directory
+    /// Read the state from portfolios.csv, positions.csv, prices.csv, scenarios.csv and any risk_arrays.csv in this directory
     #[arg(long, value_name = "DIR", required = false, conflicts_with = "source")]
     import: PathBuf,
     /// Skip a line that is not data, such as a footer: `positions.csv:20`. May be repeated
@@ -36,6 +36,9 @@ pub struct ImportArguments {
     /// Import lots whose price is far from the market price
     #[arg(long, requires = "import")]
     confirm_lot_prices: bool,
+    /// The requirement is the mean of this many worst scenarios of risk_arrays.csv [default: 2.5% of them]
+    #[arg(long, requires = "import")]
+    tail_count: Option<u32>,
     /// Import an export although it omits these parts of its cluster's state
     #[arg(long, value_name = "PARTS", value_delimiter = ',', requires = "import")]
     discard: Vec<Omission>,
@@ -55,20 +58,20 @@ impl selex_cli::Import for ImportArguments {
         // The temporary files go to the cluster's file system, which has room for the state.
         let absolute_path = std::path::absolute(path)?;
         let existing_parent = absolute_path.ancestors().find(|ancestor| ancestor.is_dir());
-        let mut import = read_import(&self, existing_parent.unwrap_or(path))?;
+        let temporary_directory = existing_parent.unwrap_or(path);
+        let mut import = read_import(&self, temporary_directory)?;
         let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
-        let settings =
-            Settings::without_filler(import.instrument_count().min(MAX_INSTRUMENT_COUNT));
+        let settings = import.create_settings();
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
         let mut builder = ClusterBuilder::create(path, topology, parameters)?;
         builder.loader_mut().set_rules(import.get_rules());
-        builder.loader().set_source_digest(compute_client_digest(&import));
+        builder.loader().set_source_digest(compute_source_digest(&import));
         let clients = std::mem::take(&mut import.clients);
         let (directory, loader) = (builder.directory(), builder.loader());
         // Creating thousands of key files takes as long as importing hundreds of megabytes.
         let (totals, records) = std::thread::scope(|scope| {
             let records = scope.spawn(|| create_client_keys(directory, clients));
-            let totals = write_objects(import, loader)?;
+            let totals = write_objects(import, loader, temporary_directory)?;
             let records = records.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             records.map(|records| (totals, records))
         })?;
@@ -85,8 +88,8 @@ impl selex_cli::Import for ImportArguments {
     ) -> anyhow::Result<()> {
         let import = read_import(&self, temporary_directory)?;
         loader.set_rules(import.get_rules());
-        loader.set_source_digest(compute_client_digest(&import));
-        print_message(write_objects(import, loader)?);
+        loader.set_source_digest(compute_source_digest(&import));
+        print_message(write_objects(import, loader, temporary_directory)?);
         Ok(())
     }
 }
@@ -96,38 +99,53 @@ fn read_import(arguments: &ImportArguments, temporary_directory: &Path) -> anyho
         skipped_rows: arguments.skip_row.clone(),
         expected_totals: arguments.control_total.clone(),
         are_lot_prices_confirmed: arguments.confirm_lot_prices,
+        tail_count: arguments.tail_count,
     };
-    let progress = Progress::new("bytes of the file");
-    let import = Import::read(
-        &arguments.import,
-        options,
-        temporary_directory,
-        move |read_bytes, file_bytes| {
-            progress.set_counts(read_bytes, file_bytes);
-            check_interrupt()
-        },
-    )?;
+    let import =
+        Import::read(&arguments.import, options, temporary_directory, create_progress_reporter())?;
     for path in &import.unused_files {
         eprintln!("warning: {} is not a file of an import, so it is not read", path.display());
     }
-    for line in import.list_skipped_rows() {
-        eprintln!("warning: {}", escape_invisible_characters(line));
-    }
+    print_warning_lines(import.list_skipped_rows());
     Ok(import)
 }
 
-fn compute_client_digest(import: &Import) -> Digest {
+/// Returns a function that shows how much of a file is read, and fails after Ctrl-C.
+pub fn create_progress_reporter() -> impl FnMut(u64, u64) -> anyhow::Result<()> {
+    let progress = Progress::new("bytes of the file");
+    move |read_bytes, file_bytes| {
+        progress.set_counts(read_bytes, file_bytes);
+        check_interrupt()
+    }
+}
+
+pub fn print_warning_lines(lines: Vec<String>) {
+    lines.into_iter().for_each(|line| eprintln!("warning: {}", escape_invisible_characters(line)));
+}
+
+fn compute_source_digest(import: &Import) -> Digest {
     let clients = import.clients.values().map(|client| {
         let ClientTemplate { id, name, roles, is_administrator, weight, object_quota } =
             &client.registration;
         let state = (client.created_object_count, client.is_revoked, client.public_key);
         (id, name, roles, is_administrator, weight, object_quota, state)
     });
-    Digest::of_value("selex imported clients", &clients.collect::<Vec<_>>())
+    let digest = Digest::of_value("selex imported clients", &clients.collect::<Vec<_>>());
+    let add_arrays = |(version, _)| Digest::of_value("selex imported arrays", &(digest, version));
+    import.get_risk_arrays().map_or(digest, add_arrays)
 }
 
 /// Gives `loader` all objects, since its state digest covers also those that it does not store.
-fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<ControlTotals> {
+fn write_objects(
+    import: Import,
+    loader: &StateLoader,
+    temporary_directory: &Path,
+) -> anyhow::Result<ControlTotals> {
+    if let Some((version, bytes)) = import.get_risk_arrays() {
+        let file = write_temporary_file(temporary_directory, bytes)?;
+        loader.add_dataset(version, file.path().into())?;
+        print_message(RiskArrays::new(bytes)?);
+    }
     loader.bypass_page_cache()?;
     let portfolio_count = import.portfolio_count();
     let (progress, done_count) = (Progress::new("portfolios"), AtomicU64::new(0));
@@ -143,11 +161,7 @@ fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<Control
 }
 
 pub fn print_warnings(warnings: &ErrorReport) {
-    warnings
-        .format_lines()
-        .into_iter()
-        .map(escape_invisible_characters)
-        .for_each(|line| eprintln!("warning: {line}"));
+    print_warning_lines(warnings.format_lines());
 }
 
 /// Gives each client without a public key a new key, which is saved unless the client is revoked.

@@ -5,6 +5,7 @@
 extern crate selex_cli;
 
 mod api;
+mod arrays;
 mod call;
 mod export;
 mod import;
@@ -26,6 +27,8 @@ struct Margin;
 enum Command {
     /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
     Export(CheckpointArguments),
+    /// Convert a CSV file of risk arrays to the file that `dataset upload risk_arrays` takes
+    ConvertArrays(arrays::Arguments),
     /// List all portfolios in deficit, with the capacity that live traffic leaves
     Deficits(sweep::Arguments),
     /// Settle all portfolios at one version of the prices, and print the amounts
@@ -63,6 +66,7 @@ impl Application for Margin {
     fn run_command(command: Command) -> anyhow::Result<()> {
         match command {
             Command::Export(arguments) => export::run_command(arguments),
+            Command::ConvertArrays(arguments) => arrays::run_command(arguments),
             Command::Deficits(arguments) => sweep::deficits::run_command(&arguments),
             Command::Settle(arguments) => sweep::settlement::run_command(&arguments),
         }

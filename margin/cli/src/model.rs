@@ -9,12 +9,13 @@ use selex_cli::{
 };
 use selex_margin::limits::{MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT};
 use selex_margin::{
-    MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StateGenerator, TrafficKind,
-    create_service, get_clearing_house_client, is_portfolio_object,
+    MARKET_OBJECT, Operation, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, Reply, ReplyBody,
+    Settings, StateGenerator, TrafficKind, create_service, get_clearing_house_client,
+    is_portfolio_object,
 };
 use selex_service::Service;
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{ClientId, Object, ObjectId, Timestamp};
+use selex_types::{ClientId, LogicVersion, Object, ObjectId, Timestamp};
 
 type CreateKind = fn(&[u64]) -> TrafficKind;
 
@@ -46,6 +47,11 @@ pub fn create_generator(state: &StateParameters) -> anyhow::Result<Arc<dyn Gener
 }
 
 impl MarginModel {
+    /// With them, requests have no simulated cost.
+    fn has_risk_arrays(&self) -> bool {
+        self.0.description().scenario_count > 0
+    }
+
     fn encode_request(&self, kind: TrafficKind, nonce: u64) -> (ClientId, Bytes) {
         let (client, operation) = self.0.generate_operation(kind, nonce);
         (client, operation.encode_with_nonce(nonce))
@@ -63,6 +69,10 @@ impl Model for MarginModel {
 
     fn generate_object(&self, object: ObjectId) -> Option<Object> {
         self.0.generate_object(object)
+    }
+
+    fn generate_datasets(&self) -> Vec<(&'static str, Vec<u8>)> {
+        Vec::from_iter(self.0.generate_risk_arrays().map(|bytes| (RISK_ARRAYS_DATASET, bytes)))
     }
 
     fn create_state_service(&self, settings: &[u8]) -> Result<Arc<dyn Service>, String> {
@@ -134,7 +144,18 @@ impl Generator for MarginModel {
         replies.last().is_none_or(has_more_lots).then(|| (client, operation.encode()))
     }
 
+    fn get_logic_version(&self) -> LogicVersion {
+        if self.has_risk_arrays() {
+            LogicVersion(RISK_ARRAYS_LOGIC_VERSION)
+        } else {
+            LogicVersion::INITIAL
+        }
+    }
+
     fn create_settings(&self, cost: Cost) -> anyhow::Result<Bytes> {
+        if self.has_risk_arrays() {
+            return Ok(self.0.create_array_settings().encode());
+        }
         let instrument_count = self.0.description().instrument_count;
         let mut settings = Settings::calibrate(cost.min_ms, cost.max_ms, instrument_count)?;
         if cost.sleep {
@@ -145,7 +166,7 @@ impl Generator for MarginModel {
 
     fn get_simulated_cost(&self, settings: &[u8]) -> Option<Cost> {
         let Settings { min_cost_us, max_cost_us, iterations_per_ms, .. } =
-            Settings::decode(settings).ok()?;
+            Settings::decode(settings).ok().filter(|_| !self.has_risk_arrays())?;
         let [min_ms, max_ms] = [min_cost_us, max_cost_us].map(|cost_us| f64::from(cost_us) / 1e3);
         Some(Cost { min_ms, max_ms, sleep: max_cost_us > 0 && iterations_per_ms == 0 })
     }

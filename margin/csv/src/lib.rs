@@ -13,7 +13,8 @@ mod text;
 
 pub use error::CsvError;
 pub use export::Exporter;
-pub use import::{ControlTotals, Import, ImportedClient};
+pub use import::{ControlTotals, ConvertedArrays, Import, ImportedClient};
 pub use omissions::Omissions;
 pub use options::{ExpectedTotal, ImportOptions, RowAddress};
 pub use report::ErrorReport;
+pub use schema::RISK_ARRAYS_DATASET_FILE_NAME;

@@ -31,6 +31,8 @@ pub(crate) struct Column {
     pub is_number: bool,
     /// Whether a value that is cut short is either invalid or means the same.
     pub detects_truncation: bool,
+    /// Whether the names end with 1, and the file may continue them with 2, 3 and so on.
+    pub is_series: bool,
 }
 
 impl Column {
@@ -40,11 +42,11 @@ impl Column {
     }
 
     const fn new_text(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self { name, aliases, is_number: false, detects_truncation: false }
+        Self { name, aliases, is_number: false, detects_truncation: false, is_series: false }
     }
 
     const fn new_number(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self { name, aliases, is_number: true, detects_truncation: false }
+        Self { name, aliases, is_number: true, detects_truncation: false, is_series: false }
     }
 
     const fn with_truncation_detected(self) -> Self {
@@ -84,12 +86,12 @@ pub(crate) static PORTFOLIOS: Schema<8> = Schema {
     ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) static POSITIONS: Schema<14> = LOTS;
+pub(crate) static POSITIONS: Schema<15> = LOTS;
 /// Only an export writes this file.
-pub(crate) static CLOSED_LOTS: Schema<14> =
+pub(crate) static CLOSED_LOTS: Schema<15> =
     Schema { file_name: "closed_lots.csv", total_column: None, ..LOTS };
 
-const LOTS: Schema<14> = Schema {
+const LOTS: Schema<15> = Schema {
     file_name: "positions.csv",
     columns: [
         PORTFOLIO.with_truncation_detected(),
@@ -100,6 +102,7 @@ const LOTS: Schema<14> = Schema {
         Column::new_text("lot_kind", &[]),
         Column::new_text("counterparty", &[]),
         Column::new_number("pending_credit", &[]),
+        Column::new_number("leg_count", &[]),
         Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"])
             .with_truncation_detected(),
         CURRENCY,
@@ -110,10 +113,10 @@ const LOTS: Schema<14> = Schema {
     ],
     required_count: 3,
     total_column: Some(2),
-    ignored_columns: &["trade_date", "order_id"],
+    ignored_columns: &["trade_date", "order_id", "underlying", "put_call"],
 };
 
-pub(crate) static PRICES: Schema<9> = Schema {
+pub(crate) static PRICES: Schema<10> = Schema {
     file_name: "prices.csv",
     columns: [
         INSTRUMENT,
@@ -125,10 +128,11 @@ pub(crate) static PRICES: Schema<9> = Schema {
         TYPE,
         STRIKE,
         EXPIRY,
+        Column::new_text("is_expired", &[]),
     ],
     required_count: 2,
     total_column: Some(1),
-    ignored_columns: &["tick_size"],
+    ignored_columns: &["tick_size", "underlying", "put_call"],
 };
 
 #[rustfmt::skip]
@@ -152,8 +156,22 @@ pub(crate) static SCENARIOS: Schema<{ SCENARIO_COUNT + 3 }> = Schema {
     ignored_columns: &[],
 };
 
+pub(crate) static RISK_ARRAYS: Schema<3> = Schema {
+    file_name: "risk_arrays.csv",
+    columns: [
+        INSTRUMENT,
+        Column { is_series: true, ..Column::new_number("profit_1", &["pnl_1"]) },
+        CURRENCY,
+    ],
+    required_count: 2,
+    total_column: None,
+    ignored_columns: &[],
+};
+/// The converted risk arrays, which an export has in place of `risk_arrays.csv`.
+pub const RISK_ARRAYS_DATASET_FILE_NAME: &str = "risk_arrays.bin";
+
 /// Only an export writes this file.
-pub(crate) static TRADES: Schema<6> = Schema {
+pub(crate) static TRADES: Schema<7> = Schema {
     file_name: "retained_trades.csv",
     columns: [
         Column::new_text("key", &[]),
@@ -161,6 +179,7 @@ pub(crate) static TRADES: Schema<6> = Schema {
         Column::new_number("quantity", &[]),
         Column::new_number("price", &[]),
         Column::new_text("state", &[]),
+        Column::new_number("leg_index", &[]),
         Column::new_number("retention_seconds", &[]),
     ],
     required_count: 5,
@@ -210,11 +229,12 @@ pub(crate) static CLIENTS: Schema<9> = Schema {
 
 /// Returns the name and the columns of the file that `name` denotes in any letter case.
 pub(crate) fn find_file(name: &str) -> Result<(&'static str, &'static [Column]), String> {
-    let files: [(_, &[Column]); 7] = [
+    let files: [(_, &[Column]); 8] = [
         (PORTFOLIOS.file_name, &PORTFOLIOS.columns),
         (POSITIONS.file_name, &POSITIONS.columns),
         (PRICES.file_name, &PRICES.columns),
         (SCENARIOS.file_name, &SCENARIOS.columns),
+        (RISK_ARRAYS.file_name, &RISK_ARRAYS.columns),
         (CLIENTS.file_name, &CLIENTS.columns),
         (CLOSED_LOTS.file_name, &CLOSED_LOTS.columns),
         (TRADES.file_name, &TRADES.columns),
@@ -244,6 +264,8 @@ pub(crate) struct ExportManifest {
     pub logic_version: Option<LogicVersion>,
     /// The price version of the open settlement, if there is one.
     pub settlement_price_version: Option<u64>,
+    /// The digest of [`RISK_ARRAYS_DATASET_FILE_NAME`], if the cluster had risk arrays.
+    pub risk_arrays_digest: Option<Digest>,
     /// The roots of the trade tables of which a recent restore has omitted a part.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub incomplete_trade_tables: BTreeSet<TableRoot>,

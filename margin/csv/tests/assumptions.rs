@@ -130,10 +130,11 @@ fn expired_contract_is_refused() {
     let import_expiry =
         |expiry| import_prices(",multiplier,expiry", &format!("ES,6000,50,{expiry}"));
     for expiry in ["2020-12-18", "12/18/2020", "01/02/2020", "Dec 20"] {
-        assert_error(import_expiry(expiry), "the contract has expired, and could still be traded");
+        assert_error(import_expiry(expiry), "the contract has expired; remove the row");
     }
+    assert_error(import_expiry("01/02/2127"), "is ambiguous; write it as YYYY-MM-DD");
     assert_error(import_expiry("44183"), "expiry is \"44183\"; expected a date");
-    for expiry in ["2127-03-19", "01/02/2127", ""] {
+    for expiry in ["2127-03-19", "19.03.2127", ""] {
         assert!(import_expiry(expiry).is_ok(), "{expiry}");
     }
 }

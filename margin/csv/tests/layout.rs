@@ -24,6 +24,7 @@ fn unsorted_rows_are_grouped_in_file_order() {
         trade_id: None,
         kind: Default::default(),
         credit: None,
+        leg_count: 1,
     });
     let expected = Portfolio::new(7.into(), ClientId(4711), 5_000.into());
     assert_eq!(portfolios["7"], Portfolio { lots: lots.into(), ..expected });

@@ -37,7 +37,7 @@ fn export_files(source: &Fixture) -> TempDir {
     let objects = source.objects.iter().filter(|(id, _)| Exporter::needs_object(**id));
     let objects = objects.map(|(&id, it)| (ObjectEntry::new(id, Sequence(0), it), it.clone()));
     let (directory, market) = (tempfile::tempdir().unwrap(), &source.objects[&MARKET_OBJECT]);
-    let mut exporter = Exporter::create(directory.path(), &snapshot, market).unwrap();
+    let mut exporter = Exporter::create(directory.path(), &snapshot, market, None).unwrap();
     exporter.write_objects(&objects.collect::<Vec<_>>()).unwrap();
     exporter.finish().unwrap();
     directory

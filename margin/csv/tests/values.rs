@@ -50,9 +50,14 @@ fn complete_real_book(name: &str, text: String) -> String {
 }
 
 #[test]
-fn real_book_reports_its_option_and_its_missing_scenarios_at_once() {
-    let expected = ["scenarios.csv: the file is missing", "prices.csv, row 6: type is \"PUT\""];
-    assert_errors(import_book("real_book", |_, text| text), &expected);
+fn real_book_needs_scenarios_and_a_risk_array_for_its_option() {
+    assert_errors(
+        import_book("real_book", |_, text| text),
+        &["scenarios.csv: the file is missing"],
+    );
+    let keep_option =
+        |name: &str, text| if name == "prices" { text } else { complete_real_book(name, text) };
+    assert_errors(import_book("real_book", keep_option), &["option ESH7 P5500 needs a row"]);
 }
 
 #[test]
@@ -119,7 +124,7 @@ fn column_that_changes_a_position_is_applied_or_refused() {
         ("multiplier", "50.0", "5", "the instrument's multiplier in prices.csv is 50"),
         ("currency", "usd", "USd", "a book has one currency"),
         ("price", "$6012.25", "€6012.25", "a book has one currency"),
-        ("type", "Future", "CALL", "CALL"),
+        ("type", "Future", "CALL", "whether it is an option"),
         ("strike", "0", "5500", "is an option"),
         ("expiry", "2127-03-19", "2127-06-17", "no such expiry"),
         ("haircut", "", "2%", "an unknown column"),

@@ -24,6 +24,7 @@ fn main() -> Result<(), MarginError> {
             instrument_count: INSTRUMENT_COUNT,
             portfolio_bytes_mean: bytes_mean,
             portfolio_bytes_sigma: 0.8,
+            scenario_count: 0,
         })?;
         let portfolios = measure_generation(&generator);
         let calibrated = Settings::calibrate(min_ms, max_ms, INSTRUMENT_COUNT)?;

@@ -38,6 +38,7 @@ fn measure_trades(
         instrument_count,
         portfolio_bytes_mean: 200_000,
         portfolio_bytes_sigma: 0.0,
+        scenario_count: 0,
     })?;
     let service = MarginService::new(Settings::without_filler(instrument_count))?;
     let create_entry = |id| Some((id, generator.generate_object(id)?));

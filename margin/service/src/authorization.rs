@@ -32,11 +32,16 @@ pub(crate) fn check_roles(
         {
             clearing_house
         }
-        Operation::BookTrade { confirm: true, .. } => clearing_house,
-        Operation::BookTrade { .. } if revision.balances_book() => {
+        Operation::BookTrade { confirm: true, .. } | Operation::BookLegs { confirm: true, .. } => {
+            clearing_house
+        }
+        Operation::BookTrade { .. } | Operation::BookLegs { .. } if revision.balances_book() => {
             ("trade_source", ROLE_TRADE_SOURCE | ROLE_CLEARING_HOUSE)
         }
         Operation::ClearTrade { .. }
+        | Operation::ClearLegs { .. }
+        | Operation::CorrectLegs { .. }
+        | Operation::ExpireInstruments { .. }
         | Operation::CancelTrade { .. }
         | Operation::CorrectTrade { .. }
         | Operation::ListInstrument { .. }
@@ -51,6 +56,8 @@ pub(crate) fn check_roles(
         Operation::GetMargin { .. }
         | Operation::CheckOrder { .. }
         | Operation::BookTrade { .. }
+        | Operation::BookLegs { .. }
+        | Operation::CheckTrades { .. }
         | Operation::AdjustCollateral { .. }
         | Operation::TransferPosition { .. }
         | Operation::GetGroupMargin { .. }

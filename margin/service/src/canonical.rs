@@ -21,7 +21,7 @@ impl Operation {
         self.list_numbers_mut().into_iter().for_each(|number| *number = number.normalize());
         match &mut self {
             // A stable sort, since the order of two prices of one instrument matters.
-            Self::UpdatePrices { prices, .. } => {
+            Self::UpdatePrices { prices, .. } | Self::ExpireInstruments { prices, .. } => {
                 prices.sort_by(|left, right| left.instrument.cmp(&right.instrument))
             }
             Self::ListInstrument { instrument_type, .. } => instrument_type.make_ascii_lowercase(),
@@ -107,8 +107,14 @@ impl Operation {
             Self::CheckOrder { price, .. } | Self::ReserveMargin { price, .. } => {
                 price.iter_mut().collect()
             }
-            Self::UpdatePrices { prices, .. } => {
+            Self::UpdatePrices { prices, .. } | Self::ExpireInstruments { prices, .. } => {
                 prices.iter_mut().map(|update| &mut update.price).collect()
+            }
+            Self::CheckTrades { trades: legs, .. }
+            | Self::BookLegs { legs, .. }
+            | Self::ClearLegs { legs, .. }
+            | Self::CorrectLegs { legs, .. } => {
+                legs.iter_mut().filter_map(|leg| leg.price.as_mut()).collect()
             }
             Self::ListInstrument { price, multiplier, price_floor, .. } => {
                 [price, multiplier].into_iter().chain(price_floor).collect()

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use selex_types::ClientId;
 use serde::Serialize;
 
-use crate::{Decimal, Margin, Name, Operation, Reply, ReplyBody, Status};
+use crate::{Decimal, Leg, Margin, Name, Operation, Reply, ReplyBody, Status};
 
 /// The fields that an operation does not have are left out.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -29,6 +29,8 @@ struct Side<'a> {
     /// Positive if this portfolio buys or receives.
     #[serde(skip_serializing_if = "Option::is_none")]
     quantity: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    legs: Option<SignedLegs<'a>>,
     /// What its collateral gained.
     #[serde(skip_serializing_if = "Option::is_none")]
     amount: Option<Decimal>,
@@ -37,6 +39,18 @@ struct Side<'a> {
     /// After the write.
     #[serde(skip_serializing_if = "Option::is_none")]
     margin: Option<&'a Margin>,
+}
+
+/// Legs, and the factor that makes their quantities those of one side.
+#[derive(Clone, Copy)]
+struct SignedLegs<'a>(&'a [Leg], i64);
+
+impl Serialize for SignedLegs<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let apply_sign =
+            |leg: &Leg| Leg { quantity: leg.quantity.wrapping_mul(self.1), ..leg.clone() };
+        serializer.collect_seq(self.0.iter().map(apply_sign))
+    }
 }
 
 #[derive(Serialize)]
@@ -90,7 +104,14 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         [create_side(Some(quantity), first), create_side(quantity.checked_neg(), second)]
     };
     let without_terms = |name| (create_terms(name, None, None), [Side::default(); 2]);
+    let with_legs = |name, legs| {
+        let create_side = |sign| Side { legs: Some(SignedLegs(legs, sign)), ..Side::default() };
+        (create_terms(name, None, None), [1, -1].map(create_side))
+    };
     Some(match operation {
+        Operation::BookLegs { legs, .. } => with_legs("book_legs", legs),
+        Operation::ClearLegs { legs, .. } => with_legs("clear_legs", legs),
+        Operation::CorrectLegs { legs, .. } => with_legs("correct_legs", legs),
         Operation::BookTrade { instrument, quantity, price, order_id, .. } => (
             create_terms("book_trade", Some(instrument), Some(*price)),
             create_sides(*quantity, [order_id.as_ref(), None]),
@@ -133,6 +154,8 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         }
         Operation::GetMargin { .. }
         | Operation::CheckOrder { .. }
+        | Operation::CheckTrades { .. }
+        | Operation::ExpireInstruments { .. }
         | Operation::GetGroupMargin { .. }
         | Operation::GetPositions { .. }
         | Operation::GetTrade { .. }
@@ -151,6 +174,7 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
 fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
     match body {
         ReplyBody::BookTrade { margin, .. }
+        | ReplyBody::BookLegs { margin, .. }
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
@@ -160,11 +184,13 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
         }
+        | ReplyBody::ClearLegs { buyer_margin: first, seller_margin: second, .. }
         | ReplyBody::ClearTrade { buyer_margin: first, seller_margin: second, .. } => {
             [Some(first), Some(second)]
         }
         ReplyBody::CancelTrade { margin, counterparty_margin: other, .. }
         | ReplyBody::CorrectTrade { margin, counterparty_margin: other, .. }
+        | ReplyBody::CorrectLegs { margin, counterparty_margin: other, .. }
         | ReplyBody::PortPortfolio { source_margin: margin, destination_margin: other, .. } => {
             [Some(margin), other.as_ref()]
         }

@@ -3,6 +3,7 @@
 use std::hint::black_box;
 
 use rustix::time::{ClockId, clock_gettime};
+use selex_service::limits::MAX_REQUEST_COST_US;
 use selex_service::{Digest, ObjectView};
 
 use crate::{Operation, Settings};
@@ -19,6 +20,10 @@ const QUOTE_PAGE_COST_NS: u64 = 4_000;
 const QUOTES_PER_PAGE: u64 = 512;
 /// An instrument when the whole market-data object is rewritten.
 const INSTRUMENT_COST_NS: u64 = 80;
+/// What one core reads from memory while all others do too, as `examples/measure_arrays.rs` measures it.
+const ARRAY_BYTES_PER_US: f64 = 10_000.0;
+/// A leg, or one of the trades of `check_trades`.
+const LEG_COST_NS: u64 = 2_000;
 /// A payload does not tell a portfolio's size, so a plan assumes the usual 200 KB.
 const ASSUMED_RECORD_COUNT: usize = 6_250;
 
@@ -36,6 +41,7 @@ pub(crate) fn estimate_cost_us(operation: &Operation, settings: &Settings, paylo
             PORTFOLIO_COST_NS + price_count * PRICE_COST_NS + (page_count + 1) * QUOTE_PAGE_COST_NS
         }
         Operation::ListInstrument { .. }
+        | Operation::ExpireInstruments { .. }
         | Operation::SetScenarios { .. }
         | Operation::StartSettlement { .. }
         | Operation::FinishSettlement { .. } => {
@@ -45,9 +51,26 @@ pub(crate) fn estimate_cost_us(operation: &Operation, settings: &Settings, paylo
         _ if settings.max_cost_us > 0 => {
             return Filler::new(settings, payload).get_target_us().max(1);
         }
-        _ => estimate_execution_ns(operation, portfolios.iter().map(|_| ASSUMED_RECORD_COUNT)),
+        _ => {
+            let array_ns = u64::from(settings.array_cost_us) * 1_000 * count_valuations(operation);
+            let cost_ns =
+                estimate_execution_ns(operation, portfolios.iter().map(|_| ASSUMED_RECORD_COUNT));
+            (cost_ns + array_ns * portfolios.len() as u64)
+                .min(u64::from(MAX_REQUEST_COST_US) * 1_000)
+        }
     };
     cost_ns.div_ceil(1_000) as u32
+}
+
+/// Returns how often `operation` sums the risk arrays of each of its portfolios.
+fn count_valuations(operation: &Operation) -> u64 {
+    use Operation::*;
+    u64::from(!matches!(operation, GetPositions { .. } | GetTrade { .. } | OpenPortfolio { .. }))
+}
+
+/// Returns [`Settings::array_cost_us`] for portfolios that have a mean of `position_count` instruments.
+pub fn estimate_array_cost_us(position_count: f64, scenario_count: usize) -> u32 {
+    (position_count * (scenario_count * size_of::<i32>()) as f64 / ARRAY_BYTES_PER_US).ceil() as u32
 }
 
 /// Returns the real computation of `operation` on portfolios with `record_counts`.
@@ -56,6 +79,13 @@ pub(crate) fn estimate_execution_ns(
     record_counts: impl Iterator<Item = usize>,
 ) -> u64 {
     let table_ns = if operation.get_trade_id().is_some() { TRADE_TABLE_COST_NS } else { 0 };
+    let leg_count = match operation {
+        Operation::CheckTrades { trades: legs, .. }
+        | Operation::BookLegs { legs, .. }
+        | Operation::ClearLegs { legs, .. }
+        | Operation::CorrectLegs { legs, .. } => legs.len(),
+        _ => 0,
+    };
     let estimate_portfolio_ns = |record_count: usize| {
         let listed_count = match *operation {
             Operation::GetPositions { limit, .. } => record_count.min(limit as usize),
@@ -66,7 +96,7 @@ pub(crate) fn estimate_execution_ns(
         };
         let lots_ns =
             record_count as u64 * RECORD_COST_NS + listed_count as u64 * LISTED_LOT_COST_NS;
-        PORTFOLIO_COST_NS + table_ns + lots_ns
+        PORTFOLIO_COST_NS + table_ns + lots_ns + leg_count as u64 * LEG_COST_NS
     };
     record_counts.map(estimate_portfolio_ns).sum()
 }

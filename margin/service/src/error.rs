@@ -93,8 +93,7 @@ pub enum MarginError {
     #[error("{kind} {name} is defined twice")]
     RepeatedName { kind: &'static str, name: Name },
     #[error(
-        "type {0:?} cannot be valued; the service margins only linear instruments: future, \
-         forward, stock, spot or cfd"
+        "type {0:?} cannot be valued; expected future, forward, stock, spot, cfd, option, call or put"
     )]
     UnsupportedType(String),
     #[error("currency is {actual}, but the book's is {expected}; a book has one currency")]
@@ -109,6 +108,36 @@ pub enum MarginError {
          price that is not a whole number of minor units below 268,435,456"
     )]
     MarketFull { instrument_count: usize, byte_count: usize, max_bytes: usize },
+
+    #[error("expiry is {0:?}; expected a date from 1970 to 2148, such as 2027-03-19")]
+    InvalidExpiry(String),
+    #[error("instrument {instrument} has expired at the final price {price}, which cannot change")]
+    FinalPrice { instrument: Name, price: Decimal },
+    #[error("an option needs risk arrays; run `selex logic set 3` first")]
+    OptionWithoutArrays,
+    #[error(
+        "option {0} has no risk array, so its margin is unknown; upload risk arrays that include \
+         it, or close the position"
+    )]
+    MissingRiskArray(Name),
+    #[error("the file has no valid risk arrays; create it with `selex convert-arrays`")]
+    UnconvertedArrays,
+    #[error(
+        "the file of risk arrays has {actual} bytes, and its header says {expected}; convert it again"
+    )]
+    TruncatedArrays { actual: usize, expected: usize },
+    #[error(
+        "the risk arrays are in {actual}, but the book is in {expected}; convert and upload them \
+         in the book's unit"
+    )]
+    ArrayCurrencyMismatch { actual: String, expected: String },
+    #[error("each leg of a trade needs a price")]
+    MissingLegPrice,
+    #[error(
+        "a correction must have the trade's {0} legs, with their instruments and in their order; \
+         use correct_legs for several legs, and get_trade to list them"
+    )]
+    LegMismatch(usize),
 
     #[error("prices has two different prices for instrument {0}")]
     ConflictingPrices(Name),

@@ -12,6 +12,7 @@ mod cost;
 mod decimal;
 mod error;
 mod execution;
+mod exposure;
 mod generator;
 mod json_number;
 mod legacy;
@@ -31,6 +32,7 @@ mod portfolio;
 mod reply;
 mod revision;
 mod risk;
+mod risk_arrays;
 mod service;
 mod settings;
 mod trade_table;
@@ -39,21 +41,25 @@ mod unit;
 mod varint;
 
 pub use clients::*;
-pub use cost::calibrate_iterations_per_ms;
+pub use cost::{calibrate_iterations_per_ms, estimate_array_cost_us};
 pub use decimal::Decimal;
 pub use error::MarginError;
 pub use execution::{SettlementPreview, open_imported_settlement};
 pub use generator::{StateDescription, StateGenerator, TrafficKind};
 pub use json_number::normalize_json_numbers;
 pub use market::{
-    Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, Settlement, check_instrument_type,
+    ContractTerms, ExpiryDate, Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass,
+    Settlement, is_option_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use new_name::check_visible_ends;
-pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
+pub use operation::{
+    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Leg, Operation, PriceUpdate,
+};
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};
-pub use risk::MAX_LOGIC_VERSION;
+pub use risk::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};
+pub use risk_arrays::{RISK_ARRAYS_DATASET, RiskArrayEncoder, RiskArrays};
 pub use service::{MarginService, create_service};
 pub use settings::Settings;
 pub use trade_table::{

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 pub const SCENARIO_COUNT: usize = 16;
+pub const MAX_ARRAY_SCENARIO_COUNT: u32 = 2_500;
 pub const RISK_CLASS_COUNT: usize = 64;
 /// The most instruments that are named by their index and have a multiplier of 1. All instruments
 /// share one object, in which any other takes more space: 100,000 of those fit.
@@ -49,6 +50,10 @@ pub const MAX_RESERVATION_MS: u32 = 3_600_000;
 pub const RETAINED_SETTLEMENT_COUNT: u32 = 8;
 
 pub const MAX_GROUP_SIZE: usize = 16;
+/// A year of monthly contracts. The reply to `get_trade` then fits an idempotency key.
+pub const MAX_LEG_COUNT: usize = 12;
+/// The most trades in one `check_trades`.
+pub const MAX_CHECKED_TRADE_COUNT: usize = 1_000;
 pub const MAX_PRICE_UPDATE_COUNT: usize = 5_000;
 /// The most lots in one `get_positions` reply.
 pub const MAX_LISTED_LOT_COUNT: u32 = 2_000;

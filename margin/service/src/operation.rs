@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
 use crate::limits::{
-    MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT, MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS,
-    SCENARIO_COUNT,
+    MAX_CHECKED_TRADE_COUNT, MAX_GROUP_SIZE, MAX_LEG_COUNT, MAX_LISTED_LOT_COUNT,
+    MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS, SCENARIO_COUNT,
 };
 use crate::portfolio::{check_portfolio_name, check_quantity};
-use crate::{Decimal, MarginError, Name, RiskClass, check_instrument_type, get_portfolio_object};
+use crate::{
+    Decimal, ExpiryDate, MarginError, Name, RiskClass, get_portfolio_object, is_option_type,
+};
 
 /// The default `limit` of `get_positions`.
 pub const DEFAULT_LISTED_LOT_COUNT: u32 = 100;
@@ -109,8 +111,12 @@ pub enum Operation {
         #[borsh(skip)]
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         confirm: bool,
+        /// Books a matched trade whatever the margin.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_deficit: bool,
     },
-    /// Reverses a trade at its own price, whatever the margin. It needs the clearing-house role.
+    /// Reverses all legs of a trade at their own prices, whatever the margin. It needs the clearing-house role.
     CancelTrade {
         portfolio: Name,
         trade_id: Name,
@@ -134,7 +140,7 @@ pub enum Operation {
     /// Adds an instrument. It needs the clearing-house role.
     ListInstrument {
         instrument: Name,
-        /// `future`, `forward`, `stock`, `spot` or `cfd`.
+        /// `future`, `forward`, `stock`, `spot`, `cfd`, `option`, `call` or `put`.
         #[serde(rename = "type")]
         instrument_type: String,
         /// The book's currency. It is required if the book has one.
@@ -145,6 +151,11 @@ pub enum Operation {
         /// Shocks apply to the absolute price or to this, whichever is larger. Defaults to half the
         /// absolute price.
         price_floor: Option<Decimal>,
+        /// The last day, in UTC, on which firms may trade it.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
+        expiry: Option<ExpiryDate>,
     },
     /// Changes the least price to which shocks apply. It needs the clearing-house role.
     SetPriceFloor { instrument: Name, price_floor: Decimal },
@@ -191,6 +202,62 @@ pub enum Operation {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         confirm: bool,
     },
+    /// Sets the final prices of instruments, which ends their positions and their trading. It needs
+    /// the clearing-house role.
+    ExpireInstruments {
+        prices: Vec<PriceUpdate>,
+        /// Accepts prices outside their risk class's band.
+        #[serde(default)]
+        confirm: bool,
+    },
+    /// Returns the margin as if all `trades` filled, and whether they would pass together.
+    CheckTrades { portfolio: Name, trades: Vec<Leg> },
+    /// Like `book_trade`, for all `legs` or none. The margin is checked after the last.
+    BookLegs {
+        portfolio: Name,
+        trade_id: Name,
+        legs: Vec<Leg>,
+        /// Accepts prices outside their risk class's band. It needs the clearing-house role.
+        #[serde(default)]
+        confirm: bool,
+    },
+    /// Like `clear_trade`, for all `legs` or none. The margins are checked after the last.
+    ClearLegs {
+        buyer: Name,
+        seller: Name,
+        trade_id: Name,
+        /// The buyer's side. The seller gets the opposite quantities.
+        legs: Vec<Leg>,
+        /// Accepts prices outside their risk class's band.
+        #[serde(default)]
+        confirm: bool,
+        /// Books a matched trade whatever the margin.
+        #[serde(default)]
+        allow_deficit: bool,
+    },
+    /// Like `correct_trade`, for all legs of a trade.
+    CorrectLegs {
+        portfolio: Name,
+        trade_id: Name,
+        /// The portfolio of the other side. Required, except for a trade of `book_legs`.
+        counterparty: Option<Name>,
+        /// The side of `portfolio`, with the trade's instruments in their order.
+        legs: Vec<Leg>,
+        /// Accepts prices outside their risk class's band.
+        #[serde(default)]
+        confirm: bool,
+    },
+}
+
+/// A purchase or a sale of one instrument.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Leg {
+    pub instrument: Name,
+    pub quantity: i64,
+    /// Required, except in `check_trades`, where it defaults to the market price.
+    pub price: Option<Decimal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -216,6 +283,8 @@ macro_rules! list_portfolios {
             Self::GetMargin { portfolio }
             | Self::CheckOrder { portfolio, .. }
             | Self::BookTrade { portfolio, .. }
+            | Self::CheckTrades { portfolio, .. }
+            | Self::BookLegs { portfolio, .. }
             | Self::AdjustCollateral { portfolio, .. }
             | Self::OpenPortfolio { portfolio, .. }
             | Self::GetPositions { portfolio, .. }
@@ -226,14 +295,18 @@ macro_rules! list_portfolios {
             | Self::SettlePortfolio { portfolio } => vec![portfolio],
             Self::TransferPosition { source, destination, .. }
             | Self::PortPortfolio { source, destination } => vec![source, destination],
-            Self::ClearTrade { buyer, seller, .. } => vec![buyer, seller],
+            Self::ClearTrade { buyer, seller, .. } | Self::ClearLegs { buyer, seller, .. } => {
+                vec![buyer, seller]
+            }
             Self::CancelTrade { portfolio, counterparty: other, .. }
             | Self::CorrectTrade { portfolio, counterparty: other, .. }
+            | Self::CorrectLegs { portfolio, counterparty: other, .. }
             | Self::CloseOut { portfolio, destination: other } => {
                 std::iter::once(portfolio).chain(other).collect()
             }
             Self::GetGroupMargin { portfolios } => Vec::from_iter(portfolios),
             Self::UpdatePrices { .. }
+            | Self::ExpireInstruments { .. }
             | Self::GetInstrument { .. }
             | Self::GetMarket {}
             | Self::ListInstrument { .. }
@@ -274,6 +347,9 @@ impl Operation {
             | Self::GetTrade { trade_id, .. }
             | Self::ClearTrade { trade_id, .. }
             | Self::CancelTrade { trade_id, .. }
+            | Self::BookLegs { trade_id, .. }
+            | Self::ClearLegs { trade_id, .. }
+            | Self::CorrectLegs { trade_id, .. }
             | Self::CorrectTrade { trade_id, .. } => Some(trade_id),
             _ => None,
         }
@@ -285,6 +361,7 @@ impl Operation {
             self,
             Self::GetMargin { .. }
                 | Self::CheckOrder { .. }
+                | Self::CheckTrades { .. }
                 | Self::GetGroupMargin { .. }
                 | Self::GetPositions { .. }
                 | Self::GetTrade { .. }
@@ -336,13 +413,27 @@ impl Operation {
             Self::GetGroupMargin { portfolios } => {
                 check_range("the number of portfolios", portfolios.len(), 2..=MAX_GROUP_SIZE)
             }
-            Self::UpdatePrices { prices, .. } => {
+            Self::CheckTrades { trades, .. } => {
+                check_range("the number of trades", trades.len(), 1..=MAX_CHECKED_TRADE_COUNT)?;
+                trades.iter().try_for_each(|trade| check_quantity(trade.quantity))
+            }
+            Self::BookLegs { legs, .. }
+            | Self::ClearLegs { legs, .. }
+            | Self::CorrectLegs { legs, .. } => {
+                check_range("the number of legs", legs.len(), 1..=MAX_LEG_COUNT)?;
+                legs.iter().try_for_each(|leg| {
+                    leg.price.ok_or(MarginError::MissingLegPrice).and(check_quantity(leg.quantity))
+                })
+            }
+            Self::UpdatePrices { prices, .. } | Self::ExpireInstruments { prices, .. } => {
                 check_range("the number of prices", prices.len(), 1..=MAX_PRICE_UPDATE_COUNT)
             }
             Self::GetPositions { limit, .. } => {
                 check_range("limit", *limit, 1..=MAX_LISTED_LOT_COUNT)
             }
-            Self::ListInstrument { instrument_type, .. } => check_instrument_type(instrument_type),
+            Self::ListInstrument { instrument_type, .. } => {
+                is_option_type(instrument_type).map(|_| ())
+            }
             Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
                 let band = price_band_bp.filter(|&band| band != 0);
                 create_risk_class(risk_class, shocks_bp, offset_group, band).map(|_| ())

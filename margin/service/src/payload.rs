@@ -55,6 +55,8 @@ impl Operation {
 
     fn encode_extension(&self) -> Option<Bytes> {
         match self {
+            Self::ClearTrade { confirm, allow_deficit: true, .. } => Some(encode(&(confirm, true))),
+            Self::ListInstrument { expiry, .. } => expiry.as_ref().map(encode),
             Self::BookTrade { confirm, .. }
             | Self::ClearTrade { confirm, .. }
             | Self::CorrectTrade { confirm, .. }
@@ -70,6 +72,12 @@ impl Operation {
         revision: Revision,
     ) -> Result<(), MarginError> {
         match self {
+            Self::ClearTrade { confirm, allow_deficit, .. } if extension.len() > 1 => {
+                (*confirm, *allow_deficit) = decode(extension)?
+            }
+            Self::ListInstrument { expiry, .. } if !extension.is_empty() => {
+                *expiry = Some(decode(extension)?)
+            }
             Self::BookTrade { confirm, .. }
             | Self::ClearTrade { confirm, .. }
             | Self::CorrectTrade { confirm, .. } => *confirm = decode(extension)?,

@@ -1,6 +1,7 @@
 //! The objects and the cost of an operation.
 //!
-//! A plan names the operation's portfolios first and the market data last. If the operation has a
+//! A plan names the operation's portfolios first and the market data last, or from revision 4 on the market
+//! data and then, if it names a portfolio, the risk arrays. If the operation has a
 //! trade identifier, each portfolio's trade table is between them, and then each one's table of
 //! revision 1. A request of that revision names only the latter. The tables of the orders follow,
 //! except for one that is also the trade's.
@@ -9,6 +10,7 @@ use selex_service::{Access, AccessMode, Plan, Revision};
 
 use crate::order_table::OrderKey;
 use crate::revision::MarginRevision;
+use crate::risk_arrays::RISK_ARRAYS_OBJECT;
 use crate::trade_table::TradeKey;
 use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object};
 
@@ -50,6 +52,9 @@ pub(crate) fn create_plan(
         }
     }
     accesses.push(Access { object: MARKET_OBJECT, mode: market_mode });
+    if accesses.len() > 1 && revision.plans_risk_arrays() {
+        accesses.push(Access { object: RISK_ARRAYS_OBJECT, mode: AccessMode::Read });
+    }
     let cost_us = cost::estimate_cost_us(operation, settings, payload);
     Plan { accesses, cost_us, max_reply_bytes: Reply::get_max_bytes(operation, revision) }
 }

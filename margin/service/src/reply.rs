@@ -6,7 +6,8 @@ use selex_types::limits::MAX_REPLY_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    MAX_LISTED_INSTRUMENT_COUNT, MAX_NAME_BYTES, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT,
+    MAX_LEG_COUNT, MAX_LISTED_INSTRUMENT_COUNT, MAX_NAME_BYTES, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT,
+    SCENARIO_COUNT,
 };
 use crate::optional_margin::{
     read_margin, read_trailing_margin, write_margin, write_trailing_margin,
@@ -14,7 +15,8 @@ use crate::optional_margin::{
 use crate::revision::MarginRevision;
 use crate::trailing::{read_trailing, write_trailing};
 use crate::{
-    Decimal, MarginError, Name, Operation, RiskClass, Settlement, get_portfolio_object, legacy,
+    ContractTerms, Decimal, Leg, MarginError, Name, Operation, RiskClass, Settlement,
+    get_portfolio_object, legacy,
 };
 
 const DECIMAL_BYTES: usize = 1 + 19;
@@ -26,6 +28,9 @@ const COMMON_BYTES: usize = 64;
 /// The currency, `instrument_count`, `price_time`, the number of classes, and the settlement.
 const MARKET_HEADER_BYTES: usize = 8 + 4 + 8 + 4 + 14;
 const LOT_BYTES: usize = SYMBOL_BYTES + 8 + DECIMAL_BYTES + 1 + NAME_BYTES;
+const LEG_BYTES: usize = SYMBOL_BYTES + 8 + 1 + DECIMAL_BYTES;
+/// `risk_array_version` and an empty list of names before it, or the terms of an instrument.
+const TRAILER_BYTES: usize = 9;
 /// The space for the lots of one `get_positions` reply.
 pub(crate) const MAX_LISTING_BYTES: usize = MAX_REPLY_BYTES - COMMON_BYTES - 4 - DECIMAL_BYTES;
 
@@ -58,6 +63,11 @@ pub struct Reply {
     #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
     #[serde(skip)]
     pub detail: Option<ReplyDetail>,
+    /// The version of the dataset `risk_arrays` that the request used, if any.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(format = Int64))]
+    pub risk_array_version: Option<u32>,
 }
 
 /// What a reply states for the operator's tools and for change feeds.
@@ -67,6 +77,10 @@ pub enum ReplyDetail {
     Settlement(Settlement),
     /// The names of the portfolios for which a write gave their objects' numbers.
     PortfolioNames(Vec<Name>),
+    /// The `terms` of a reply to `get_instrument`, unless they are the default.
+    Terms(ContractTerms),
+    /// [`Trade::legs`] of a reply to `get_trade`, unless it is empty.
+    Legs(Vec<Leg>),
 }
 
 /// Returns whether the reply to `operation` may have [`ReplyDetail::PortfolioNames`].
@@ -151,6 +165,9 @@ pub enum ReplyBody {
         multiplier: Decimal,
         price_floor: Decimal,
         risk_class: Name,
+        #[borsh(skip)]
+        #[serde(flatten)]
+        terms: ContractTerms,
     },
     GetMarket {
         /// Absent if the book counts in minor units.
@@ -229,6 +246,33 @@ pub enum ReplyBody {
         status: Status,
         settlement_id: u32,
     },
+    ExpireInstruments {
+        status: Status,
+        /// The first instruments whose prices need confirmation.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        outside_band: Vec<Name>,
+    },
+    CheckTrades {
+        would_pass: bool,
+        /// Why the trades would not pass.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<Status>,
+        margin: Margin,
+    },
+    BookLegs {
+        status: Status,
+        margin: Margin,
+    },
+    ClearLegs {
+        status: Status,
+        buyer_margin: Margin,
+        seller_margin: Margin,
+    },
+    CorrectLegs {
+        status: Status,
+        margin: Margin,
+        counterparty_margin: Option<Margin>,
+    },
 }
 
 /// A portfolio is covered if `excess` is not negative, and in deficit if `equity` is below
@@ -238,7 +282,8 @@ pub enum ReplyBody {
 )]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Margin {
-    /// The sum of the offset groups' worst losses over all scenarios, rounded up.
+    /// The mean loss of the worst scenarios of the risk arrays, plus the worst loss of each offset
+    /// group's other positions, rounded up.
     pub requirement: Decimal,
     pub collateral: Decimal,
     /// `equity - requirement - reserved`.
@@ -275,6 +320,10 @@ pub struct Trade {
     pub quantity: i64,
     pub price: Decimal,
     pub is_cancelled: bool,
+    /// All legs, if there are several. The other fields are those of the first.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub legs: Vec<Leg>,
 }
 
 /// Whether a write took effect. Only `applied` changes anything.
@@ -305,6 +354,8 @@ pub enum Status {
     PortfolioFull,
     /// A price is outside its band, and the request does not confirm it.
     OutsideBand,
+    /// An instrument has expired, or its last day of trading is past.
+    Expired,
 }
 
 impl Status {
@@ -341,10 +392,15 @@ impl ReplyBody {
             | Self::SettlePortfolio { status, .. }
             | Self::StartSettlement { status, .. }
             | Self::ReportSettlement { status, .. }
+            | Self::ExpireInstruments { status, .. }
+            | Self::BookLegs { status, .. }
+            | Self::ClearLegs { status, .. }
+            | Self::CorrectLegs { status, .. }
             | Self::FinishSettlement { status, .. } => Some(status),
             Self::OpenPortfolio { .. } => Some(Status::Applied),
             Self::GetMargin { .. }
             | Self::CheckOrder { .. }
+            | Self::CheckTrades { .. }
             | Self::GetGroupMargin { .. }
             | Self::GetPositions { .. }
             | Self::GetTrade { .. }
@@ -357,7 +413,33 @@ impl ReplyBody {
 impl Reply {
     /// Decodes the reply to a payload of [`Operation::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, MarginError> {
-        Ok(selex_types::decode(bytes)?)
+        let mut reply: Self = selex_types::decode(bytes)?;
+        match (&mut reply.body, &reply.detail) {
+            (ReplyBody::GetInstrument { terms, .. }, Some(ReplyDetail::Terms(detail))) => {
+                *terms = *detail
+            }
+            (ReplyBody::GetTrade { trade: Some(trade) }, Some(ReplyDetail::Legs(legs))) => {
+                trade.legs.clone_from(legs)
+            }
+            _ => {}
+        }
+        Ok(reply)
+    }
+
+    /// The inverse of [`Self::decode`]. The body's `#[borsh(skip)]` fields are encoded as the detail.
+    pub(crate) fn encode(mut self) -> Vec<u8> {
+        self.detail = match &self.body {
+            &ReplyBody::GetInstrument { terms, .. } if terms != ContractTerms::default() => {
+                Some(ReplyDetail::Terms(terms))
+            }
+            ReplyBody::GetTrade { trade: Some(trade) } if !trade.legs.is_empty() => {
+                Some(ReplyDetail::Legs(trade.legs.clone()))
+            }
+            _ => self
+                .detail
+                .or(self.risk_array_version.map(|_| ReplyDetail::PortfolioNames(Vec::new()))),
+        };
+        selex_types::encode(&self).into()
     }
 
     /// Decodes the reply to `payload`, which release 0.1 may have ordered. Such a reply has no time,
@@ -400,7 +482,12 @@ impl Reply {
         let body_bytes = match operation {
             Operation::GetMargin { .. } => NAME_BYTES + MARGIN_BYTES,
             Operation::GetGroupMargin { .. } => MARGIN_BYTES,
-            Operation::UpdatePrices { .. } => MAX_LISTED_INSTRUMENT_COUNT * SYMBOL_BYTES,
+            Operation::GetTrade { .. } if revision.plans_risk_arrays() => {
+                MARGIN_BYTES + MAX_LEG_COUNT * LEG_BYTES
+            }
+            Operation::UpdatePrices { .. } | Operation::ExpireInstruments { .. } => {
+                MAX_LISTED_INSTRUMENT_COUNT * SYMBOL_BYTES
+            }
             Operation::GetPositions { limit, .. } => {
                 DECIMAL_BYTES + MAX_LISTING_BYTES.min(*limit as usize * LOT_BYTES)
             }
@@ -416,6 +503,8 @@ impl Reply {
             }
             _ => portfolio_count * MARGIN_BYTES,
         };
-        (COMMON_BYTES + portfolio_count * 4 + body_bytes + name_bytes) as u32
+        let trailer_bytes = if revision.plans_risk_arrays() { TRAILER_BYTES } else { 0 };
+        (COMMON_BYTES + portfolio_count * 4 + body_bytes + name_bytes + trailer_bytes)
+            .min(MAX_REPLY_BYTES) as u32
     }
 }

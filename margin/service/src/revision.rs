@@ -50,4 +50,6 @@ define_predicates! {
     has_position_subtotals: R4,
     /// An owner may be given by name.
     has_named_owners: R4,
+    /// An operation on portfolios reads the risk arrays, and a reply has space for their version.
+    plans_risk_arrays: R4,
 }

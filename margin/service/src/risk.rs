@@ -9,50 +9,21 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::Timestamp;
 
+use crate::exposure::{Exposure, multiply};
 use crate::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::market::Quote;
+use crate::market::RiskSource;
 use crate::unit::{Unit, VALUE_PER_AMOUNT};
 use crate::{Margin, MarginError, MarketView};
 
 pub(crate) const BASIS_POINTS_PER_UNIT: i128 = 10_000;
 /// The newest logic version. Version 2 adds the concentration charge.
-pub const MAX_LOGIC_VERSION: u32 = 2;
+pub const MAX_LOGIC_VERSION: u32 = 3;
+/// The first logic version that uses risk arrays, and lists options.
+pub const RISK_ARRAYS_LOGIC_VERSION: u32 = 3;
 /// The concentration charge is this fraction of the largest offset group's worst loss.
 const CONCENTRATION_DIVISOR: u128 = 10;
 /// Times a shock of at most 2^15, the exposures of 64 classes stay below 2^125.
 const MAX_EXPOSURE: u128 = 1 << 104;
-
-/// The sums over a set of lots.
-#[derive(Clone)]
-pub(crate) struct Exposure {
-    /// The net value to which each risk class's shocks apply.
-    bases: [i128; RISK_CLASS_COUNT],
-    market_value: i128,
-}
-
-impl Default for Exposure {
-    fn default() -> Self {
-        Self { bases: [0; RISK_CLASS_COUNT], market_value: 0 }
-    }
-}
-
-impl Exposure {
-    #[inline]
-    pub fn add_positions(&mut self, positions: impl Iterator<Item = (Quote, i64)>) {
-        let mut market_value = self.market_value;
-        for (quote, quantity) in positions {
-            let base = &mut self.bases[usize::from(quote.risk_class) % RISK_CLASS_COUNT];
-            *base = base.wrapping_add(multiply(quantity, quote.get_base()));
-            market_value = market_value.wrapping_add(multiply(quantity, quote.value));
-        }
-        self.market_value = market_value;
-    }
-}
-
-#[inline]
-fn multiply(quantity: i64, value: i64) -> i128 {
-    i128::from(quantity).wrapping_mul(value.into())
-}
 
 /// An order that may fill, wholly or in part, until it expires.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -130,24 +101,22 @@ impl Balance {
         self.exposure.market_value - self.funds.cost_basis
     }
 
-    /// Books `quantity` contracts at `value` each. `credit` of their gain is pending until settlement.
-    pub fn add_trade(&mut self, quote: Quote, quantity: i64, value: i64, credit: i128) {
-        self.exposure.add_positions([(quote, quantity)].into_iter());
-        self.funds.cost_basis += multiply(quantity, value) + credit;
+    /// Books a `position`, which is an instrument and a quantity, at `value` per contract. `credit` of
+    /// its gain is pending until settlement. The opposite quantity and credit undo it.
+    pub fn add_trade(
+        &mut self,
+        market: &MarketView,
+        position: (u32, i64),
+        value: i64,
+        credit: i128,
+    ) {
+        self.exposure.add_positions(market, [position].into_iter());
+        self.funds.cost_basis += multiply(position.1, value) + credit;
         self.funds.pending_credit += credit;
     }
 
-    /// Undoes [`Self::add_trade`]. `credit` is the part of its credit that is still pending.
-    pub fn remove_trade(&mut self, quote: Quote, quantity: i64, value: i64, credit: i128) {
-        self.exposure.add_positions([(quote, -quantity)].into_iter());
-        self.funds.cost_basis -= multiply(quantity, value) + credit;
-        self.funds.pending_credit -= credit;
-    }
-
     pub fn add_balance(&mut self, other: &Self) {
-        let pairs = self.exposure.bases.iter_mut().zip(other.exposure.bases);
-        pairs.for_each(|(base, other_base)| *base += other_base);
-        self.exposure.market_value += other.exposure.market_value;
+        self.exposure.add_exposure(&other.exposure);
         self.funds.collateral += other.funds.collateral;
         self.funds.cost_basis += other.funds.cost_basis;
         self.funds.pending_credit += other.funds.pending_credit;
@@ -173,7 +142,7 @@ impl Balance {
         let mut committed = requirement;
         if !reservations.is_empty() {
             committed = self.compute_requirement(market, logic_version, reservations)?;
-            for order in reservations {
+            for order in reservations.iter().filter(|order| !market.is_expired(order.instrument)) {
                 let quote = market.get_quote(order.instrument);
                 committed += multiply(order.quantity, order.value - quote.value).max(0);
             }
@@ -182,19 +151,31 @@ impl Balance {
         Ok(Valuation { collateral, unrealized_profit, pending_credit, requirement, committed })
     }
 
-    /// Returns the sum of the offset groups' worst losses. In each scenario, exactly those `orders`
-    /// fill that lose in it, so no combination of fills needs more.
+    /// Returns the sum of the offset groups' worst losses and of the arrays' tail loss. In each scenario,
+    /// exactly those `reservations` fill that lose in it, so no combination of fills needs more.
     fn compute_requirement(
         &self,
         market: &MarketView,
         logic_version: u32,
-        orders: &[Reservation],
+        reservations: &[Reservation],
     ) -> Result<i128, MarginError> {
-        let orders: Vec<(usize, i128)> = orders
-            .iter()
-            .map(|order| (market.get_quote(order.instrument), order.quantity))
-            .map(|(quote, size)| (quote.risk_class.into(), multiply(size, quote.get_base())))
-            .collect();
+        let (mut orders, mut array_orders) = (Vec::<(usize, i128)>::new(), Vec::new());
+        for &Reservation { instrument, quantity, .. } in reservations {
+            let quote = market.get_quote(instrument);
+            match market.get_risk_source(instrument) {
+                RiskSource::Array(array) => array_orders.push((array, quantity)),
+                RiskSource::Class => {
+                    orders.push((quote.risk_class.into(), multiply(quantity, quote.get_base())))
+                }
+                RiskSource::Missing => {
+                    return Err(MarginError::MissingRiskArray(
+                        market.get_instrument_name(instrument),
+                    ));
+                }
+                RiskSource::Expired => {}
+            }
+        }
+        let tail_loss = self.exposure.compute_tail_loss(market, &array_orders)?;
         let held = self.exposure.bases.iter().enumerate().filter(|(_, base)| **base != 0);
         let classes = held.map(|(class, _)| class).chain(orders.iter().map(|order| order.0));
         let mut remaining_mask = classes.fold(0u64, |mask, class| mask | 1 << class);
@@ -222,7 +203,7 @@ impl Balance {
         if logic_version >= 2 {
             total += largest.div_ceil(CONCENTRATION_DIVISOR);
         }
-        Ok(total.div_ceil(BASIS_POINTS_PER_UNIT.unsigned_abs()).cast_signed())
+        Ok(total.div_ceil(BASIS_POINTS_PER_UNIT.unsigned_abs()).cast_signed() + tail_loss)
     }
 
     #[inline]

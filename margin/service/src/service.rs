@@ -13,7 +13,10 @@ use crate::legacy::{self, is_legacy_payload};
 use crate::owner::{convert_owner, resolve_owner};
 use crate::plan::create_plan;
 use crate::revision::MarginRevision;
-use crate::{MAX_LOGIC_VERSION, MarginError, Name, Operation, Reply, Settings};
+use crate::{
+    MAX_LOGIC_VERSION, MarginError, Name, Operation, RISK_ARRAYS_DATASET, Reply, RiskArrays,
+    Settings,
+};
 
 /// The [`selex_service::ServiceFactory`] of the margin service. `settings` are encoded [`Settings`].
 pub fn create_service(settings: &[u8]) -> Result<Arc<dyn Service>, String> {
@@ -79,7 +82,7 @@ impl Service for MarginService {
             decode_authorized(context.caller, payload, context.revision).and_then(|operation| {
                 execute_operation(&self.settings, context, payload, &operation, objects)
             });
-        Ok(selex_types::encode(&reply.map_err(|error| error.to_string())?).into())
+        reply.map(Reply::encode).map_err(|error| error.to_string())
     }
 
     fn predict_writes(
@@ -91,6 +94,17 @@ impl Service for MarginService {
         context.logic_version != LogicVersion::UNVERSIONED
             && decode_authorized(context.caller, payload, context.revision)
                 .is_ok_and(|operation| predict_operation(context, &operation, objects))
+    }
+
+    fn check_dataset(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
+        if name != RISK_ARRAYS_DATASET {
+            return Ok(());
+        }
+        let result = RiskArrays::new(bytes).and_then(|arrays| {
+            arrays.check_index()?;
+            self.settings.currency.map_or(Ok(()), |code| arrays.check_currency(Some(code)))
+        });
+        result.map_err(|error| error.to_string())
     }
 
     fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {

@@ -10,10 +10,21 @@ use crate::limits::MAX_INSTRUMENT_COUNT;
 use crate::{MarginError, calibrate_iterations_per_ms};
 
 const SETTINGS_VERSION: u8 = 1;
+/// It appends the `#[borsh(skip)]` fields, unless they have their defaults.
+const EXTENDED_VERSION: u8 = 2;
 const MAX_ITERATIONS_PER_MS: u64 = 100_000_000;
 
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
@@ -24,12 +35,20 @@ pub struct Settings {
     pub iterations_per_ms: u64,
     /// The initial number of instruments, from which the cost of changing the market is estimated.
     pub instrument_count: u32,
+    /// The expected time to sum the risk arrays of one portfolio, which plans declare.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub array_cost_us: u32,
+    /// The code of the book's currency, if it is known. Risk arrays in another unit are refused.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub currency: Option<[u8; 3]>,
 }
 
 impl Settings {
     /// Returns settings under which a request costs only its real computation.
     pub fn without_filler(instrument_count: u32) -> Self {
-        Self { min_cost_us: 0, max_cost_us: 0, iterations_per_ms: 0, instrument_count }
+        Self { instrument_count, ..Self::default() }
     }
 
     /// Measures this machine's iteration rate, which takes about 0.5 s of CPU time.
@@ -39,7 +58,13 @@ impl Settings {
         check_range("max_ms", max_ms, min_ms..=limit_ms)?;
         let [min_cost_us, max_cost_us] = [min_ms, max_ms].map(|cost| (cost * 1e3).round() as u32);
         let iterations_per_ms = calibrate_iterations_per_ms();
-        let settings = Self { min_cost_us, max_cost_us, iterations_per_ms, instrument_count };
+        let settings = Self {
+            min_cost_us,
+            max_cost_us,
+            iterations_per_ms,
+            instrument_count,
+            ..Self::default()
+        };
         settings.validate().map(|()| settings)
     }
 
@@ -51,10 +76,18 @@ impl Settings {
     }
 
     pub fn encode(&self) -> Bytes {
-        selex_types::encode(&(SETTINGS_VERSION, self))
+        match (self.array_cost_us, self.currency) {
+            (0, None) => selex_types::encode(&(SETTINGS_VERSION, self)),
+            extension => selex_types::encode(&(EXTENDED_VERSION, self, extension)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MarginError> {
+        if let Some(bytes) = bytes.strip_prefix(&[EXTENDED_VERSION]) {
+            let (base, array_cost_us, currency) = selex_types::decode(bytes)?;
+            let settings = Self { array_cost_us, currency, ..base };
+            return settings.validate().map(|()| settings);
+        }
         if let Some(&version) = bytes.first() {
             check_version("margin configuration", version.into(), SETTINGS_VERSION.into())?;
         }

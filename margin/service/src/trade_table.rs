@@ -4,7 +4,8 @@
 //! over 16 companions, which later requests read if the table lacks an identifier, and never write.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::limits::TABLE_NODE_BYTES;
@@ -13,7 +14,8 @@ use selex_service::{
     TableLoss, Timestamp,
 };
 
-use crate::limits::{SPARED_RECORD_COUNT, TRADE_RETENTION};
+use crate::error::check_range;
+use crate::limits::{MAX_LEG_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::order_table::ORDER_PREFIX;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::varint::{read_varint, write_varint};
@@ -82,7 +84,8 @@ impl TradeKey {
     }
 }
 
-/// A trade in one portfolio. A usual one takes about 15 bytes.
+/// One leg of a trade in one portfolio. A usual one takes about 15 bytes. A table's value is the
+/// concatenation of a trade's records.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TradeRecord {
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
@@ -135,33 +138,43 @@ impl TradeRecord {
         Self::new(lot.instrument, lot.quantity, lot.price, state).with_unknown_credit()
     }
 
-    pub fn has_terms(&self, instrument: u32, quantity: i64, price: Decimal) -> bool {
-        (self.instrument, self.quantity, self.price) == (instrument, quantity, price)
+    /// Returns the instrument, the quantity and the price.
+    pub fn get_terms(&self) -> (u32, i64, Decimal) {
+        (self.instrument, self.quantity, self.price)
     }
 
-    /// Returns the record in the first of `tables` that has `key`.
-    pub fn find<'a>(
+    /// Returns the legs in the first of `tables` that has `key`, or none.
+    pub fn find_legs<'a>(
         mut tables: impl Iterator<Item = &'a ObjectView>,
         key: TradeKey,
         now: Timestamp,
-    ) -> Result<Option<Self>, MarginError> {
+    ) -> Result<Vec<Self>, MarginError> {
         let value =
             tables.find_map(|table| RetentionTable::find_value(table, key.to_digest(), now));
-        Ok(value.map(|value| selex_types::decode(&value)).transpose()?)
+        value.map_or(Ok(Vec::new()), |value| Self::decode_legs(&value))
     }
 
-    pub fn insert(
-        &self,
+    fn decode_legs(mut value: &[u8]) -> Result<Vec<Self>, MarginError> {
+        let error = MarginError::InvalidObject { format: "trade", byte_count: value.len() };
+        let legs =
+            std::iter::from_fn(|| (!value.is_empty()).then(|| Self::deserialize(&mut value)));
+        legs.collect::<Result<_, _>>().map_err(|_| error)
+    }
+
+    pub fn insert_legs(
+        legs: impl IntoIterator<Item = Self>,
         table: &mut ObjectView,
         key: TradeKey,
         now: Timestamp,
+        retention: Duration,
     ) -> Result<(), TableFull> {
-        let value = selex_types::encode(self);
-        RetentionTable::insert_value(table, key.to_digest(), &value, now, TRADE_RETENTION)
+        let mut value = Vec::new();
+        legs.into_iter().for_each(|leg| selex_types::append_encoded(&mut value, &leg));
+        RetentionTable::insert_value(table, key.to_digest(), &value, now, retention)
     }
 }
 
-/// An entry of a trade table, as an export carries it to another cluster. Its lot has its credit.
+/// One leg of an entry of a trade table, as an export carries it to another cluster. Its lot has its credit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RetainedTrade {
     /// The object that holds the entry, or the portfolio if it is from a lot. Several objects of a
@@ -175,6 +188,7 @@ pub struct RetainedTrade {
     pub quantity: i64,
     pub price: Decimal,
     pub state: TradeState,
+    pub leg_index: u8,
 }
 
 impl RetainedTrade {
@@ -183,6 +197,7 @@ impl RetainedTrade {
             return Err(MarginError::InvalidTradeTable(self.table));
         }
         let Self { instrument, quantity, price, .. } = *self;
+        check_range("leg_index", self.leg_index.into(), 0..=MAX_LEG_COUNT - 1)?;
         Lot::new(instrument, quantity, price, None).validate(market)
     }
 
@@ -202,11 +217,23 @@ impl Portfolio {
             return Vec::new();
         }
         self.has_retained_trades = true;
-        let (table, mut seen) = (get_portfolio_object(&self.name), HashSet::new());
-        let trades = lots.filter(|&(trade_id, _)| seen.insert(trade_id)).map(|(trade_id, lot)| {
+        let (table, mut counts) = (get_portfolio_object(&self.name), HashMap::<_, u8>::new());
+        let trades = lots.filter_map(|(trade_id, lot)| {
+            let count = counts.entry(trade_id).or_default();
+            let leg_index = Some(*count).filter(|&index| index < lot.leg_count)?;
+            *count += 1;
             let TradeRecord { instrument, quantity, price, state, .. } = TradeRecord::from_lot(lot);
             let (key, expiry) = (TradeKey::new(table, trade_id).0, Timestamp(0) + TRADE_RETENTION);
-            RetainedTrade { table, key, expiry, instrument, quantity, price, state }
+            Some(RetainedTrade {
+                table,
+                key,
+                expiry,
+                instrument,
+                quantity,
+                price,
+                state,
+                leg_index,
+            })
         });
         trades.collect()
     }
@@ -221,13 +248,24 @@ pub fn decode_retained_trades(
     let view = create_read_view(table, object);
     let entries = RetentionTable::iter_entries(&view, now);
     let entries = entries.filter(|(.., value)| !value.starts_with(&ORDER_PREFIX));
-    let trades = entries.map(|(key, expiry, value)| {
-        let TradeRecord { instrument, quantity, price, state, .. } = selex_types::decode(value)?;
+    let mut trades = Vec::new();
+    for (key, expiry, value) in entries {
         let key = key.0.as_chunks().0[0];
-        Ok(RetainedTrade { table, key, expiry, instrument, quantity, price, state })
-    });
-    let mut trades = trades.collect::<Result<Vec<_>, MarginError>>()?;
-    trades.sort_unstable_by_key(|trade| trade.key);
+        for (record, leg_index) in TradeRecord::decode_legs(value)?.into_iter().zip(0..) {
+            let TradeRecord { instrument, quantity, price, state, .. } = record;
+            trades.push(RetainedTrade {
+                table,
+                key,
+                expiry,
+                instrument,
+                quantity,
+                price,
+                state,
+                leg_index,
+            });
+        }
+    }
+    trades.sort_unstable_by_key(|trade| (trade.key, trade.leg_index));
     Ok(trades)
 }
 
@@ -236,14 +274,17 @@ pub fn decode_retained_trades(
 pub fn encode_retained_trades(
     mut trades: Vec<RetainedTrade>,
 ) -> Result<Vec<(ObjectId, Object)>, MarginError> {
-    trades.sort_unstable_by_key(|&RetainedTrade { table, key, .. }| {
+    trades.sort_unstable_by_key(|&RetainedTrade { table, key, leg_index, .. }| {
         // Insertions in the order of the keys would leave every page half empty. A node's entry
         // supersedes those of a companion and of its ancestors, which have lower identifiers.
-        ([key[6], key[7]], key, Reverse((table.is_table_node(), table)))
+        ([key[6], key[7]], key, Reverse((table.is_table_node(), table)), leg_index)
     });
-    trades.dedup_by_key(|trade| trade.key);
+    trades.dedup_by(|trade, newer| {
+        trade.key == newer.key && (trade.table != newer.table || trade.leg_index == newer.leg_index)
+    });
     let mut nodes = BTreeMap::<ObjectId, ObjectView>::new();
-    for RetainedTrade { table, key, expiry, instrument, quantity, price, state } in trades {
+    for legs in trades.chunk_by(|left, right| left.key == right.key) {
+        let RetainedTrade { table, key, expiry, .. } = legs[0];
         let key = TradeKey(key);
         let has_space = |id: &_| nodes.get(id).is_none_or(|node| node.len() < TABLE_NODE_BYTES);
         let deepest_node = key.get_table(table);
@@ -251,11 +292,13 @@ pub fn encode_retained_trades(
         let access = Access { object, mode: AccessMode::Write };
         let node =
             nodes.entry(object).or_insert_with(|| ObjectView::new(access, Object::default()));
-        let record = TradeRecord::new(instrument, quantity, price, state).with_unknown_credit();
-        let value = selex_types::encode(&record);
+        let records = legs.iter().map(|leg| {
+            TradeRecord::new(leg.instrument, leg.quantity, leg.price, leg.state)
+                .with_unknown_credit()
+        });
         let start = Timestamp(0);
         let retention = expiry.duration_since(start);
-        RetentionTable::insert_value(node, key.to_digest(), &value, start, retention)
+        TradeRecord::insert_legs(records, node, key, start, retention)
             .map_err(|TableFull| MarginError::InvalidTradeTable(object))?;
     }
     Ok(nodes.into_iter().map(|(id, node)| (id, node.into_object())).collect())
@@ -263,8 +306,6 @@ pub fn encode_retained_trades(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use selex_service::{Plan, resolve_tables};
 
     use super::*;
@@ -307,14 +348,21 @@ mod tests {
             let access = accesses[accesses.len() - 1];
             let create_node = || ObjectView::new(access, Object::default());
             let node = nodes.entry(access.object).or_insert_with(create_node);
-            record.insert(node, get_key(number), get_time(number)).unwrap();
+            TradeRecord::insert_legs(
+                [record],
+                node,
+                get_key(number),
+                get_time(number),
+                TRADE_RETENTION,
+            )
+            .unwrap();
         }
         assert_eq!(nodes.len(), 1 + 1 + 16);
         let find_record = |number| {
             let accesses = resolve_accesses(&nodes, get_key(number), AccessMode::Read);
             let tables = accesses.iter().map(|access| &nodes[&access.object]);
-            TradeRecord::find(tables, get_key(number), get_time(end)).unwrap()
+            TradeRecord::find_legs(tables, get_key(number), get_time(end)).unwrap()
         };
-        assert!((end - DAILY_COUNT..end).all(|number| find_record(number).is_some()));
+        assert!((end - DAILY_COUNT..end).all(|number| find_record(number).len() == 1));
     }
 }

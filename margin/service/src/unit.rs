@@ -37,6 +37,13 @@ impl Currency {
         currency.validate().map(|()| currency)
     }
 
+    /// # Panics
+    ///
+    /// If the code is invalid.
+    pub fn encode_code(&self) -> [u8; 3] {
+        self.code.as_bytes().try_into().expect("a code has 3 bytes")
+    }
+
     pub(crate) fn validate(&self) -> Result<(), MarginError> {
         if self.code.len() != 3 || !self.code.bytes().all(|byte| byte.is_ascii_uppercase()) {
             return Err(MarginError::InvalidCurrency(self.code.chars().take(20).collect()));

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use selex_bench::{generate_state, load_state_parameters};
+use selex_bench::{create_rules, generate_state, load_state_parameters};
 use selex_config::ProcessId;
 use selex_operations::Changes;
 use selex_replica::StateLoader;
@@ -113,7 +113,9 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
             None => {
                 let parameters = load_state_parameters(&directory)
                     .context("if the cluster was created with --import, pass the same --import")?;
-                generate_state(&loader, &*A::GENERATOR(&parameters)?)?
+                let generator = A::GENERATOR(&parameters)?;
+                loader.set_rules(create_rules(&*generator));
+                generate_state(&loader, &*generator)?
             }
         }
         loader.finish(Sequence(0), clients)?

@@ -2,6 +2,8 @@
 
 pub mod omissions;
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::pin::pin;
 use std::time::Instant;
 
@@ -12,7 +14,7 @@ use selex_cli::connection::CheckpointArguments;
 use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
 use selex_margin::MARKET_OBJECT;
-use selex_margin_csv::Exporter;
+use selex_margin_csv::{Exporter, RISK_ARRAYS_DATASET_FILE_NAME};
 use selex_operations::{CheckpointReader, OperationError};
 use selex_replica::StagingDirectory;
 use selex_types::{ObjectEntry, Snapshot, StableCheckpoint};
@@ -51,7 +53,15 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     let mut entries: Vec<_> = snapshot.iter_objects().filter(is_needed).collect();
     entries.sort_unstable_by_key(|entry| entry.object);
 
-    let mut exporter = Exporter::create(staging.directory().path(), snapshot, &market[0].1)?;
+    let directory = staging.directory().path();
+    let mut risk_arrays = None;
+    if let Some(content) = Exporter::find_risk_arrays(snapshot) {
+        let path = directory.join(RISK_ARRAYS_DATASET_FILE_NAME);
+        cluster.download_dataset_file(path.clone(), content, || {}).await?;
+        std::fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        risk_arrays = Some(std::fs::read(path)?);
+    }
+    let mut exporter = Exporter::create(directory, snapshot, &market[0].1, risk_arrays.as_deref())?;
     let (progress, total_count) = (Progress::new("objects"), entries.len() as u64);
     let mut batches = pin!(reader.read_objects(entries.into_iter()).chunks(BATCH_OBJECT_COUNT));
     let mut written_count = 0;

@@ -22,6 +22,7 @@ mod owners;
 mod recovery;
 mod repetition;
 mod restore;
+mod risk_arrays;
 mod rollback;
 mod scrub;
 mod status;

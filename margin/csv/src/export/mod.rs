@@ -10,10 +10,13 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
-    Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
-    decode_retained_trades, find_incomplete_table, is_portfolio_object, is_trade_table,
+    ContractTerms, Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView,
+    Portfolio, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, decode_retained_trades,
+    find_incomplete_table, is_portfolio_object, is_trade_table,
 };
-use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp};
+use selex_types::{
+    ClientTable, DatasetContent, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp,
+};
 
 use crate::omissions::may_have_idempotency_keys;
 use crate::schema::{
@@ -76,11 +79,12 @@ impl ObjectFiles {
 
 impl<'a> Exporter<'a> {
     /// Writes into `directory`, which the caller makes durable and publishes after [`Self::finish`].
-    /// `market` is the market data of `snapshot`.
+    /// `market` is the market data of `snapshot`, and `risk_arrays` has the bytes of [`Self::find_risk_arrays`].
     pub fn create(
         directory: &Path,
         snapshot: &'a Snapshot,
         market: &'a Object,
+        risk_arrays: Option<&'a [u8]>,
     ) -> Result<Self, CsvError> {
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
         let records = clients.values().map(AsRef::as_ref);
@@ -88,12 +92,12 @@ impl<'a> Exporter<'a> {
             .control()
             .rules
             .compute_upgraded_running_time(records, snapshot.position().time);
-        let formatter = ObjectFormatter::new(snapshot, market, running_time);
+        let formatter = ObjectFormatter::new(snapshot, market, risk_arrays, running_time);
         let formatter = formatter.map_err(CsvError::for_object(MARKET_OBJECT))?;
         let columns = [&PORTFOLIOS.list_columns(5)[..], &MARGIN_COLUMNS].concat();
         let mut columns = add_currency_column(columns, &formatter.market);
         columns.extend(&PORTFOLIOS.list_columns(8)[6..]);
-        let lot_columns = POSITIONS.list_columns(8);
+        let lot_columns = POSITIONS.list_columns(9);
         Ok(Self {
             directory: directory.into(),
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
@@ -103,13 +107,19 @@ impl<'a> Exporter<'a> {
                 portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
                 positions: RowFile::create(directory, POSITIONS.file_name, &lot_columns)?,
                 closed_lots: RowFile::create(directory, CLOSED_LOTS.file_name, &lot_columns)?,
-                trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
+                trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(7))?,
                 pending: Vec::new(),
                 warnings: ErrorReport::default(),
                 incomplete_tables: BTreeSet::new(),
                 has_reservations: false,
             },
         })
+    }
+
+    /// Returns the risk arrays of `snapshot`, which the caller saves as [`crate::RISK_ARRAYS_DATASET_FILE_NAME`].
+    pub fn find_risk_arrays(snapshot: &Snapshot) -> Option<DatasetContent> {
+        let mut entries = snapshot.control().rules.datasets.entries.iter();
+        Some(entries.find(|entry| entry.name == RISK_ARRAYS_DATASET)?.active?.content)
     }
 
     /// Whether [`Self::write_objects`] needs `object`.
@@ -179,6 +189,7 @@ impl<'a> Exporter<'a> {
                 .view
                 .get_open_settlement()
                 .map(|open| open.price_version),
+            risk_arrays_digest: Self::find_risk_arrays(snapshot).map(|content| content.digest),
             incomplete_trade_tables: incomplete_tables,
             omitted: Omissions {
                 idempotency_keys: may_have_idempotency_keys(snapshot),
@@ -219,8 +230,10 @@ impl<'a> ObjectFormatter<'a> {
     fn new(
         snapshot: &'a Snapshot,
         object: &'a Object,
+        risk_arrays: Option<&'a [u8]>,
         running_time: Timestamp,
     ) -> Result<Self, MarginError> {
+        let uses_arrays = snapshot.control().rules.logic_version.0 >= RISK_ARRAYS_LOGIC_VERSION;
         let market = MarketData::decode(object)?;
         let names = market.instruments.iter().map(|instrument| &instrument.name);
         let instrument_cells = names.map(NameCell::new).collect();
@@ -228,7 +241,7 @@ impl<'a> ObjectFormatter<'a> {
             snapshot,
             running_time,
             market,
-            view: MarketView::new(object)?,
+            view: MarketView::new(object)?.with_risk_arrays(risk_arrays.filter(|_| uses_arrays))?,
             instrument_cells,
         })
     }
@@ -287,6 +300,10 @@ impl<'a> ObjectFormatter<'a> {
                 Some(credit) => positions.add_decimal(credit),
                 None => positions.add_bytes(b""),
             };
+            match lot.leg_count {
+                1 => positions.add_bytes(b""),
+                count => positions.add_integer(count),
+            };
             positions.end_row();
         }
         positions
@@ -301,6 +318,7 @@ impl<'a> ObjectFormatter<'a> {
             trades.add_cell(&self.instrument_cells[trade.instrument as usize]);
             trades.add_integer(trade.quantity).add_decimal(trade.price);
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
+            trades.add_integer(trade.leg_index);
             trades.add_integer(trade.expiry.duration_since(now).as_secs() + 1).end_row();
         }
         let incomplete_table = find_incomplete_table(table, object, now).map(TableRoot);
@@ -322,14 +340,24 @@ fn add_currency<'a>(row: &'a mut Rows, market: &MarketData) -> &'a mut Rows {
 
 fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
     let mut rows = Rows::default();
+    let has_terms = market.instruments.iter().any(|it| it.terms != ContractTerms::default());
     for instrument in &market.instruments {
         let risk_class = &market.risk_classes[usize::from(instrument.risk_class)];
         rows.add_name(Some(&instrument.name)).add_decimal(instrument.price);
         rows.add_name(Some(&risk_class.name));
         rows.add_decimal(instrument.multiplier).add_decimal(instrument.price_floor);
-        add_currency(&mut rows, market).end_row();
+        add_currency(&mut rows, market);
+        if has_terms {
+            let ContractTerms { is_option, is_expired, expiry } = instrument.terms;
+            rows.add_bytes(if is_option { b"option" } else { b"linear" });
+            rows.add_bytes(expiry.map(String::from).unwrap_or_default().as_bytes());
+            rows.add_bytes(is_expired.to_string().as_bytes());
+        }
+        rows.end_row();
     }
-    (add_currency_column(PRICES.list_columns(5), market), rows)
+    let mut columns = add_currency_column(PRICES.list_columns(5), market);
+    columns.extend(["type", "expiry", "is_expired"].into_iter().filter(|_| has_terms));
+    (columns, rows)
 }
 
 fn format_scenarios(market: &MarketData) -> (Vec<&'static str>, Rows) {

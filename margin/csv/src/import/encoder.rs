@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Mutex;
 
-use foldhash::{HashSet, HashSetExt};
+use foldhash::{HashMap, HashMapExt};
 use selex_margin::limits::MAX_RECORD_COUNT;
 use selex_margin::{
     Lot, LotKind, Margin, MarginError, MarketView, Name, Portfolio, RetainedTrade,
@@ -103,8 +103,13 @@ impl<'a> Encoder<'a> {
             source if source.is_export() => return,
             _ => Self::add_error,
         };
-        let mut seen = HashSet::with_capacity(lots.len());
-        for lot in lots.iter().chain(closed_lots).filter(|lot| !seen.insert(LotKey::new(lot))) {
+        let mut counts = HashMap::with_capacity(lots.len());
+        for lot in lots.iter().chain(closed_lots) {
+            let count = counts.entry(LotKey::new(lot)).or_insert(0);
+            *count += 1;
+            if *count <= usize::from(lot.leg_count) {
+                continue;
+            }
             let (cause, detail) = match &lot.trade_id {
                 Some(trade_id) => ("trade_id", format!("the trade_id {trade_id}")),
                 None => {
@@ -139,6 +144,12 @@ impl<'a> Encoder<'a> {
             Err(error) if self.source.is_export() => {
                 let message = format_args!("portfolio {} has no margin: {error}", portfolio.name);
                 self.add_warning(PORTFOLIOS.file_name, "margin", message);
+                None
+            }
+            // The error of the risk arrays is reported already.
+            Err(MarginError::MissingRiskArray(_))
+                if !self.errors.lock().expect("no holder panics").is_empty() =>
+            {
                 None
             }
             result => Some(result?),

@@ -1,7 +1,8 @@
-//! Refuses a contract that has expired. The service stores no expiry, so it would let one be traded.
+//! Reads a contract's expiry date.
 
 use jiff::civil::Date;
 use jiff::fmt::strtime;
+use selex_margin::ExpiryDate;
 
 use crate::table::Cell;
 
@@ -16,19 +17,19 @@ const FORMATS: [&str; 20] = [
 /// `%Y` also matches fewer than four digits, which are not a year.
 const MIN_YEAR: i16 = 1000;
 
-/// A value such as `01/02/2027` has several readings. It passes if none is before `today`.
-pub(super) fn check_expiry(cell: Cell, today: Date) -> Option<()> {
+/// Refuses a date before `earliest`, and a value such as `01/02/2027`, which has several readings.
+pub(super) fn parse_expiry(cell: Cell, earliest: Date) -> Option<ExpiryDate> {
     let dates = list_readings(&cell.parse_text()?);
-    match dates.iter().filter(|&&date| date < today).count() {
-        _ if dates.is_empty() => cell.reject("expected a date, such as 2027-03-19"),
-        0 => Some(()),
-        count if count < dates.len() => cell.reject(
-            "the contract has expired under one order of year, month and day; write it as YYYY-MM-DD",
+    match dates[..] {
+        [] => cell.reject("expected a date, such as 2027-03-19"),
+        _ if dates.iter().all(|&date| date < earliest) => cell.reject(
+            "the contract has expired; remove the row, or to import a past book, start the \
+             column's name with #",
         ),
-        _ => cell.reject(
-            "the contract has expired, and could still be traded; remove the row, or to import a \
-             past book, start the column's name with #",
-        ),
+        [first, ..] if dates.iter().all(|&date| date == first) => {
+            cell.check_result(first.to_string().parse())
+        }
+        _ => cell.reject("the order of year, month and day is ambiguous; write it as YYYY-MM-DD"),
     }
 }
 

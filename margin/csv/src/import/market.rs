@@ -1,13 +1,14 @@
 //! Reads the instruments, and checks the columns that decide whether the service can value one.
 
+use jiff::civil::Date;
 use jiff::tz::Offset;
 use selex_margin::{
-    Currency, Decimal, Instrument, MarketData, Name, check_instrument_type,
+    ContractTerms, Currency, Decimal, Instrument, MarketData, Name, is_option_type,
     open_imported_settlement,
 };
 use selex_types::Object;
 
-use super::expiry::check_expiry;
+use super::expiry::parse_expiry;
 use super::index::NameIndex;
 use super::scenarios::Scenarios;
 use super::source::Source;
@@ -31,6 +32,10 @@ pub(super) enum MoneyUnit {
 }
 
 impl MoneyUnit {
+    pub fn new(has_currency: bool) -> Self {
+        if has_currency { Self::Currency } else { Self::MinorUnits }
+    }
+
     /// A fraction in a book without a currency suggests dollars where the book counts cents.
     #[inline]
     pub fn parse_money(self, cell: Cell) -> Option<(Number, Decimal)> {
@@ -53,34 +58,32 @@ impl MoneyUnit {
 
 impl Market {
     /// All files with prices or amounts must be open, since any of them may state the currency.
-    pub fn read(source: &mut Source, table: Option<Table<9>>) -> Self {
+    pub fn read(source: &mut Source, table: Option<Table<10>>) -> Self {
         let scenarios = Scenarios::read(source);
         let (price_version, price_time) = source
             .manifest
             .as_ref()
             .map(|manifest| (manifest.price_version, manifest.price_time))
             .unwrap_or_default();
-        let code = source.book.currency.assume_code();
-        let unit = code.map_or(MoneyUnit::MinorUnits, |_| MoneyUnit::Currency);
-        let currency = code.map(Currency::from_code).transpose().unwrap_or_else(|error| {
-            source.errors.add_file_error(&source.directory, "currency", error);
-            None
-        });
-        let is_currency_valid = currency.is_some() == code.is_some();
+        let currency = assume_currency(source);
+        let (is_currency_valid, unit) =
+            (currency.is_some(), MoneyUnit::new(currency != Some(None)));
+        let currency = currency.flatten();
         let (mut rows, mut lacks_multiplier, mut lacks_floor) = (Vec::new(), false, false);
         let today = Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
+        let earliest = if source.is_export() { Date::MIN } else { today };
         let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
-                let [name_cell, _, _, multiplier, floor, .., expiry] = cells;
+                let [name_cell, _, _, multiplier, floor, .., expiry, _] = cells;
                 let name = name_cell.parse_name()?;
                 lacks_multiplier |= multiplier.is_empty();
                 lacks_floor |= floor.is_empty();
-                expiry.parse_optional(|cell| check_expiry(cell, today));
-                let parsed = parse_instrument(&name, cells, unit, &scenarios).filter(|(_, it)| {
-                    is_currency_valid
-                        && name_cell.check_result(it.validate(currency.as_ref())).is_some()
-                });
+                let parsed =
+                    parse_instrument(&name, cells, unit, &scenarios, earliest).filter(|(_, it)| {
+                        is_currency_valid
+                            && name_cell.check_result(it.validate(currency.as_ref())).is_some()
+                    });
                 let (price, instrument) = parsed.unzip();
                 let row = instrument.map(|instrument| (instrument, expiry.bytes().into()));
                 index.insert_value(name_cell, &name, row, &mut rows)?;
@@ -128,14 +131,24 @@ impl Market {
     }
 }
 
+/// Returns the currency that the open files state, if any. Returns `None` after recording an error.
+pub(super) fn assume_currency(source: &mut Source) -> Option<Option<Currency>> {
+    let result = source.book.currency.assume_code().map(Currency::from_code).transpose();
+    result.map_err(|error| source.errors.add_file_error(&source.directory, "currency", error)).ok()
+}
+
 /// Also returns the price as written.
 fn parse_instrument(
     name: &Name,
-    [_, price, risk_class, multiplier, floor, currency, kind, strike, expiry]: [Cell; 9],
+    [_, price, risk_class, multiplier, floor, currency, kind, strike, expiry, is_expired]: [Cell;
+        10],
     unit: MoneyUnit,
     scenarios: &Scenarios,
+    earliest_expiry: Date,
 ) -> Option<(Number, Instrument)> {
-    let is_supported = check_contract(currency, kind, strike);
+    let (is_option, is_expired) = (check_contract(currency, kind, strike), is_expired.parse_flag());
+    let earliest = if is_expired == Some(true) { Date::MIN } else { earliest_expiry };
+    let expiry_date = expiry.parse_optional(|cell| parse_expiry(cell, earliest));
     let (price, risk_class) = (unit.parse_price(price), scenarios.find_class(risk_class));
     let multiplier = if multiplier.has_column() {
         parse_multiplier(multiplier)
@@ -145,9 +158,11 @@ fn parse_instrument(
         multiplier.reject("add that column, with 1 where the price is the value of one contract")
     };
     let floor = floor.parse_optional(|cell| unit.parse_price(cell));
-    let ((written_price, price), ()) = (price?, is_supported?);
+    let (written_price, price) = price?;
     let mut instrument = Instrument::new(name.clone(), price, risk_class?);
     instrument.multiplier = multiplier?;
+    let is_option = is_option?.unwrap_or(false);
+    instrument.terms = ContractTerms { is_option, is_expired: is_expired?, expiry: expiry_date? };
     if let Some((_, floor)) = floor? {
         instrument.price_floor = floor;
     }
@@ -169,16 +184,18 @@ pub(super) fn parse_multiplier(cell: Cell) -> Option<Decimal> {
     cell.to_decimal(cell.parse_money()?)
 }
 
-/// Refuses what the service cannot value: another currency, and an instrument that is not linear.
+/// Refuses another currency and an unknown type. Returns whether the row is of an option, if it says.
 #[inline]
-pub(super) fn check_contract(currency: Cell, kind: Cell, strike: Cell) -> Option<()> {
+pub(super) fn check_contract(currency: Cell, kind: Cell, strike: Cell) -> Option<Option<bool>> {
     let is_same_currency = currency.check_currency();
-    if kind.has_column() {
-        kind.check_result(check_instrument_type(&kind.parse_text()?))?;
-    }
-    if strike.parse_optional(Cell::parse_money)?.is_some_and(|strike| strike.mantissa != 0) {
+    let is_option = match kind.has_column() {
+        true => Some(kind.check_result(is_option_type(&kind.parse_text()?))?),
+        false => None,
+    };
+    let has_strike = strike.parse_optional(Cell::parse_money)?.is_some_and(|it| it.mantissa != 0);
+    if has_strike && is_option == Some(false) {
         return strike
-            .reject("an instrument with a strike is an option, and those are not supported");
+            .reject("an instrument with a strike is an option, and the type says otherwise");
     }
-    is_same_currency
+    is_same_currency.map(|()| is_option.or(has_strike.then_some(true)))
 }

@@ -1,6 +1,7 @@
 //! An import has two steps. [`Import::read`] checks every row, and sorts the positions on disk.
 //! [`Import::write_objects`] then checks and encodes each portfolio as a whole.
 
+mod arrays;
 mod clients;
 mod encoder;
 mod expiry;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+pub use arrays::ConvertedArrays;
 pub use clients::ImportedClient;
 use encoder::{Encoder, MAX_PORTFOLIO_ROW_COUNT};
 use market::Market;
@@ -25,13 +27,21 @@ use portfolios::Portfolios;
 use positions::PositionParser;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
-use selex_margin::{MARKET_OBJECT, MarketView, Portfolio, ROLE_FIRM};
-use selex_types::{ClientId, Object, ObjectId, Rules};
+use selex_margin::limits::MAX_INSTRUMENT_COUNT;
+use selex_margin::{
+    MARKET_OBJECT, MarketView, Portfolio, RISK_ARRAYS_DATASET, ROLE_FIRM, RiskArrays, Settings,
+    estimate_array_cost_us,
+};
+use selex_types::{
+    ClientId, DatasetContent, DatasetEntry, DatasetVersion, Digest, Object, ObjectId, Rules,
+};
 use sort::{RunBuilder, SortedRows};
 use source::Source;
 pub use totals::ControlTotals;
 
-use crate::schema::{CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, TRADES};
+use crate::schema::{
+    CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, RISK_ARRAYS, RISK_ARRAYS_DATASET_FILE_NAME, TRADES,
+};
 use crate::table::Cell;
 use crate::{CsvError, ImportOptions};
 
@@ -47,6 +57,8 @@ pub struct Import {
     source: Source,
     /// Absent only if `source` has errors.
     market: Option<Object>,
+    risk_arrays: Option<(DatasetVersion, Vec<u8>)>,
+    currency: Option<[u8; 3]>,
     portfolios: Vec<Portfolio>,
     positions: SortedRows,
     closed_lots: SortedRows,
@@ -71,7 +83,9 @@ impl Import {
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
+        let arrays = source.open_optional_table(&RISK_ARRAYS);
         let market = Market::read(&mut source, prices);
+        let risk_arrays = read_risk_arrays(&mut source, arrays, &market, &mut report_progress)?;
         let market_object = market.encode_object(&mut source);
         let portfolios = Portfolios::read(&mut source, portfolios, &market);
         let view = open_market(&market_object)?;
@@ -113,6 +127,8 @@ impl Import {
             trades: trades.transpose()?.unwrap_or_default(),
             source,
             market: market_object,
+            risk_arrays,
+            currency: market.data.currency.as_ref().map(|it| it.encode_code()),
             portfolios,
             positions,
             closed_lots,
@@ -135,9 +151,24 @@ impl Import {
         self.portfolios.len() as u64
     }
 
-    /// The number of instruments.
-    pub fn instrument_count(&self) -> u32 {
-        self.totals.instrument_count as u32
+    /// Returns the first version of the dataset of risk arrays, and its bytes.
+    pub fn get_risk_arrays(&self) -> Option<(DatasetVersion, &[u8])> {
+        self.risk_arrays.as_ref().map(|(version, bytes)| (*version, &bytes[..]))
+    }
+
+    /// Returns the service's settings. Their costs assume that a portfolio's lots differ in their instruments.
+    pub fn create_settings(&self) -> Settings {
+        let instrument_count = (self.totals.instrument_count as u32).min(MAX_INSTRUMENT_COUNT);
+        let lot_count = self.positions.row_count as f64 / self.portfolio_count().max(1) as f64;
+        let arrays = self.get_risk_arrays().and_then(|(_, bytes)| RiskArrays::new(bytes).ok());
+        let scenario_count = arrays.map_or(0, |arrays| arrays.get_scenario_count());
+        let array_cost_us =
+            estimate_array_cost_us(lot_count.min(instrument_count.into()), scenario_count);
+        Settings {
+            array_cost_us,
+            currency: self.currency,
+            ..Settings::without_filler(instrument_count)
+        }
     }
 
     /// Returns the rules of the new cluster, which keeps the logic version of an export.
@@ -146,7 +177,13 @@ impl Import {
         let has_unchecked_owners =
             self.portfolios.iter().any(|portfolio| !self.clients.contains_key(&portfolio.owner));
         let logic_version = self.source.get_logic_version();
-        Rules { logic_version, has_unchecked_owners, ..Rules::default() }
+        let mut rules = Rules { logic_version, has_unchecked_owners, ..Rules::default() };
+        if let Some((version, _)) = self.get_risk_arrays() {
+            let name = RISK_ARRAYS_DATASET.into();
+            rules.datasets.entries.push(DatasetEntry { name, active: Some(version), staged: None });
+            rules.datasets.last_number = version.number;
+        }
+        rules
     }
 
     /// Counts the clients that have the role of a firm.
@@ -164,6 +201,7 @@ impl Import {
         let Self {
             mut source,
             market,
+            risk_arrays,
             portfolios,
             mut positions,
             mut closed_lots,
@@ -177,6 +215,9 @@ impl Import {
         let Some((market, view)) = market.as_ref().zip(open_market(&market)?) else {
             return Err(CsvError::from(errors).into());
         };
+        let uses_arrays = source.get_logic_version().0 >= selex_margin::RISK_ARRAYS_LOGIC_VERSION;
+        let dataset = risk_arrays.as_ref().filter(|_| uses_arrays).map(|(_, bytes)| &bytes[..]);
+        let view = view.with_risk_arrays(dataset).map_err(CsvError::for_object(MARKET_OBJECT))?;
         add_object(MARKET_OBJECT, market)?;
         let encoder = Encoder::new(&source, &view, errors, totals);
         let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
@@ -216,6 +257,41 @@ impl Import {
             .try_for_each(|(id, object)| add_object(*id, object))?;
         Ok(encoder.finish().map_err(CsvError::from)?)
     }
+}
+
+/// Returns the dataset of `table`, or else the converted one of the directory, if it is valid.
+fn read_risk_arrays<E: From<CsvError>>(
+    source: &mut Source,
+    table: Option<crate::table::Table<3>>,
+    market: &Market,
+    report_progress: impl FnMut(u64, u64) -> Result<(), E>,
+) -> Result<Option<(DatasetVersion, Vec<u8>)>, E> {
+    let (currency, mut bytes) = (market.data.currency.as_ref(), arrays::read_dataset(source));
+    let path = source.directory.join(RISK_ARRAYS_DATASET_FILE_NAME);
+    if let Some(table) = table {
+        if bytes.is_some() {
+            source.errors.add_file_error(&path, "name", "risk_arrays.csv exists too; remove one");
+        }
+        bytes = arrays::encode_table(table, source, currency, report_progress)?;
+    } else if source.book.options.tail_count.is_some() {
+        let path = source.directory.join(RISK_ARRAYS.file_name);
+        source.errors.add_file_error(&path, "missing", "--tail-count needs this file");
+    }
+    let view = bytes.as_deref().and_then(|bytes| RiskArrays::new(bytes).ok());
+    if let Some(Err(error)) = view.map(|it| it.check_currency(currency.map(|it| it.encode_code())))
+    {
+        source.errors.add_file_error(&path, &error, &error);
+        return Ok(None);
+    }
+    if source.errors.is_empty() {
+        arrays::report_omissions(view.as_ref(), &market.data.instruments, source);
+    }
+    source.has_risk_arrays = bytes.is_some();
+    Ok(bytes.map(|bytes| {
+        let content =
+            DatasetContent { digest: Digest::of_bytes(&bytes), byte_count: bytes.len() as u64 };
+        (DatasetVersion { number: 1, content }, bytes)
+    }))
 }
 
 fn open_market(object: &Option<Object>) -> Result<Option<MarketView<'_>>, CsvError> {

@@ -61,10 +61,10 @@ impl<'a> PositionParser<'a> {
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
-    pub fn add_lot(&self, cells: [Cell; 14], run: &mut RunBuilder) -> Option<Number> {
+    pub fn add_lot(&self, cells: [Cell; 15], run: &mut RunBuilder) -> Option<Number> {
         let [portfolio, instrument, quantity, price_cell, trade_id, details @ ..] = cells;
-        let [lot_kind, counterparty, credit, side, currency, multiplier, kind, strike, expiry] =
-            details;
+        let [lot_kind, counterparty, credit, leg_count, side, contract @ ..] = details;
+        let [currency, multiplier, kind, strike, expiry] = contract;
         let portfolio = self.portfolios.index.find_index(portfolio);
         let written_quantity = quantity.parse_integer::<i64>();
         if written_quantity == Some(0) {
@@ -78,14 +78,30 @@ impl<'a> PositionParser<'a> {
         };
         let lot_kind = self.parse_lot_kind(lot_kind, counterparty);
         let trade_id = trade_id.parse_optional(Cell::parse_name);
-        let is_supported = check_contract(currency, kind, strike);
+        let is_option = check_contract(currency, kind, strike);
         let index = index?;
         self.check_repeated_fields(index, multiplier, expiry)?;
         let market_price = || self.market.data.instruments[index as usize].price;
         let price = price?.map_or_else(market_price, |(_, price)| price);
         let mut lot =
             Lot { kind: lot_kind?, ..Lot::new(index, signed_quantity?, price, trade_id?) };
-        instrument.check_row_result(lot.validate(self.view?)).and(is_supported)?;
+        if let Some(count) = leg_count.parse_optional(Cell::parse_integer)? {
+            if count != 1 && !self.is_export {
+                return leg_count.reject(
+                    "only an export has trades of several legs; give each row its own trade_id",
+                );
+            }
+            lot.leg_count = count;
+        }
+        instrument.check_row_result(lot.validate(self.view?))?;
+        if is_option?
+            .is_some_and(|it| it != self.market.data.instruments[index as usize].terms.is_option)
+        {
+            return instrument.reject_with(
+                "the type or strike disagrees on whether it is an option with ",
+                PRICES.file_name,
+            );
+        }
         let range = self.price_ranges.get(index as usize);
         if range.is_some_and(|range| !range.contains(&convert_to_float(price))) {
             let detail = format_args!(

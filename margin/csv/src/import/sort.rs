@@ -9,18 +9,15 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::panic::resume_unwind;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::source::Source;
 use crate::CsvError;
-use crate::table::{Cell, Chunk, Number, Table};
+use crate::table::{Cell, Number, Table};
 
-/// It bounds the memory of the sort.
-const PARALLEL_CHUNK_COUNT: usize = 16;
 const RUN_BUFFER_BYTES: usize = 8 << 10;
 
 /// One key's rows. They stay encoded until a parallel step needs them.
@@ -83,46 +80,24 @@ impl SortedRows {
     /// Sorts what `handle_row` adds, using an unnamed file in `temporary_directory`. Reading, parsing
     /// and writing overlap. `report_progress` gets the bytes that are read and their total, and may stop the sort.
     pub fn sort_table<const COLUMN_COUNT: usize, E: From<CsvError>>(
-        Table { layout, mut chunks }: Table<COLUMN_COUNT>,
+        table: Table<COLUMN_COUNT>,
         source: &mut Source,
         temporary_directory: &Path,
         handle_row: impl Fn([Cell; COLUMN_COUNT], &mut RunBuilder) -> Option<Number> + Sync,
-        mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
+        report_progress: impl FnMut(u64, u64) -> Result<(), E>,
     ) -> Result<Self, E> {
         let to_error = CsvError::for_io(temporary_directory);
-        let file_bytes = layout.path.metadata().map_err(CsvError::for_io(&layout.path))?.len();
-        let mut read_bytes = 0;
-        let sort_chunk = |chunk: Chunk| {
-            let mut run = RunBuilder::default();
-            let summary = layout.parse_chunk(&chunk, |cells| handle_row(cells, &mut run));
-            (run.encode(), summary, chunk.bytes.len() as u64)
-        };
-        let (mut sorted, mut summary) = (Self::default(), layout.create_summary());
-        std::thread::scope(|scope| {
-            let (sender, sorts) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
-            let delimiter = layout.delimiter();
-            let reading = scope.spawn(move || {
-                // An error of the receiver drops it, which ends the reading.
-                while let Some(chunk) = chunks.read_chunk(delimiter)?
-                    && sender.send(scope.spawn(move || sort_chunk(chunk))).is_ok()
-                {}
-                Ok(())
-            });
-            for sort in sorts {
-                let (run, chunk_summary, chunk_bytes) =
-                    sort.join().unwrap_or_else(|panic| resume_unwind(panic));
-                summary.append(chunk_summary);
-                sorted.add_run(&run, temporary_directory).map_err(&to_error)?;
-                read_bytes = file_bytes.min(read_bytes + chunk_bytes);
-                report_progress(read_bytes, file_bytes)?;
-            }
-            if let Err(error) = reading.join().unwrap_or_else(|panic| resume_unwind(panic)) {
-                summary.append(layout.summarize_read_error(error));
-            }
-            Ok::<_, E>(())
-        })?;
-        sorted.row_count = layout.finish_file(summary, &mut source.errors);
-        source.check_row_count(layout.file_name(), Some(sorted.row_count));
+        let (mut sorted, file_name) = (Self::default(), table.layout.file_name());
+        let add_run = |run: Vec<u8>| sorted.add_run(&run, temporary_directory).map_err(&to_error);
+        let row_count = table.read_in_parallel(
+            &mut source.errors,
+            handle_row,
+            RunBuilder::encode,
+            add_run,
+            report_progress,
+        )?;
+        sorted.row_count = row_count;
+        source.check_row_count(file_name, Some(row_count));
         Ok(sorted)
     }
 

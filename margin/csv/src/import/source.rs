@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use selex_margin::MAX_LOGIC_VERSION;
+use selex_margin::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};
 use selex_types::LogicVersion;
 
 use crate::report::ErrorReport;
@@ -20,10 +20,24 @@ pub(super) struct Source {
     pub errors: ErrorReport,
     /// What the import has assumed, and what it has accepted only because it was exported.
     pub warnings: ErrorReport,
+    pub has_risk_arrays: bool,
     unopened_paths: Vec<PathBuf>,
 }
 
 impl Source {
+    /// Returns a source that has no files of its own.
+    pub fn new(directory: &Path, options: ImportOptions) -> Self {
+        Self {
+            directory: directory.into(),
+            manifest: None,
+            book: Arc::new(BookContext { options, ..BookContext::default() }),
+            errors: ErrorReport::default(),
+            warnings: ErrorReport::default(),
+            has_risk_arrays: false,
+            unopened_paths: Vec::new(),
+        }
+    }
+
     pub fn open(directory: &Path, options: ImportOptions) -> Result<Self, CsvError> {
         let mut errors = ErrorReport::default();
         if directory.is_file() {
@@ -35,14 +49,7 @@ impl Source {
         let mut unopened_paths: Vec<_> =
             paths.collect::<Result<_, _>>().map_err(CsvError::for_io(directory))?;
         unopened_paths.sort();
-        let mut source = Self {
-            directory: directory.into(),
-            manifest: None,
-            book: Arc::new(BookContext { options, ..BookContext::default() }),
-            errors,
-            warnings: ErrorReport::default(),
-            unopened_paths,
-        };
+        let mut source = Self { unopened_paths, ..Self::new(directory, options) };
         if let Some(path) = source.find_file(MANIFEST_FILE_NAME) {
             match read_manifest(&path) {
                 Ok(manifest) => source.manifest = Some(manifest),
@@ -66,14 +73,17 @@ impl Source {
         self.manifest.as_ref().is_some_and(|manifest| manifest.format_version == 1)
     }
 
-    /// Returns the version that computed an export's margins, or the first one that can be in force.
+    /// Returns the version that computed an export's margins, or the first one that suits the book.
     pub fn get_logic_version(&self) -> LogicVersion {
+        if self.has_risk_arrays && !self.is_export() {
+            return LogicVersion(RISK_ARRAYS_LOGIC_VERSION);
+        }
         let exported = self.manifest.iter().filter_map(|manifest| manifest.logic_version);
         exported.fold(LogicVersion::INITIAL, Ord::max)
     }
 
     /// File names ignore case.
-    fn find_file(&mut self, name: &str) -> Option<PathBuf> {
+    pub fn find_file(&mut self, name: &str) -> Option<PathBuf> {
         let has_name = |path: &mut PathBuf| {
             path.file_name().is_some_and(|actual| actual.eq_ignore_ascii_case(name))
         };
@@ -97,6 +107,15 @@ impl Source {
             self.errors.add_file_error(&self.directory.join(schema.file_name), "missing", message);
             return None;
         };
+        self.open_path(path, schema)
+    }
+
+    /// Like [`Self::open_table`], for a file of any name.
+    pub fn open_path<const COLUMN_COUNT: usize>(
+        &mut self,
+        path: PathBuf,
+        schema: &'static Schema<COLUMN_COUNT>,
+    ) -> Option<Table<COLUMN_COUNT>> {
         let export_format = self.manifest.as_ref().map(|manifest| manifest.format_version);
         let table = Table::open(path.clone(), schema, self.book.clone(), export_format);
         table.map_err(|cause| self.errors.add_file_error(&path, "header", cause)).ok()

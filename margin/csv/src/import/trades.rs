@@ -13,7 +13,7 @@ use crate::table::{Cell, Number};
 
 /// Adds the row's trade to `run`, under its table. `view` is absent if no instrument is valid.
 pub(super) fn add_trade(
-    [key, instrument, quantity, price, state, retention]: [Cell; 6],
+    [key, instrument, quantity, price, state, leg_index, retention]: [Cell; 7],
     market: &Market,
     view: Option<&MarketView>,
     run: &mut RunBuilder,
@@ -39,6 +39,7 @@ pub(super) fn add_trade(
         quantity: quantity.parse_integer()?,
         price: market.unit.parse_price(price)?.1,
         state,
+        leg_index: leg_index.parse_optional(Cell::parse_integer)?.unwrap_or(0),
     };
     key.check_row_result(trade.validate(view?))?;
     run.add_row(trade.get_root_node().0, &trade);

@@ -26,6 +26,8 @@ const MAX_DECIMAL_COUNT: u32 = 18;
 /// How a file has one column of its schema.
 pub(super) struct ColumnFormat {
     pub name: &'static str,
+    /// Its number if it is in a series, of which `name` is the first.
+    pub series_number: Option<usize>,
     pub field: Option<Field>,
     pub mark: DecimalMark,
     /// No number of the file shows its decimal mark.
@@ -34,6 +36,7 @@ pub(super) struct ColumnFormat {
 
 pub(super) struct Row<'a> {
     pub record: &'a ByteRecord,
+    pub series: &'a [ColumnFormat],
     pub currency: &'a BookCurrency,
     pub notation: &'a BookNotation,
     pub is_export: bool,
@@ -76,6 +79,11 @@ impl<'a> Cell<'a> {
         Self { row, format }
     }
 
+    /// Iterates over the row's cells in the schema's series.
+    pub fn iter_series(self) -> impl Iterator<Item = Self> {
+        self.row.series.iter().map(move |format| Self { format, ..self })
+    }
+
     #[inline]
     pub fn bytes(self) -> &'a [u8] {
         let bytes = self.format.field.and_then(|field| self.row.record.get(field.index));
@@ -115,7 +123,11 @@ impl<'a> Cell<'a> {
     fn add_error(self, cause: Cause, message: impl Display) {
         let column = self.format.name;
         let value = if self.is_empty() { "empty".into() } else { quote_value(self.bytes()) };
-        self.row.add_error(column, cause, format!("{column} is {value}; {message}"));
+        let name = self
+            .format
+            .series_number
+            .map_or(column.into(), |it| column.replace('1', &it.to_string()));
+        self.row.add_error(column, cause, format!("{name} is {value}; {message}"));
     }
 
     /// Attributes the error of `result` to this cell.

@@ -16,7 +16,7 @@ use crate::schema::{Column, Schema};
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_NAME_BYTES: usize = 64;
-const MAX_COLUMN_COUNT: usize = 1_000;
+const MAX_COLUMN_COUNT: usize = 3_000;
 
 /// A column only describes its row if its name ends with one of these words, and the rest of it
 /// changes no meaning either.
@@ -56,6 +56,8 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     pub delimiter: u8,
     pub names: ByteRecord,
     pub fields: [Option<Field>; COLUMN_COUNT],
+    /// The columns of the schema's series, from number 1.
+    pub series: Vec<Field>,
     /// The indexes of the columns that must be empty, since they may change a row's meaning.
     pub unknown_indexes: Vec<usize>,
     pub book_date_indexes: Vec<usize>,
@@ -123,6 +125,8 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             }
             *field = matches.first().copied();
         }
+        let series = schema.columns.iter().find(|column| column.is_series);
+        let series = series.map_or(Ok(Vec::new()), |column| find_series(&names, column))?;
         let present = schema.columns.iter().zip(fields).filter(|(_, field)| field.is_some());
         let present_names: Vec<_> = present.flat_map(|(column, _)| column.iter_names()).collect();
         let (mut unknown_indexes, mut book_date_indexes) = (Vec::new(), Vec::new());
@@ -130,13 +134,23 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             let name = String::from_utf8_lossy(name);
             if BOOK_DATE_NAMES.iter().any(|date_name| is_same_name(date_name, &name)) {
                 book_date_indexes.push(index);
-            } else if !fields.iter().flatten().any(|field| field.index == index)
+            } else if !fields.iter().flatten().chain(&series).any(|field| field.index == index)
                 && !is_ignored(name.trim(), schema.ignored_columns, &present_names)
             {
                 unknown_indexes.push(index);
             }
         }
-        Ok(Self { delimiter, names, fields, unknown_indexes, book_date_indexes, titles, row, end })
+        Ok(Self {
+            delimiter,
+            names,
+            fields,
+            series,
+            unknown_indexes,
+            book_date_indexes,
+            titles,
+            row,
+            end,
+        })
     }
 
     /// Refuses a header or a title that may contain further rows.
@@ -190,6 +204,28 @@ pub(super) fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
         Some(Field { index, unit })
     });
     fields.collect()
+}
+
+/// Returns the fields that have the names of `column`, with the numbers from 1 in place of its own.
+fn find_series(names: &ByteRecord, column: &Column) -> Result<Vec<Field>, String> {
+    let find_member = |(index, name): (usize, &[u8])| {
+        let name = str::from_utf8(name).ok()?;
+        let digits = name.split(|it: char| !it.is_ascii_digit()).find(|it| !it.is_empty())?;
+        let first_name = ByteRecord::from(vec![name.replacen(digits, "1", 1)]);
+        let field = find_fields(&first_name, column).pop()?;
+        Some((digits.parse::<usize>().ok()?, Field { index, ..field }))
+    };
+    let mut members = Vec::from_iter(names.iter().enumerate().filter_map(find_member));
+    members.sort_by_key(|&(number, _)| number);
+    if let Some((expected, (actual, _))) =
+        (1..).zip(&members).find(|(expected, it)| it.0 != *expected)
+    {
+        let stem = column.name.trim_end_matches('1');
+        return Err(format!(
+            "the header has {stem}{actual} where {stem}{expected} is due; number those columns from 1, each once"
+        ));
+    }
+    Ok(members.into_iter().map(|(_, field)| field).collect())
 }
 
 /// Whether `name` has a `-` that joins no two words, as in `quantity (-)`. It may negate the values.

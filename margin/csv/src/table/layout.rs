@@ -22,7 +22,7 @@ use super::totals::{
 use super::unit::Unit;
 use crate::ExpectedTotal;
 use crate::report::{ErrorKind, ErrorReport};
-use crate::schema::{CURRENCY, POSITIONS, Schema};
+use crate::schema::{CURRENCY, Column, POSITIONS, Schema};
 use crate::text::TEXT_PREFIX;
 
 /// Each is kept until the end of the file, and printed.
@@ -38,6 +38,7 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     /// Whether a row that defines a name such as `Total GSI` may be a totals row instead.
     refuses_totals_labels: bool,
     formats: [ColumnFormat; COLUMN_COUNT],
+    series: Vec<ColumnFormat>,
     first_row: ByteRecord,
     book: Arc<BookContext>,
     expected_totals: Vec<ExpectedTotal>,
@@ -57,7 +58,12 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         let BookContext { currency, notation, options, .. } = &*book;
         let expected_totals = options.list_expected_totals(schema.file_name);
         let fields = schema.columns.iter().zip(header.fields);
-        let fields: Vec<_> = fields.filter_map(|(column, field)| Some((column, field?))).collect();
+        let mut fields: Vec<_> =
+            fields.filter_map(|(column, field)| Some((column, field?))).collect();
+        let series_column = schema.columns.iter().find(|column| column.is_series);
+        let series_fields =
+            || header.series.iter().filter_map(|&field| Some((series_column?, field)));
+        fields.extend(series_fields().skip(1));
         let mut shape = RowShape::new(&header, fields.clone(), schema.required_count);
         // A conflict is reported for each row, once that is parsed.
         let record_unit = |unit: Unit| _ = currency.check_unit(unit);
@@ -93,12 +99,20 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         // Where the comma is the decimal mark, spreadsheets separate fields by another character.
         let default_mark =
             if header.delimiter == b',' { DecimalMark::Point } else { DecimalMark::Unknown };
-        let formats = std::array::from_fn(|index| ColumnFormat {
-            name: schema.columns[index].name,
-            field: header.fields[index],
+        let create_format = |column: &Column, field, series_number| ColumnFormat {
+            name: column.name,
+            series_number,
+            field,
             mark: inferred_mark.unwrap_or(default_mark),
             is_mark_assumed: inferred_mark.is_none(),
+        };
+        let formats = std::array::from_fn(|index| {
+            create_format(&schema.columns[index], header.fields[index], None)
         });
+        let series = series_fields()
+            .zip(1..)
+            .map(|((column, field), number)| create_format(column, Some(field), Some(number)))
+            .collect();
         // A position only refers to names, so a label that no other file defines is an error anyway.
         let refuses_totals_labels = schema.total_column.is_some()
             && schema.file_name != POSITIONS.file_name
@@ -112,6 +126,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             is_export,
             refuses_totals_labels,
             formats,
+            series,
             first_row,
             book,
             expected_totals,
@@ -124,6 +139,10 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
 
     pub fn has_column(&self, name: &str) -> bool {
         self.formats.iter().any(|format| format.name == name && format.field.is_some())
+    }
+
+    pub fn count_series_columns(&self) -> usize {
+        self.series.len()
     }
 
     pub fn delimiter(&self) -> u8 {
@@ -158,6 +177,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             let is_last = end == chunk.bytes.len();
             let row = Row {
                 record: &record,
+                series: &self.series,
                 currency: &self.book.currency,
                 notation: &self.book.notation,
                 is_export: self.is_export,

@@ -13,11 +13,12 @@ mod title;
 mod totals;
 mod unit;
 
+use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 pub(crate) use cell::{Cell, NameForm, classify_name};
-pub(crate) use chunk::{Chunk, ChunkReader};
+use chunk::{Chunk, ChunkReader};
 use header::Header;
 pub(crate) use layout::Layout;
 use number::BookNotation;
@@ -27,9 +28,12 @@ pub(crate) use totals::is_totals_label;
 use unit::BookCurrency;
 pub(crate) use unit::Unit;
 
-use crate::ImportOptions;
 use crate::report::ErrorReport;
 use crate::schema::Schema;
+use crate::{CsvError, ImportOptions};
+
+/// It bounds the memory of the sort.
+const PARALLEL_CHUNK_COUNT: usize = 16;
 
 /// What the tables of one import share.
 #[derive(Default)]
@@ -42,7 +46,7 @@ pub(crate) struct BookContext {
 
 pub(crate) struct Table<const COLUMN_COUNT: usize> {
     pub layout: Layout<COLUMN_COUNT>,
-    pub chunks: ChunkReader,
+    chunks: ChunkReader,
 }
 
 impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
@@ -61,6 +65,51 @@ impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
         let sample = chunks.peek_rows(header.delimiter);
         let layout = Layout::new(path, schema, header, sample, book, export_format);
         Ok(Self { layout, chunks })
+    }
+
+    /// Like [`Self::read_rows`], with a thread for each chunk. That thread collects the chunk's rows, and
+    /// calls `finish_chunk`. `consume_chunk` gets the results in the file's order.
+    pub fn read_in_parallel<Rows: Default, Output: Send, E: From<CsvError>>(
+        self,
+        errors: &mut ErrorReport,
+        handle_row: impl Fn([Cell; COLUMN_COUNT], &mut Rows) -> Option<Number> + Sync,
+        finish_chunk: impl Fn(Rows) -> Output + Sync,
+        mut consume_chunk: impl FnMut(Output) -> Result<(), CsvError>,
+        mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let Self { layout, mut chunks } = self;
+        let file_bytes = layout.path.metadata().map_err(CsvError::for_io(&layout.path))?.len();
+        let parse_chunk = |chunk: Chunk| {
+            let mut rows = Rows::default();
+            let summary = layout.parse_chunk(&chunk, |cells| handle_row(cells, &mut rows));
+            (finish_chunk(rows), summary, chunk.bytes.len() as u64)
+        };
+        let (mut read_bytes, mut summary) = (0, layout.create_summary());
+        std::thread::scope(|scope| {
+            let (sender, threads) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
+            let delimiter = layout.delimiter();
+            let reading = scope.spawn(move || {
+                // An error of the receiver drops it, which ends the reading.
+                while let Some(chunk) = chunks.read_chunk(delimiter)?
+                    && sender.send(scope.spawn(move || parse_chunk(chunk))).is_ok()
+                {
+                }
+                Ok(())
+            });
+            for thread in threads {
+                let (output, chunk_summary, chunk_bytes) =
+                    thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+                summary.append(chunk_summary);
+                consume_chunk(output)?;
+                read_bytes = file_bytes.min(read_bytes + chunk_bytes);
+                report_progress(read_bytes, file_bytes)?;
+            }
+            if let Err(error) = reading.join().unwrap_or_else(|panic| resume_unwind(panic)) {
+                summary.append(layout.summarize_read_error(error));
+            }
+            Ok::<_, E>(())
+        })?;
+        Ok(layout.finish_file(summary, errors))
     }
 
     /// Calls `handle_row` as [`Layout::parse_chunk`] does, and returns the number of data rows.

@@ -24,6 +24,7 @@ pub struct Book {
     pub totals: String,
     pub warnings: String,
     pub objects: BTreeMap<ObjectId, Object>,
+    pub risk_arrays: Option<Vec<u8>>,
 }
 
 /// Returns `scenarios.csv` with a class for each name, whose shocks are `size` up and down.
@@ -64,13 +65,14 @@ pub fn import_directory(directory: &Path) -> Result<Book, String> {
 
 /// An error and a skipped row have the paths relative to `directory`.
 fn read_book(directory: &Path, options: ImportOptions) -> Result<(Book, Vec<String>), String> {
-    let mut skipped_rows = Vec::new();
+    let (mut skipped_rows, mut risk_arrays) = (Vec::new(), None);
     let objects = Mutex::new(BTreeMap::new());
     let result =
         Import::read(directory, options, &std::env::temp_dir(), |_, _| Ok::<_, CsvError>(()));
     let result = result.and_then(|import| {
         let (clients, rules) = (import.clients.clone(), import.get_rules());
         skipped_rows = import.list_skipped_rows();
+        risk_arrays = import.get_risk_arrays().map(|(_, bytes)| bytes.to_vec());
         let totals = import.write_objects(|id, object| {
             objects.lock().unwrap().insert(id, object.clone());
             Ok::<_, CsvError>(())
@@ -82,6 +84,7 @@ fn read_book(directory: &Path, options: ImportOptions) -> Result<(Book, Vec<Stri
         result.map_err(|error| error.to_string().replace(&prefix, ""))?;
     let objects = objects.into_inner().unwrap();
     let view = MarketView::new(&objects[&MARKET_OBJECT]).unwrap();
+    let view = view.with_risk_arrays(risk_arrays.as_deref()).unwrap();
     let (mut portfolios, mut margins) = (BTreeMap::new(), BTreeMap::new());
     for (&id, object) in objects.iter().filter(|(id, _)| is_portfolio_object(**id)) {
         let portfolio = Portfolio::decode(id, object, &view).unwrap();
@@ -94,7 +97,8 @@ fn read_book(directory: &Path, options: ImportOptions) -> Result<(Book, Vec<Stri
     let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();
     let warnings = totals.warnings.format_lines().join("\n").replace(&prefix, "");
     let totals = totals.to_string();
-    let book = Book { market, portfolios, margins, clients, totals, warnings, objects };
+    let book =
+        Book { market, portfolios, margins, clients, totals, warnings, objects, risk_arrays };
     Ok((book, skipped_rows.iter().map(|line| line.replace(&prefix, "")).collect()))
 }
 

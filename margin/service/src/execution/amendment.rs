@@ -3,90 +3,77 @@
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::revision::MarginRevision;
+use crate::risk::Balance;
 use crate::trade_table::TradeRecord;
-use crate::{Decimal, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+use crate::{Decimal, Lot, LotKind, Margin, MarginError, Name, Status, TradeState};
 
 /// The new terms of a trade.
-#[derive(Clone, Copy)]
-struct Correction {
-    /// That of the first portfolio.
-    quantity: i64,
-    price: Decimal,
-    is_confirmed: bool,
+pub(super) struct Correction {
+    /// Each leg's instrument if the request names it, the first portfolio's quantity, and the price.
+    pub legs: Vec<(Option<u32>, i64, Decimal)>,
+    pub is_confirmed: bool,
 }
 
 impl Execution<'_> {
-    pub(super) fn cancel_trade(
-        &self,
-        accounts: &mut [Account],
-        trade_id: &Name,
-    ) -> Result<ReplyBody, MarginError> {
-        let (status, margin, counterparty_margin) = self.amend_trade(accounts, trade_id, None)?;
-        Ok(ReplyBody::CancelTrade { status, margin, counterparty_margin })
-    }
-
-    pub(super) fn correct_trade(
-        &self,
-        accounts: &mut [Account],
-        trade_id: &Name,
-        quantity: i64,
-        price: Decimal,
-        is_confirmed: bool,
-    ) -> Result<ReplyBody, MarginError> {
-        let correction = Correction { quantity, price, is_confirmed };
-        let (status, margin, counterparty_margin) =
-            self.amend_trade(accounts, trade_id, Some(correction))?;
-        Ok(ReplyBody::CorrectTrade { status, margin, counterparty_margin })
-    }
-
     /// `accounts` are the portfolio and its counterparty, if the request names one. Without a
     /// `correction`, the trade is cancelled.
-    fn amend_trade(
+    pub(super) fn amend_trade(
         &self,
         accounts: &mut [Account],
         trade_id: &Name,
-        correction: Option<Correction>,
+        correction: Option<&Correction>,
     ) -> Result<(Status, Margin, Option<Margin>), MarginError> {
-        let records = accounts.iter().map(|account| self.find_trade(account, trade_id));
-        let records: Option<Vec<TradeRecord>> = records.collect::<Result<_, _>>()?;
-        let status = match &records {
-            Some(records) => self.amend_sides(accounts, trade_id, records, correction)?,
-            None => Status::UnknownTrade,
+        let sides = accounts.iter().map(|account| self.find_trade(account, trade_id));
+        let sides: Vec<Vec<TradeRecord>> = sides.collect::<Result<_, _>>()?;
+        let mut balances = Vec::from_iter(accounts.iter().map(|it| self.compute_balance(it)));
+        let status = match sides.iter().any(Vec::is_empty) {
+            true => Status::UnknownTrade,
+            false => self.amend_sides(accounts, &mut balances, trade_id, &sides, correction)?,
         };
-        let margin = self.compute_current_margin(&accounts[0])?;
-        let counterparty_margin = accounts.get(1).map(|other| self.compute_current_margin(other));
+        let margin = self.compute_margin(&balances[0])?;
+        let counterparty_margin = balances.get(1).map(|other| self.compute_margin(other));
         Ok((status, margin, counterparty_margin.transpose()?))
     }
 
-    /// `records` has the trade in each of `accounts`.
+    /// `sides` has the trade's legs in each of `accounts`, and `balances` follows their changes.
     fn amend_sides(
         &self,
         accounts: &mut [Account],
+        balances: &mut [Balance],
         trade_id: &Name,
-        records: &[TradeRecord],
-        correction: Option<Correction>,
+        sides: &[Vec<TradeRecord>],
+        correction: Option<&Correction>,
     ) -> Result<Status, MarginError> {
-        if let Some(status) = check_records(records, correction)? {
+        if let Some(status) = check_records(sides, correction)? {
             return Ok(status);
         }
         let Some(kinds) = self.match_sides(accounts, trade_id)? else {
             return Ok(Status::Conflict);
         };
-        let create_order = |Correction { quantity, price, is_confirmed }| {
-            let order = self.create_order_at_index(records[0].instrument, quantity, Some(price));
-            order.map(|order| order.confirm_if(is_confirmed))
-        };
-        let corrected = correction.map(create_order);
-        if matches!(corrected, Some(Ok(order)) if self.is_outside_band(order)) {
+        let corrected = correction.iter().flat_map(|correction| {
+            correction.legs.iter().zip(&sides[0]).map(|(&(_, quantity, price), record)| {
+                let order = self.create_order_at_index(record.instrument, quantity, Some(price))?;
+                Ok(order.confirm_if(correction.is_confirmed))
+            })
+        });
+        let corrected: Result<Vec<Order>, MarginError> = corrected.collect();
+        if corrected.iter().flatten().any(|&order| self.is_outside_band(order)) {
             return Ok(Status::OutsideBand);
         }
-        if !accounts.iter().all(|account| self.has_space(account, 2)) {
+        if !accounts.iter().all(|account| self.has_space(account, 2 * sides[0].len())) {
             return Ok(Status::PortfolioFull);
         }
-        let mut corrected = corrected.transpose()?;
-        for ((account, &record), kind) in accounts.iter_mut().zip(records).zip(kinds) {
-            self.replace_trade(account, trade_id, record, corrected, kind)?;
-            corrected = corrected.map(Order::reverse);
+        let mut corrected = corrected?;
+        for (index, (account, balance)) in accounts.iter_mut().zip(balances).enumerate() {
+            self.replace_trade(
+                account,
+                balance,
+                trade_id,
+                &sides[index],
+                &corrected,
+                kinds[index],
+            )?;
+            corrected.iter_mut().for_each(|order| *order = order.reverse());
         }
         Ok(Status::Applied)
     }
@@ -119,9 +106,11 @@ impl Execution<'_> {
     /// Fails unless the portfolio still has the trade's position and the profit from its price.
     fn find_lot_kind(&self, account: &Account, trade_id: &Name) -> Result<LotKind, MarginError> {
         let portfolio = &account.portfolio;
-        let open_lot =
-            portfolio.find_lot(trade_id).filter(|&(index, _)| !portfolio.is_closed(index));
-        let Some((index, lot)) = open_lot else {
+        let lots = portfolio.find_lots(trade_id);
+        let open_lot = lots.first().filter(|(index, lot)| {
+            !portfolio.is_closed(*index) && lots.len() == usize::from(lot.leg_count)
+        });
+        let Some(&(index, ref lot)) = open_lot else {
             let (trade_id, portfolio) = (trade_id.clone(), portfolio.summary.name.clone());
             return Err(MarginError::ClosedLot { trade_id, portfolio });
         };
@@ -133,36 +122,46 @@ impl Execution<'_> {
         Ok(lot.kind)
     }
 
-    /// Appends a lot that reverses `record`, and one of `kind` with the `corrected` terms.
+    /// Appends lots that reverse `records`, and lots of `kind` for the `corrected` legs, of which a
+    /// cancellation has none.
     fn replace_trade(
         &self,
         account: &mut Account,
+        balance: &mut Balance,
         trade_id: &Name,
-        record: TradeRecord,
-        corrected: Option<Order>,
+        records: &[TradeRecord],
+        corrected: &[Order],
         kind: LotKind,
     ) -> Result<(), MarginError> {
-        let original =
-            self.create_order_at_index(record.instrument, record.quantity, Some(record.price))?;
-        let original_credit = self.find_pending_credit(account, trade_id, record)?;
-        let credit = original.compute_total_credit(original_credit);
-        let mut balance = self.compute_balance(account);
-        balance.remove_trade(original.quote, original.quantity, original.value, credit);
-        let mut lots = vec![self.create_lot(original.reverse(), None, LotKind::Unknown)];
-        if let Some(order) = corrected {
-            let contract_credit = self.compute_corrected_credit(original, original_credit, order);
-            let credit = order.compute_total_credit(contract_credit);
-            balance.add_trade(order.quote, order.quantity, order.value, credit);
-            lots.push(self.record_trade(account, trade_id, order, contract_credit, kind)?);
-        } else {
-            self.retain_trade(account, trade_id, original, 0, TradeState::Cancelled)?;
+        let original_lots = account.portfolio.find_lots(trade_id);
+        let (mut originals, mut new_legs) = (Vec::new(), Vec::new());
+        for (index, &record) in records.iter().enumerate() {
+            let original =
+                self.create_order_at_index(record.instrument, record.quantity, Some(record.price))?;
+            let original_credit =
+                self.find_pending_credit(account, trade_id, record, original_lots.get(index))?;
+            self.add_leg(balance, original.reverse(), -original_credit);
+            if let Some(&order) = corrected.get(index) {
+                let credit = self.compute_corrected_credit(original, original_credit, order);
+                self.add_leg(balance, order, credit);
+                new_legs.push((order, credit));
+            }
+            originals.push(original);
         }
-        if corrected.is_none() && self.is_balanced() {
+        let create_reversal = |leg: &Order| self.create_lot(leg.reverse(), None, LotKind::Unknown);
+        let mut lots = Vec::from_iter(originals.iter().map(create_reversal));
+        if corrected.is_empty() {
+            let legs = originals.into_iter().map(|leg| (leg, 0));
+            self.retain_trade(account, trade_id, legs, TradeState::Cancelled)?;
+        } else {
+            lots.extend(self.record_trade(account, trade_id, &new_legs, kind)?);
+        }
+        if corrected.is_empty() && self.is_balanced() {
             account.portfolio.mark_cancelled(trade_id);
         } else {
             account.portfolio.remove_trade_id(trade_id);
         }
-        self.write_changes(account, balance, &lots);
+        self.write_changes(account, balance.clone(), &lots);
         Ok(())
     }
 
@@ -181,18 +180,19 @@ impl Execution<'_> {
         (original_credit + (original.value - corrected.value) * sign).clamp(0, credit)
     }
 
-    /// Returns the trade's pending credit per contract. Before revision 3, only `record` had it. Fails
+    /// Returns a leg's pending credit per contract. Before revision 3, only `record` had it. Fails
     /// if neither has it, unless the portfolio has no credit that it could be part of.
     fn find_pending_credit(
         &self,
         Account { portfolio, .. }: &Account,
         trade_id: &Name,
         record: TradeRecord,
+        lot: Option<&(usize, Lot)>,
     ) -> Result<i64, MarginError> {
-        let (summary, lot) = (&portfolio.summary, portfolio.find_lot(trade_id));
+        let summary = &portfolio.summary;
         // The import of an earlier release gave each retained trade a credit of 0.
         let is_imported =
-            lot.as_ref().is_some_and(|&(index, _)| index < summary.imported_record_count as usize);
+            lot.is_some_and(|&(index, _)| index < summary.imported_record_count as usize);
         let retained_credit =
             record.get_credit().filter(|credit| credit.contract_value > 0 || !is_imported);
         match lot.and_then(|(_, lot)| lot.credit).or(retained_credit) {
@@ -206,26 +206,35 @@ impl Execution<'_> {
     }
 }
 
-/// Returns the status of an amendment if `records` alone show that it changes nothing.
+/// Returns the status of an amendment if the legs of its `sides` alone show that it changes nothing.
 fn check_records(
-    records: &[TradeRecord],
-    correction: Option<Correction>,
+    sides: &[Vec<TradeRecord>],
+    correction: Option<&Correction>,
 ) -> Result<Option<Status>, MarginError> {
-    let first = records[0];
-    let is_cancelled = first.state == TradeState::Cancelled;
-    let is_other_side = |other: &TradeRecord| {
-        other.has_terms(first.instrument, -first.quantity, first.price)
-            && (other.state == TradeState::Cancelled) == is_cancelled
+    let (legs, state) = (&sides[0], sides[0][0].state);
+    let is_cancelled = state == TradeState::Cancelled;
+    let is_other_side = |other: &Vec<TradeRecord>| {
+        let opposite = legs.iter().map(|leg| (leg.instrument, -leg.quantity, leg.price));
+        other.iter().map(TradeRecord::get_terms).eq(opposite)
+            && (other[0].state == TradeState::Cancelled) == is_cancelled
     };
-    if records.len() == 1 && first.state == TradeState::Cleared {
+    if sides.len() == 1 && state == TradeState::Cleared {
         return Err(MarginError::MissingCounterparty);
     }
     Ok(match correction {
-        _ if !records[1..].iter().all(is_other_side) => Some(Status::Conflict),
+        _ if !sides[1..].iter().all(is_other_side) => Some(Status::Conflict),
         None => is_cancelled.then_some(Status::Unchanged),
         Some(_) if is_cancelled => Some(Status::CancelledTrade),
-        Some(Correction { quantity, price, .. }) => {
-            first.has_terms(first.instrument, quantity, price).then_some(Status::Unchanged)
+        Some(Correction { legs: new_legs, .. }) => {
+            let mut pairs = legs.iter().zip(new_legs);
+            let has_instruments =
+                pairs.clone().all(|(leg, new)| new.0.is_none_or(|it| it == leg.instrument));
+            if legs.len() != new_legs.len() || !has_instruments {
+                return Err(MarginError::LegMismatch(legs.len()));
+            }
+            pairs
+                .all(|(leg, new)| (leg.quantity, leg.price) == (new.1, new.2))
+                .then_some(Status::Unchanged)
         }
     })
 }

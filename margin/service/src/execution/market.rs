@@ -12,7 +12,10 @@ use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUN
 use crate::market::{Quote, SavedValues, StoredMarket, encode_saved_values};
 use crate::operation::create_risk_class;
 use crate::revision::MarginRevision;
-use crate::{Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, Status};
+use crate::{
+    ContractTerms, Instrument, MarginError, MarketView, Name, Operation, PriceUpdate,
+    RISK_ARRAYS_LOGIC_VERSION, ReplyBody, Status, is_option_type,
+};
 
 pub(super) fn execute_operation(
     operation: &Operation,
@@ -25,7 +28,7 @@ pub(super) fn execute_operation(
     let market = MarketView::from_view(object)?;
     match operation {
         Operation::GetInstrument { instrument } => {
-            let Instrument { name, price, multiplier, price_floor, risk_class } =
+            let Instrument { name, price, multiplier, price_floor, risk_class, terms } =
                 market.get_instrument(market.find_instrument(instrument)?);
             let risk_class = market.get_class_name(risk_class.into())?;
             Ok(ReplyBody::GetInstrument {
@@ -34,6 +37,7 @@ pub(super) fn execute_operation(
                 multiplier,
                 price_floor,
                 risk_class,
+                terms,
             })
         }
         Operation::GetMarket {} => {
@@ -50,7 +54,14 @@ pub(super) fn execute_operation(
             if is_strict {
                 check_distinct_instruments(prices)?;
             }
-            update_prices(object, prices, *confirm, context.time, max_bytes)
+            let (status, outside_band) =
+                update_prices(object, prices, *confirm, Some(context.time), max_bytes)?;
+            Ok(ReplyBody::UpdatePrices { status, outside_band })
+        }
+        Operation::ExpireInstruments { prices, confirm } => {
+            check_distinct_instruments(prices)?;
+            let (status, outside_band) = expire_instruments(object, prices, *confirm)?;
+            Ok(ReplyBody::ExpireInstruments { status, outside_band })
         }
         Operation::ListInstrument {
             instrument,
@@ -59,8 +70,14 @@ pub(super) fn execute_operation(
             multiplier,
             risk_class,
             price_floor,
-            ..
+            instrument_type,
+            expiry,
         } => {
+            let is_option = is_option_type(instrument_type)?;
+            if is_option && context.logic_version.0 < RISK_ARRAYS_LOGIC_VERSION {
+                return Err(MarginError::OptionWithoutArrays);
+            }
+            let terms = ContractTerms { is_option, is_expired: false, expiry: *expiry };
             check_currency(&market, currency.as_deref())?;
             let mut classes = market.list_risk_classes()?.into_iter();
             let class_index = classes.position(|class| class.name == *risk_class);
@@ -69,7 +86,7 @@ pub(super) fn execute_operation(
             let defaults = Instrument::new(instrument.clone(), *price, class_index as u8);
             let compares_floor = is_strict && price_floor.is_some();
             let price_floor = price_floor.unwrap_or(defaults.price_floor);
-            let instrument = Instrument { multiplier: *multiplier, price_floor, ..defaults };
+            let instrument = Instrument { multiplier: *multiplier, price_floor, terms, ..defaults };
             let status =
                 list_instrument(object, &instrument, compares_floor, max_bytes, context.revision)?;
             Ok(ReplyBody::ListInstrument { status })
@@ -115,13 +132,40 @@ fn check_distinct_instruments(prices: &[PriceUpdate]) -> Result<(), MarginError>
     Ok(())
 }
 
+/// The positions keep their lots at the final price, so the next settlement pays their profit.
+fn expire_instruments(
+    object: &mut ObjectView,
+    prices: &[PriceUpdate],
+    is_confirmed: bool,
+) -> Result<(Status, Vec<Name>), MarginError> {
+    let market = MarketView::from_view(object)?;
+    let indexes = prices.iter().map(|update| market.find_instrument(&update.instrument));
+    let mut indexes = indexes.collect::<Result<Vec<_>, _>>()?;
+    let is_repeat = |(&index, update): (&u32, &PriceUpdate)| {
+        market.is_expired(index) && market.compute_price(index) == update.price
+    };
+    if indexes.iter().zip(prices).all(is_repeat) {
+        return Ok((Status::Unchanged, Vec::new()));
+    }
+    let result = update_prices(object, prices, is_confirmed, None, MAX_SHARED_OBJECT_BYTES)?;
+    if result.0 == Status::Applied {
+        let mut sections = MarketView::from_view(object)?.load_sections()?;
+        // Only the lowest index may move the details.
+        indexes.sort_unstable();
+        indexes.into_iter().for_each(|index| sections.mark_expired(index));
+        sections.write_object(object, MAX_SHARED_OBJECT_BYTES)?;
+    }
+    Ok(result)
+}
+
+/// Also returns the first instruments whose prices are outside their bands.
 fn update_prices(
     object: &mut ObjectView,
     prices: &[PriceUpdate],
     is_confirmed: bool,
-    now: Timestamp,
+    price_time: Option<Timestamp>,
     max_bytes: usize,
-) -> Result<ReplyBody, MarginError> {
+) -> Result<(Status, Vec<Name>), MarginError> {
     let market = MarketView::from_view(object)?;
     let bands: [u32; RISK_CLASS_COUNT] =
         std::array::from_fn(|class| market.get_class(class).price_band_bp);
@@ -132,6 +176,10 @@ fn update_prices(
             MarginError::InvalidUpdate { instrument: instrument.clone(), cause: Box::new(cause) }
         })?;
         let quote = market.get_quote(index);
+        if value != quote.value && market.is_expired(index) {
+            let price = market.get_instrument(index).price;
+            return Err(MarginError::FinalPrice { instrument: instrument.clone(), price });
+        }
         if !is_confirmed && quote.is_outside_band(value, bands[usize::from(quote.risk_class)]) {
             outside_band.push(instrument);
         }
@@ -140,10 +188,10 @@ fn update_prices(
     let outside_band: Vec<Name> =
         outside_band.into_iter().take(MAX_LISTED_INSTRUMENT_COUNT).cloned().collect();
     if !outside_band.is_empty() {
-        return Ok(ReplyBody::UpdatePrices { status: Status::OutsideBand, outside_band });
+        return Ok((Status::OutsideBand, outside_band));
     }
-    write_quotes(object, &quotes, Some(now), max_bytes)?;
-    Ok(ReplyBody::UpdatePrices { status: Status::Applied, outside_band })
+    write_quotes(object, &quotes, price_time, max_bytes)?;
+    Ok((Status::Applied, outside_band))
 }
 
 /// Overwrites `quotes` in place if the object's format allows. Otherwise it encodes the object
@@ -235,6 +283,7 @@ fn list_instrument(
         let listed = market.get_instrument(index);
         let is_same = (listed.multiplier, listed.risk_class)
             == (instrument.multiplier, instrument.risk_class)
+            && ContractTerms { is_expired: false, ..listed.terms } == instrument.terms
             && (!compares_floor
                 || listed.price_floor.normalize() == instrument.price_floor.normalize());
         return Ok(if is_same { Status::Unchanged } else { Status::Conflict });

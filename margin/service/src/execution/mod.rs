@@ -9,9 +9,11 @@ mod scenarios;
 mod settlement;
 mod trading;
 
-use selex_service::{Caller, Context, ObjectView, Revision, Timestamp};
+use selex_service::{Caller, Context, Dataset, ObjectView, Revision, Timestamp};
 pub use settlement::{SettlementPreview, open_imported_settlement};
 
+use self::amendment::Correction;
+use self::trading::Booking;
 use crate::authorization::may_access;
 use crate::cost::Filler;
 use crate::owner::convert_owner;
@@ -20,7 +22,8 @@ use crate::reply::{ReplyDetail, may_state_names};
 use crate::revision::MarginRevision;
 use crate::risk::{Balance, Funds, Valuation};
 use crate::{
-    Lot, Margin, MarginError, MarketView, Name, Operation, Reply, ReplyBody, Settings, cost,
+    Lot, Margin, MarginError, MarketView, Name, Operation, RISK_ARRAYS_LOGIC_VERSION, Reply,
+    ReplyBody, Settings, cost,
 };
 
 /// Executes a validated `operation`, for which the caller has the roles, on the objects of its plan.
@@ -31,6 +34,8 @@ pub(crate) fn execute_operation(
     operation: &Operation,
     objects: &mut [ObjectView],
 ) -> Result<Reply, MarginError> {
+    let (objects, dataset) = split_dataset(objects);
+    let dataset = dataset.filter(|_| context.logic_version.0 >= RISK_ARRAYS_LOGIC_VERSION);
     let (market, others) = objects.split_last_mut().expect("a plan names the market data");
     let create_reply = |price_version, work_result, owners, body| Reply {
         sequence: context.sequence.0,
@@ -42,6 +47,7 @@ pub(crate) fn execute_operation(
         body,
         running_time: (context.revision.counts_running_time()).then_some(context.running_time.0),
         detail: None,
+        risk_array_version: dataset.map(|dataset| dataset.version.number),
     };
     if others.is_empty() {
         let body = market::execute_operation(operation, market, context)?;
@@ -54,7 +60,7 @@ pub(crate) fn execute_operation(
             ..reply
         });
     }
-    let execution = Execution::new(context, market)?;
+    let execution = Execution::new(context, market, dataset)?;
     let mut accounts = execution.open_accounts(operation, others)?;
     let body = execution.dispatch_operation(operation, &mut accounts)?;
     let price_version = get_price_version(&body, &execution.market)?;
@@ -78,6 +84,13 @@ pub(crate) fn execute_operation(
     Ok(Reply { detail, ..create_reply(price_version, work_result, owners, body) })
 }
 
+/// Separates the risk arrays, if the plan names them, from the other objects.
+fn split_dataset(objects: &mut [ObjectView]) -> (&mut [ObjectView], Option<&Dataset>) {
+    let has_dataset = objects.last().is_some_and(|last| last.id().is_dataset());
+    let (others, dataset) = objects.split_at_mut(objects.len() - usize::from(has_dataset));
+    (others, dataset.first().and_then(ObjectView::dataset))
+}
+
 /// Writes what `operation` does if it passes its margin checks and repeats no trade, without computing
 /// a margin. Returns false if its writes depend on a valuation or on a table.
 pub(crate) fn predict_operation(
@@ -88,6 +101,8 @@ pub(crate) fn predict_operation(
     use Operation::*;
     let (BookTrade { .. }
     | ClearTrade { .. }
+    | BookLegs { .. }
+    | ClearLegs { .. }
     | TransferPosition { .. }
     | AdjustCollateral { .. }
     | ReserveMargin { .. }
@@ -95,9 +110,10 @@ pub(crate) fn predict_operation(
     else {
         return false;
     };
-    let (market, others) = objects.split_last_mut().expect("a plan names the market data");
+    let (market, others) =
+        split_dataset(objects).0.split_last_mut().expect("a plan names the market data");
     // An error precedes the writes, so it predicts unchanged objects.
-    _ = Execution::new(context, market).and_then(|execution| {
+    _ = Execution::new(context, market, None).and_then(|execution| {
         let execution = Execution { is_prediction: true, ..execution };
         execution.dispatch_operation(operation, &mut execution.open_accounts(operation, others)?)
     });
@@ -141,14 +157,19 @@ struct Account<'a> {
 }
 
 impl<'m> Execution<'m> {
-    fn new(context: &Context, market: &'m ObjectView) -> Result<Self, MarginError> {
+    fn new(
+        context: &Context,
+        market: &'m ObjectView,
+        arrays: Option<&'m Dataset>,
+    ) -> Result<Self, MarginError> {
         Ok(Self {
             caller: context.caller,
             now: context.time,
             running_time: context.running_time,
             revision: context.revision,
             logic_version: context.logic_version.0,
-            market: MarketView::from_view(market)?,
+            market: MarketView::from_view(market)?
+                .with_risk_arrays(arrays.map(|it| &it.bytes[..]))?,
             is_prediction: false,
         })
     }
@@ -230,14 +251,32 @@ impl<'m> Execution<'m> {
                 Ok(ReplyBody::OpenPortfolio { owner: account.portfolio.summary.owner.0 })
             }
             (CheckOrder { instrument, quantity, price, .. }, [account]) => {
-                self.check_order(account, self.create_order(instrument, *quantity, *price)?)
+                let (reason, margin) = self
+                    .check_orders(account, &[self.create_order(instrument, *quantity, *price)?])?;
+                Ok(ReplyBody::CheckOrder { would_pass: reason.is_none(), reason, margin })
+            }
+            (CheckTrades { trades, .. }, [account]) => {
+                let (reason, margin) =
+                    self.check_orders(account, &self.create_orders(trades, false)?)?;
+                Ok(ReplyBody::CheckTrades { would_pass: reason.is_none(), reason, margin })
             }
             (
                 BookTrade { trade_id, instrument, quantity, price, order_id, confirm, .. },
                 [account],
             ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
-                self.book_trade(account, trade_id, order.confirm_if(*confirm), order_id.as_ref())
+                let booking = Booking {
+                    legs: &[order.confirm_if(*confirm)],
+                    order_id: order_id.as_ref(),
+                    allows_deficit: false,
+                };
+                let (status, margin) = self.book_trade(account, trade_id, booking)?;
+                Ok(ReplyBody::BookTrade { status, margin })
+            }
+            (BookLegs { trade_id, legs, confirm, .. }, [account]) => {
+                let legs = self.create_orders(legs, *confirm)?;
+                let (status, margin) = self.book_trade(account, trade_id, Booking::new(&legs))?;
+                Ok(ReplyBody::BookLegs { status, margin })
             }
             (
                 ClearTrade {
@@ -248,21 +287,56 @@ impl<'m> Execution<'m> {
                     buyer_order_id,
                     seller_order_id,
                     confirm,
+                    allow_deficit,
                     ..
                 },
                 [buyer, seller],
             ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
-                let order_ids = [buyer_order_id.as_ref(), seller_order_id.as_ref()];
-                self.clear_trade([buyer, seller], trade_id, order.confirm_if(*confirm), order_ids)
+                let purchase = Booking {
+                    legs: &[order.confirm_if(*confirm)],
+                    order_id: buyer_order_id.as_ref(),
+                    allows_deficit: *allow_deficit,
+                };
+                let (status, [buyer_margin, seller_margin]) = self.clear_trade(
+                    [buyer, seller],
+                    trade_id,
+                    purchase,
+                    seller_order_id.as_ref(),
+                )?;
+                Ok(ReplyBody::ClearTrade { status, buyer_margin, seller_margin })
+            }
+            (ClearLegs { trade_id, legs, confirm, allow_deficit, .. }, [buyer, seller]) => {
+                let legs = self.create_orders(legs, *confirm)?;
+                let purchase = Booking { allows_deficit: *allow_deficit, ..Booking::new(&legs) };
+                let (status, [buyer_margin, seller_margin]) =
+                    self.clear_trade([buyer, seller], trade_id, purchase, None)?;
+                Ok(ReplyBody::ClearLegs { status, buyer_margin, seller_margin })
             }
             (TransferPosition { instrument, quantity, .. }, [source, destination]) => {
                 let order = self.create_order(instrument, *quantity, None)?;
                 self.transfer_position(source, destination, order)
             }
-            (CancelTrade { trade_id, .. }, accounts) => self.cancel_trade(accounts, trade_id),
+            (CancelTrade { trade_id, .. }, accounts) => {
+                let (status, margin, counterparty_margin) =
+                    self.amend_trade(accounts, trade_id, None)?;
+                Ok(ReplyBody::CancelTrade { status, margin, counterparty_margin })
+            }
             (CorrectTrade { trade_id, quantity, price, confirm, .. }, accounts) => {
-                self.correct_trade(accounts, trade_id, *quantity, *price, *confirm)
+                let correction =
+                    Correction { legs: vec![(None, *quantity, *price)], is_confirmed: *confirm };
+                let (status, margin, counterparty_margin) =
+                    self.amend_trade(accounts, trade_id, Some(&correction))?;
+                Ok(ReplyBody::CorrectTrade { status, margin, counterparty_margin })
+            }
+            (CorrectLegs { trade_id, legs, confirm, .. }, accounts) => {
+                let legs = self.create_orders(legs, *confirm)?.into_iter();
+                let legs =
+                    legs.map(|leg| (Some(leg.instrument), leg.quantity, leg.price)).collect();
+                let correction = Correction { legs, is_confirmed: *confirm };
+                let (status, margin, counterparty_margin) =
+                    self.amend_trade(accounts, trade_id, Some(&correction))?;
+                Ok(ReplyBody::CorrectLegs { status, margin, counterparty_margin })
             }
             (
                 ReserveMargin { order_id, instrument, quantity, price, duration_ms, .. },

@@ -107,13 +107,12 @@ impl Execution<'_> {
         let reservations = std::mem::take(&mut balance.funds.reservations);
         let is_lowered = |mut balance: Balance| -> Result<bool, MarginError> {
             let previous = self.compute_valuation(&balance)?.get_requirement();
-            balance.add_trade(order.quote, order.quantity, order.value, 0);
+            balance.add_trade(&self.market, order.get_position(), order.value, 0);
             Ok(self.compute_valuation(&balance)?.get_requirement() < previous)
         };
         let mut filled = balance.clone();
-        let fills =
-            reservations.iter().map(|open| (self.market.get_quote(open.instrument), open.quantity));
-        filled.exposure.add_positions(fills);
+        let fills = reservations.iter().map(|open| (open.instrument, open.quantity));
+        filled.exposure.add_positions(&self.market, fills);
         Ok(is_lowered(balance)? && is_lowered(filled)?)
     }
 
@@ -171,8 +170,10 @@ impl Execution<'_> {
         let valuation = self.compute_valuation(&balance)?;
         // An order that only lowers the risk reserves nothing, so it passes in deficit too.
         let is_free = valuation.get_committed() <= previous.get_committed();
-        let status = if !self.has_space(account, 1)
-            || (self.is_full(account) && !account.portfolio.is_reduced_by(instrument, quantity))
+        let status = if self.is_past_trading(instrument) {
+            Status::Expired
+        } else if !self.has_space(account, 1)
+            || (self.is_full(account) && !account.portfolio.is_reduced_by([(instrument, quantity)]))
         {
             Status::PortfolioFull
         } else if is_reduce_only && (!is_free || may_raise_requirement) {

@@ -2,18 +2,23 @@
 
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
-use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
+use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT, TRADE_RETENTION};
 use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::revision::MarginRevision;
 use crate::risk::{Balance, Valuation};
 use crate::trade_table::{TradeKey, TradeRecord, has_lost_trades};
 use crate::{
-    Decimal, Lot, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
+    Decimal, Leg, Lot, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
 };
 
-const REJECTION_PRECEDENCE: [Status; 4] =
-    [Status::OutsideBand, Status::PortfolioFull, Status::ReduceOnly, Status::InsufficientMargin];
+const REJECTION_PRECEDENCE: [Status; 5] = [
+    Status::Expired,
+    Status::OutsideBand,
+    Status::PortfolioFull,
+    Status::ReduceOnly,
+    Status::InsufficientMargin,
+];
 
 /// A quantity of a listed instrument at a valid price.
 #[derive(Clone, Copy)]
@@ -34,6 +39,10 @@ impl Order {
         Self { quantity: -self.quantity, ..self }
     }
 
+    pub fn get_position(self) -> (u32, i64) {
+        (self.instrument, self.quantity)
+    }
+
     pub fn confirm_if(self, is_confirmed: bool) -> Self {
         Self { is_confirmed, ..self }
     }
@@ -47,6 +56,27 @@ impl Order {
     pub fn compute_total_credit(self, contract_credit: i64) -> i128 {
         i128::from(contract_credit) * i128::from(self.quantity.abs())
     }
+}
+
+/// One portfolio's side of a trade.
+#[derive(Clone, Copy)]
+pub(super) struct Booking<'a> {
+    pub legs: &'a [Order],
+    /// The reservation that the only leg fills.
+    pub order_id: Option<&'a Name>,
+    /// Whether it passes whatever the margin.
+    pub allows_deficit: bool,
+}
+
+impl<'a> Booking<'a> {
+    pub fn new(legs: &'a [Order]) -> Self {
+        Self { legs, order_id: None, allows_deficit: false }
+    }
+}
+
+/// Pairs each of `legs` with its pending credit per contract as a new trade.
+fn add_credits(legs: &[Order]) -> Vec<(Order, i64)> {
+    legs.iter().map(|&leg| (leg, leg.compute_contract_credit())).collect()
 }
 
 /// Whether an order may fill in one portfolio, and what that leads to.
@@ -73,6 +103,16 @@ impl Execution<'_> {
         self.create_order_at_index(self.market.find_instrument(instrument)?, quantity, price)
     }
 
+    pub(super) fn create_orders(
+        &self,
+        legs: &[Leg],
+        is_confirmed: bool,
+    ) -> Result<Vec<Order>, MarginError> {
+        let orders =
+            legs.iter().map(|leg| self.create_order(&leg.instrument, leg.quantity, leg.price));
+        orders.map(|order| Ok(order?.confirm_if(is_confirmed))).collect()
+    }
+
     pub(super) fn create_order_at_index(
         &self,
         instrument: u32,
@@ -91,7 +131,7 @@ impl Execution<'_> {
     pub(super) fn create_lot(&self, order: Order, trade_id: Option<&Name>, kind: LotKind) -> Lot {
         let Order { instrument, quantity, price, .. } = order;
         let kind = if self.is_balanced() { kind } else { LotKind::Unknown };
-        Lot { instrument, quantity, price, trade_id: trade_id.cloned(), kind, credit: None }
+        Lot { kind, ..Lot::new(instrument, quantity, price, trade_id.cloned()) }
     }
 
     /// Returns whether the object can take `lot_count` more lots of any size, even if it is full.
@@ -121,70 +161,67 @@ impl Execution<'_> {
             && order.quote.is_outside_band(order.value, band_bp)
     }
 
-    pub(super) fn check_order(
+    /// The clearing house may still book the last day's trades, until it sets the final price.
+    pub(super) fn is_past_trading(&self, instrument: u32) -> bool {
+        let terms = self.market.get_terms(instrument);
+        terms.is_expired
+            || !is_clearing_house(self.caller)
+                && terms.expiry.is_some_and(|it| it.is_past(self.now))
+    }
+
+    /// Returns why `orders` would not pass together, and the margin as if they filled.
+    pub(super) fn check_orders(
         &self,
         account: &Account,
-        order: Order,
-    ) -> Result<ReplyBody, MarginError> {
-        let Decision { status, margin, .. } = self.decide_order(account, order, None)?;
-        let reason = (status != Status::Applied).then_some(status);
-        Ok(ReplyBody::CheckOrder { would_pass: reason.is_none(), reason, margin })
+        orders: &[Order],
+    ) -> Result<(Option<Status>, Margin), MarginError> {
+        let Decision { status, margin, .. } = self.decide_booking(account, Booking::new(orders))?;
+        Ok(((status != Status::Applied).then_some(status), margin))
     }
 
     pub(super) fn book_trade(
         &self,
         account: &mut Account,
         trade_id: &Name,
-        order: Order,
-        order_id: Option<&Name>,
-    ) -> Result<ReplyBody, MarginError> {
-        if let Some(status) = self.check_repetition(account, trade_id, order)? {
-            return Ok(ReplyBody::BookTrade {
-                status,
-                margin: self.compute_current_margin(account)?,
-            });
+        booking: Booking,
+    ) -> Result<(Status, Margin), MarginError> {
+        if let Some(status) = self.check_repetition(account, trade_id, booking.legs)? {
+            return Ok((status, self.compute_current_margin(account)?));
         }
         trade_id.check_creation("trade_id", self.revision)?;
-        let Decision { status, mut balance, margin } =
-            self.decide_order(account, order, order_id)?;
+        let Decision { status, balance, margin } = self.decide_booking(account, booking)?;
         if status == Status::Applied {
-            let credit = order.compute_contract_credit();
-            let lot = self.record_trade(account, trade_id, order, credit, LotKind::Booked)?;
-            self.retain_filled_order(account, &mut balance, order_id)?;
-            self.write_changes(account, balance, &[lot]);
+            self.commit_booking(account, Some(trade_id), booking, balance, LotKind::Booked)?;
         }
-        Ok(ReplyBody::BookTrade { status, margin })
+        Ok((status, margin))
     }
 
-    /// The buyer is first, and `order` is its side.
+    /// `purchase` is the buyer's side. Returns the margins of the buyer and the seller.
     pub(super) fn clear_trade<'a>(
         &self,
         [buyer, seller]: [&mut Account<'a>; 2],
         trade_id: &Name,
-        order: Order,
-        order_ids: [Option<&Name>; 2],
-    ) -> Result<ReplyBody, MarginError> {
+        purchase: Booking,
+        seller_order_id: Option<&Name>,
+    ) -> Result<(Status, [Margin; 2]), MarginError> {
+        let legs = Vec::from_iter(purchase.legs.iter().map(|leg| leg.reverse()));
+        let sale = Booking { legs: &legs, order_id: seller_order_id, ..purchase };
         let repetitions = (
-            self.check_repetition(buyer, trade_id, order)?,
-            self.check_repetition(seller, trade_id, order.reverse())?,
+            self.check_repetition(buyer, trade_id, purchase.legs)?,
+            self.check_repetition(seller, trade_id, sale.legs)?,
         );
         if repetitions != (None, None) {
-            let kind = buyer.portfolio.find_lot(trade_id).map(|(_, lot)| lot.kind);
+            let kind = buyer.portfolio.find_lots(trade_id).first().map(|(_, lot)| lot.kind);
             let has_other_seller =
                 matches!(kind, Some(LotKind::Cleared(id)) if id != seller.portfolio.get_id());
             let common =
                 repetitions.0.filter(|_| repetitions.0 == repetitions.1 && !has_other_seller);
-            return Ok(ReplyBody::ClearTrade {
-                status: common.unwrap_or(Status::Conflict),
-                buyer_margin: self.compute_current_margin(buyer)?,
-                seller_margin: self.compute_current_margin(seller)?,
-            });
+            let margins =
+                [self.compute_current_margin(buyer)?, self.compute_current_margin(seller)?];
+            return Ok((common.unwrap_or(Status::Conflict), margins));
         }
         trade_id.check_creation("trade_id", self.revision)?;
-        let sides = [(buyer, order, order_ids[0]), (seller, order.reverse(), order_ids[1])];
-        let (status, [buyer_margin, seller_margin]) =
-            self.book_both_sides(sides, Some(trade_id))?;
-        Ok(ReplyBody::ClearTrade { status, buyer_margin, seller_margin })
+        self.book_both_sides([(buyer, purchase), (seller, sale)], Some(trade_id))
     }
 
     pub(super) fn transfer_position<'a>(
@@ -195,9 +232,10 @@ impl Execution<'_> {
     ) -> Result<ReplyBody, MarginError> {
         let (status, [source_margin, destination_margin]) = if source
             .portfolio
-            .is_reduced_by(order.instrument, -order.quantity)
+            .is_reduced_by([order.reverse().get_position()])
         {
-            let sides = [(source, order.reverse(), None), (destination, order, None)];
+            let (sale, purchase) = ([order.reverse()], [order]);
+            let sides = [(source, Booking::new(&sale)), (destination, Booking::new(&purchase))];
             self.book_both_sides(sides, None)?
         } else {
             let margins =
@@ -207,15 +245,13 @@ impl Execution<'_> {
         Ok(ReplyBody::TransferPosition { status, source_margin, destination_margin })
     }
 
-    /// Each side is a portfolio, its order, and the identifier of its reservation.
     fn book_both_sides<'a>(
         &self,
-        sides: [(&mut Account<'a>, Order, Option<&Name>); 2],
+        sides: [(&mut Account<'a>, Booking); 2],
         trade_id: Option<&Name>,
     ) -> Result<(Status, [Margin; 2]), MarginError> {
-        let [first, second] = sides
-            .each_ref()
-            .map(|(account, order, order_id)| self.decide_order(account, *order, *order_id));
+        let [first, second] =
+            sides.each_ref().map(|(account, booking)| self.decide_booking(account, *booking));
         let decisions = [first?, second?];
         let margins = decisions.each_ref().map(|decision| decision.margin);
         let mut statuses = decisions.each_ref().map(|decision| decision.status);
@@ -228,37 +264,54 @@ impl Execution<'_> {
             return Ok((status, margins));
         }
         let kinds = [1, 0].map(|other| LotKind::Cleared(sides[other].0.portfolio.get_id()));
-        for (((account, order, order_id), mut decision), kind) in
-            sides.into_iter().zip(decisions).zip(kinds)
-        {
-            let credit = order.compute_contract_credit();
-            let lot = match trade_id {
-                Some(trade_id) => self.record_trade(account, trade_id, order, credit, kind)?,
-                None => self.create_lot(order, None, kind),
-            };
-            self.retain_filled_order(account, &mut decision.balance, order_id)?;
-            self.write_changes(account, decision.balance, &[lot]);
+        for (((account, booking), decision), kind) in sides.into_iter().zip(decisions).zip(kinds) {
+            self.commit_booking(account, trade_id, booking, decision.balance, kind)?;
         }
         Ok((Status::Applied, margins))
     }
 
-    fn decide_order(
+    /// `balance` includes `booking`.
+    fn commit_booking(
         &self,
-        account: &Account,
-        order: Order,
-        order_id: Option<&Name>,
-    ) -> Result<Decision, MarginError> {
+        account: &mut Account,
+        trade_id: Option<&Name>,
+        booking: Booking,
+        mut balance: Balance,
+        kind: LotKind,
+    ) -> Result<(), MarginError> {
+        let lots = match trade_id {
+            Some(trade_id) => {
+                self.record_trade(account, trade_id, &add_credits(booking.legs), kind)?
+            }
+            None => booking.legs.iter().map(|&leg| self.create_lot(leg, None, kind)).collect(),
+        };
+        self.retain_filled_order(account, &mut balance, booking.order_id)?;
+        self.write_changes(account, balance, &lots);
+        Ok(())
+    }
+
+    /// Adds a leg whose pending credit per contract is `contract_credit`.
+    pub(super) fn add_leg(&self, balance: &mut Balance, leg: Order, contract_credit: i64) {
+        let credit = leg.compute_total_credit(contract_credit);
+        balance.add_trade(&self.market, leg.get_position(), leg.value, credit);
+    }
+
+    fn decide_booking(&self, account: &Account, booking: Booking) -> Result<Decision, MarginError> {
+        let Booking { legs, order_id, allows_deficit } = booking;
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
-        let reservation = order_id.and_then(|id| self.consume_reservation(&mut balance, id, order));
-        let credit = order.compute_total_credit(order.compute_contract_credit());
-        balance.add_trade(order.quote, order.quantity, order.value, credit);
+        let reservation =
+            order_id.and_then(|id| self.consume_reservation(&mut balance, id, legs[0]));
+        legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, leg.compute_contract_credit()));
         let valuation = self.compute_valuation(&balance)?;
-        let is_reducing = || account.portfolio.is_reduced_by(order.instrument, order.quantity);
+        let is_reducing =
+            || account.portfolio.is_reduced_by(legs.iter().map(|leg| leg.get_position()));
 
-        let status = if self.is_outside_band(order) {
+        let status = if legs.iter().any(|leg| self.is_past_trading(leg.instrument)) {
+            Status::Expired
+        } else if legs.iter().any(|&leg| self.is_outside_band(leg)) {
             Status::OutsideBand
-        } else if !self.has_space(account, 1) {
+        } else if !self.has_space(account, legs.len()) {
             Status::PortfolioFull
         } else if let Some(reservation) = reservation {
             let is_refused = is_reduce_only(self.caller)
@@ -271,6 +324,7 @@ impl Execution<'_> {
         } else if is_reduce_only(self.caller) && !self.is_risk_lowered(&previous, &valuation)? {
             Status::ReduceOnly
         } else if valuation.is_covered()
+            || allows_deficit
             || (is_clearing_house(self.caller) && is_reducing())
             || valuation.get_exact_excess() > self.compute_valuation(&previous)?.get_exact_excess()
         {
@@ -293,20 +347,22 @@ impl Execution<'_> {
         self.compute_margin(&self.compute_balance(account))
     }
 
-    /// Returns the status of `order` if `trade_id` is in use.
+    /// Returns the status of a trade of `legs` if `trade_id` is in use.
     fn check_repetition(
         &self,
         account: &Account,
         trade_id: &Name,
-        order: Order,
+        legs: &[Order],
     ) -> Result<Option<Status>, MarginError> {
         if self.is_prediction {
             return Ok(None);
         }
-        Ok(self.find_trade(account, trade_id)?.map(|record| {
-            if !record.has_terms(order.instrument, order.quantity, order.price) {
+        let records = self.find_trade(account, trade_id)?;
+        let terms = legs.iter().map(|leg| (leg.instrument, leg.quantity, leg.price));
+        Ok(records.first().map(|first| {
+            if !records.iter().map(TradeRecord::get_terms).eq(terms) {
                 Status::Conflict
-            } else if record.state == TradeState::Cancelled {
+            } else if first.state == TradeState::Cancelled {
                 Status::CancelledTrade
             } else {
                 Status::DuplicateTrade
@@ -314,41 +370,54 @@ impl Execution<'_> {
         }))
     }
 
-    /// The tables have the recent trades. Older and imported ones are known as long as their lots.
+    /// Returns the trade's legs, or none. The tables have the recent trades. Older and imported ones
+    /// are known as long as their lots.
     pub(super) fn find_trade(
         &self,
         account: &Account,
         trade_id: &Name,
-    ) -> Result<Option<TradeRecord>, MarginError> {
+    ) -> Result<Vec<TradeRecord>, MarginError> {
         let tables = account.trade_table.as_deref().into_iter().chain(account.legacy_trade_table);
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let convert_lot = |(_, lot)| TradeRecord::from_lot(&lot);
-        let record = TradeRecord::find(tables.clone(), key, self.running_time)?;
-        if !tables.into_iter().any(|table| has_lost_trades(table, self.running_time)) {
-            let find_lot = || account.portfolio.find_unretained_lot(trade_id, self.running_time);
-            return Ok(record.or_else(|| find_lot().map(convert_lot)));
+        let records = TradeRecord::find_legs(tables.clone(), key, self.running_time)?;
+        // A lost node may have had an amendment that superseded `records`.
+        let is_lost = tables.into_iter().any(|table| has_lost_trades(table, self.running_time));
+        let lots = match is_lost {
+            true => account.portfolio.find_lots(trade_id),
+            false if records.is_empty() => {
+                account.portfolio.find_unretained_lots(trade_id, self.running_time)
+            }
+            false => Vec::new(),
+        };
+        if !lots.is_empty() {
+            return Ok(lots.iter().map(|(_, lot)| TradeRecord::from_lot(lot)).collect());
         }
-        // The lost node may have had an amendment that superseded `record`.
-        let lot = account.portfolio.find_lot(trade_id).map(convert_lot);
-        lot.or(record).map(Some).ok_or_else(|| MarginError::LostTradeTable(trade_id.clone()))
+        if is_lost && records.is_empty() {
+            return Err(MarginError::LostTradeTable(trade_id.clone()));
+        }
+        Ok(records)
     }
 
-    /// Retains a trade that stands, and returns its lot.
+    /// Retains a trade that stands, and returns its lots. Each leg has its pending credit per contract.
     pub(super) fn record_trade(
         &self,
         account: &mut Account,
         trade_id: &Name,
-        order: Order,
-        contract_credit: i64,
+        legs: &[(Order, i64)],
         kind: LotKind,
-    ) -> Result<Lot, MarginError> {
+    ) -> Result<Vec<Lot>, MarginError> {
         let state = if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
-        self.retain_trade(account, trade_id, order, contract_credit, state)?;
-        let credit = (self.revision.tracks_lot_credit()).then_some(LotCredit {
-            contract_value: contract_credit,
-            settlement_count: account.portfolio.summary.settlement_count,
-        });
-        Ok(Lot { credit, ..self.create_lot(order, Some(trade_id), kind) })
+        self.retain_trade(account, trade_id, legs.iter().copied(), state)?;
+        let settlement_count = account.portfolio.summary.settlement_count;
+        let create_lot = |&(leg, contract_value): &(Order, i64)| Lot {
+            credit: self
+                .revision
+                .tracks_lot_credit()
+                .then_some(LotCredit { contract_value, settlement_count }),
+            leg_count: legs.len() as u8,
+            ..self.create_lot(leg, Some(trade_id), kind)
+        };
+        Ok(legs.iter().map(create_lot).collect())
     }
 
     /// A full table is an error, which discards the writes to the other side too.
@@ -356,19 +425,22 @@ impl Execution<'_> {
         &self,
         account: &mut Account,
         trade_id: &Name,
-        order: Order,
-        contract_credit: i64,
+        legs: impl Iterator<Item = (Order, i64)>,
         state: TradeState,
     ) -> Result<(), MarginError> {
         let summary = &account.portfolio.summary;
-        let mut record = TradeRecord::new(order.instrument, order.quantity, order.price, state);
-        if contract_credit > 0 {
-            record.contract_credit = contract_credit;
-            record.settlement_count = summary.settlement_count;
-        }
+        let records = legs.map(|(leg, contract_credit)| {
+            let mut record = TradeRecord::new(leg.instrument, leg.quantity, leg.price, state);
+            if contract_credit > 0 {
+                record.contract_credit = contract_credit;
+                record.settlement_count = summary.settlement_count;
+            }
+            record
+        });
         let table = account.trade_table.as_mut().expect("the plan names the trade's table");
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let result = record.insert(table, key, self.running_time);
+        let result =
+            TradeRecord::insert_legs(records, table, key, self.running_time, TRADE_RETENTION);
         result.map_err(|_| MarginError::RetentionFull(summary.name.clone()))
     }
 }

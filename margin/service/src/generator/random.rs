@@ -11,6 +11,7 @@ pub(super) enum Stream {
     Collateral,
     Lots,
     Traffic,
+    Arrays,
 }
 
 #[derive(Clone, Copy)]

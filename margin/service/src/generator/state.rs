@@ -3,12 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_service::{ClientId, Object, ObjectId, Timestamp};
-use selex_types::{ClientTemplate, limits::MAX_CLIENT_COUNT};
+use selex_types::{
+    ClientTemplate,
+    limits::{MAX_CLIENT_COUNT, MAX_DATASET_BYTES},
+};
 use serde::{Deserialize, Serialize};
 
 use super::random::{Random, Stream};
 use crate::error::check_range;
-use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::limits::{
+    MAX_ARRAY_SCENARIO_COUNT, MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT,
+};
 use crate::portfolio::{RECORD_BYTES, encode_settled_portfolio};
 use crate::{
     Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
@@ -38,6 +43,9 @@ pub struct StateDescription {
     pub portfolio_bytes_mean: u64,
     /// The shape of the log-normal sizes. 0 gives equal sizes.
     pub portfolio_bytes_sigma: f64,
+    /// The length of each instrument's risk array. With 0 there are none.
+    #[serde(default)]
+    pub scenario_count: u32,
 }
 
 impl StateDescription {
@@ -47,6 +55,12 @@ impl StateDescription {
         check_range("portfolio_count", self.portfolio_count, 0..=MAX_PORTFOLIO_COUNT)?;
         check_range("instrument_count", self.instrument_count, 1..=MAX_INSTRUMENT_COUNT)?;
         check_range("portfolio_bytes_mean", self.portfolio_bytes_mean, 1..=MAX_PORTFOLIO_BYTES)?;
+        if self.scenario_count > 0 {
+            check_range("scenario_count", self.scenario_count, 2..=MAX_ARRAY_SCENARIO_COUNT)?;
+            // An array's padding, name and index entry take under 128 bytes.
+            let max_count = MAX_DATASET_BYTES / (4 * u64::from(self.scenario_count) + 128);
+            check_range("instrument_count", self.instrument_count.into(), 1..=max_count)?;
+        }
         check_range("portfolio_bytes_sigma", self.portfolio_bytes_sigma, 0.0..=10.0)
     }
 

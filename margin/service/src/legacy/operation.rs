@@ -217,6 +217,7 @@ pub(crate) fn convert_reply(bytes: &[u8]) -> Result<crate::Reply, MarginError> {
         body,
         running_time: None,
         detail: None,
+        risk_array_version: None,
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! | Section | Contents |
 //! |---|---|
-//! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, the classes' names, and the price versions of earlier settlements |
+//! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, the classes' names, the price versions of earlier settlements, and the flag at [`SPECIAL_RISK_OFFSET`] |
 //! | quotes | a [`Quote`] per instrument: all that a valuation reads or a price update writes |
 //! | marks | the value of each instrument of release 0.1 when the rules changed |
 //! | words | in format 3, a [`CompactWord`] per instrument |
@@ -10,8 +10,8 @@
 //! | index | a hash table from those instruments' names to their indexes, with linear probing |
 //! | saved values | the snapshot or the [`SavedValues`] of the latest settlement |
 //!
-//! The numbered instruments are the first ones, as long as each is named by its index and has a
-//! multiplier of 1.
+//! The numbered instruments are the first ones, as long as each is named by its index, and has a
+//! multiplier of 1 and the default [`ContractTerms`].
 //!
 //! Format 3 has a quote and a mark only for each wide instrument, which is one that a word cannot
 //! represent. It is used where only it keeps the object within [`MAX_OBJECT_BYTES`], or else within
@@ -27,7 +27,7 @@ use super::settlement::{SAVED_VALUE_BYTES, SavedValues, Settlement, encode_saved
 use crate::limits::{MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::risk::BASIS_POINTS_PER_UNIT;
 use crate::unit::Unit;
-use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
+use crate::{ContractTerms, Currency, Decimal, Instrument, MarginError, Name, RiskClass};
 
 pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const COMPACT_FORMAT_VERSION: u32 = 3;
@@ -36,6 +36,9 @@ pub(super) const CLASS_BYTES: usize = 44;
 pub(super) const CLASS_NAMES_OFFSET: usize = CLASSES_OFFSET + RISK_CLASS_COUNT * CLASS_BYTES;
 /// The longest names end before it. Objects of earlier releases have an empty list here.
 pub(super) const EARLIER_SETTLEMENTS_OFFSET: usize = PAGE_BYTES - 64;
+/// This byte is 1 if any instrument is an option or has expired. The list before it ends earlier.
+pub(super) const SPECIAL_RISK_OFFSET: usize = PAGE_BYTES - 1;
+const TERMS_OFFSET: usize = 1 + MAX_SYMBOL_BYTES;
 pub(super) const QUOTES_OFFSET: usize = PAGE_BYTES;
 pub(super) const QUOTE_BYTES: usize = 16;
 pub(super) const MARK_BYTES: usize = 8;
@@ -68,9 +71,6 @@ pub(crate) struct Header {
 impl Header {
     /// Returns the header of a market without instruments. `currency` is valid.
     pub fn new(price_version: u64, price_time: Timestamp, currency: Option<&Currency>) -> Self {
-        let encode_currency = |currency: &Currency| {
-            (currency.code.as_bytes().try_into().expect("a code has 3 bytes"), currency.decimals)
-        };
         Self {
             format_version: FORMAT_VERSION.into(),
             price_version,
@@ -78,7 +78,7 @@ impl Header {
             instrument_count: 0,
             numbered_count: 0,
             mark_count: 0,
-            currency: currency.map(encode_currency),
+            currency: currency.map(|currency| (currency.encode_code(), currency.decimals)),
             wide_count: 0,
             settlement: Settlement::default(),
             saved_value_count: 0,
@@ -137,14 +137,20 @@ impl Header {
         self.instrument_count.saturating_sub(self.numbered_count) as usize
     }
 
-    /// Iterates over the slots of the index in which `symbol` may be, by its FNV-1a hash.
     pub(super) fn iter_slots(&self, symbol: &[u8]) -> impl Iterator<Item = usize> + use<> {
-        let mix_byte = |hash: u64, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        let hash = symbol.iter().fold(0xcbf2_9ce4_8422_2325, mix_byte);
-        let slot_count = self.get_named_count() * SLOTS_PER_NAME;
-        let first = hash.checked_rem(slot_count as u64).unwrap_or(0) as usize;
-        (first..slot_count).chain(0..first)
+        iter_symbol_slots(symbol, self.get_named_count() * SLOTS_PER_NAME)
     }
+}
+
+/// Iterates over the slots of an index in which `symbol` may be, by its FNV-1a hash.
+pub(crate) fn iter_symbol_slots(
+    symbol: &[u8],
+    slot_count: usize,
+) -> impl Iterator<Item = usize> + use<> {
+    let mix_byte = |hash: u64, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    let hash = symbol.iter().fold(0xcbf2_9ce4_8422_2325, mix_byte);
+    let first = hash.checked_rem(slot_count as u64).unwrap_or(0) as usize;
+    (first..slot_count).chain(0..first)
 }
 
 /// What a valuation needs of a risk class.
@@ -193,7 +199,7 @@ impl Quote {
     }
 }
 
-/// An instrument's name, after its length, and from byte 39 the scale and mantissa of its multiplier.
+/// An instrument's name, after its length, from byte 33 its terms, and from byte 39 the scale and mantissa of its multiplier.
 #[derive(Clone, Copy)]
 pub(crate) struct Details(pub [u8; DETAILS_BYTES]);
 
@@ -205,6 +211,16 @@ impl Details {
         bytes[39] = multiplier.get_scale();
         bytes[40..].copy_from_slice(&(multiplier.get_mantissa() as i64).to_le_bytes());
         Self(bytes)
+    }
+
+    pub(super) fn get_terms(&self) -> ContractTerms {
+        ContractTerms::deserialize(&mut &self.0[TERMS_OFFSET..]).expect("set_terms wrote them")
+    }
+
+    fn set_terms(&mut self, terms: ContractTerms) {
+        terms
+            .serialize(&mut &mut self.0[TERMS_OFFSET..39])
+            .expect("the terms have at most 5 bytes");
     }
 
     pub(super) fn get_symbol(&self) -> &[u8] {
@@ -262,15 +278,27 @@ impl StoredMarket {
         }
         let is_numbered = self.details.is_empty()
             && instrument.name == Name::Number(self.quotes.len() as u64)
-            && instrument.multiplier == Decimal::ONE;
+            && instrument.multiplier == Decimal::ONE
+            && instrument.terms == ContractTerms::default();
         if !is_numbered {
-            self.details.push(Details::new(&instrument.name, instrument.multiplier.normalize()));
+            let mut details = Details::new(&instrument.name, instrument.multiplier.normalize());
+            details.set_terms(instrument.terms);
+            self.details.push(details);
         }
         self.quotes.push(quote);
         if !self.snapshot.is_empty() {
             self.snapshot.push(quote.value);
         }
         Ok(())
+    }
+
+    /// A numbered instrument then needs details, and so do all after it.
+    pub fn mark_expired(&mut self, index: u32) {
+        let numbered_count = self.quotes.len() - self.details.len();
+        let create_details = |number| Details::new(&Name::Number(number), Decimal::ONE);
+        self.details.splice(0..0, (index.into()..numbered_count as u64).map(create_details));
+        let details = &mut self.details[(index as usize).saturating_sub(numbered_count)];
+        details.set_terms(ContractTerms { is_expired: true, ..details.get_terms() });
     }
 
     pub fn encode(&self, max_bytes: usize) -> Result<Vec<u8>, MarginError> {
@@ -313,6 +341,8 @@ impl StoredMarket {
         bytes.resize(EARLIER_SETTLEMENTS_OFFSET, 0);
         append_encoded(&mut bytes, &self.earlier_price_versions);
         bytes.resize(QUOTES_OFFSET, 0);
+        let mut terms = self.details.iter().map(Details::get_terms);
+        bytes[SPECIAL_RISK_OFFSET] = terms.any(|terms| terms.is_option || terms.is_expired).into();
         quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
         marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));
         words.iter().for_each(|word| bytes.extend_from_slice(&word.0.to_le_bytes()));

@@ -3,19 +3,23 @@
 mod compact;
 mod layout;
 mod settlement;
+mod terms;
 mod view;
 
 use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub(crate) use layout::{Details, Header, Quote, StoredMarket};
+pub(crate) use layout::{Details, Header, Quote, StoredMarket, iter_symbol_slots};
 use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
 pub use settlement::Settlement;
 pub(crate) use settlement::{SavedValues, encode_saved_values};
+pub(crate) use terms::LINEAR_TYPES;
+pub use terms::{ContractTerms, ExpiryDate, is_option_type};
 pub use view::MarketView;
+pub(crate) use view::RiskSource;
 
 use crate::error::check_range;
 use crate::limits::{
@@ -25,19 +29,6 @@ use crate::unit::Unit;
 use crate::{Currency, Decimal, MarginError, Name};
 
 pub const MARKET_OBJECT: ObjectId = ObjectId::shared(0);
-
-/// The names and usual abbreviations of instruments whose value is linear in their price.
-pub(crate) const LINEAR_TYPES: [&str; 11] = [
-    "future", "futures", "fut", "forward", "fwd", "stock", "stk", "equity", "spot", "cfd", "linear",
-];
-
-/// Refuses a type of instrument that the scenarios cannot value, such as an option.
-pub fn check_instrument_type(name: &str) -> Result<(), MarginError> {
-    if !LINEAR_TYPES.iter().any(|linear| linear.eq_ignore_ascii_case(name)) {
-        return Err(MarginError::UnsupportedType(name.chars().take(MAX_SYMBOL_BYTES).collect()));
-    }
-    Ok(())
-}
 
 /// Instruments whose prices move together.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -85,6 +76,7 @@ pub struct Instrument {
     pub price_floor: Decimal,
     /// An index into [`MarketData::risk_classes`].
     pub risk_class: u8,
+    pub terms: ContractTerms,
 }
 
 impl Instrument {
@@ -94,7 +86,14 @@ impl Instrument {
         let normalized = price.normalize();
         let half = normalized.get_mantissa().unsigned_abs().div_ceil(2).max(1);
         let price_floor = Decimal::new(half.cast_signed(), normalized.get_scale());
-        Self { name, price, multiplier: Decimal::ONE, price_floor, risk_class }
+        Self {
+            name,
+            price,
+            multiplier: Decimal::ONE,
+            price_floor,
+            risk_class,
+            terms: ContractTerms::default(),
+        }
     }
 
     /// `currency` is that of the book.
@@ -179,7 +178,7 @@ impl MarketData {
     }
 }
 
-fn check_unique<'a>(
+pub(crate) fn check_unique<'a>(
     kind: &'static str,
     mut names: impl Iterator<Item = &'a Name>,
 ) -> Result<(), MarginError> {

@@ -13,13 +13,16 @@ use super::compact::{CompactWord, compute_migrated_floor};
 use super::layout::{
     CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, COMPACT_FORMAT_VERSION, ClassRecord,
     DETAILS_BYTES, EARLIER_SETTLEMENTS_OFFSET, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES,
-    QUOTES_OFFSET, SLOT_BYTES, WORD_BYTES,
+    QUOTES_OFFSET, SLOT_BYTES, SPECIAL_RISK_OFFSET, WORD_BYTES,
 };
 use super::{Details, Header, Quote, StoredMarket};
 use crate::error::check_version;
 use crate::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::risk_arrays::RiskArray;
 use crate::unit::{Unit, VALUE_PER_AMOUNT};
-use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
+use crate::{
+    ContractTerms, Currency, Decimal, Instrument, MarginError, Name, RiskArrays, RiskClass,
+};
 
 const FORMAT: &str = "market-data object";
 const SHOCKS_BYTES: usize = 2 * SCENARIO_COUNT;
@@ -30,6 +33,20 @@ const FORMAT_1_PRICES_OFFSET: usize = FORMAT_1_SHOCKS_OFFSET + RISK_CLASS_COUNT 
 pub struct MarketView<'a> {
     pub(crate) header: Header,
     pages: Vec<&'a [u8]>,
+    arrays: Option<RiskArrays<'a>>,
+    /// Whether any instrument is an option or has expired.
+    has_special_risk: bool,
+}
+
+/// What determines the risk of a position in an instrument.
+pub(crate) enum RiskSource<'a> {
+    Array(RiskArray<'a>),
+    /// The shocks of its risk class.
+    Class,
+    /// It is an option without an array.
+    Missing,
+    /// Its price is final, so it has no risk.
+    Expired,
 }
 
 impl<'a> MarketView<'a> {
@@ -61,7 +78,7 @@ impl<'a> MarketView<'a> {
                 mark_count: count,
                 ..Header::new(price_version, Timestamp(0), None)
             };
-            return Ok(Self { header, pages });
+            return Ok(Self { header, pages, arrays: None, has_special_risk: false });
         }
         if version != u64::from(COMPACT_FORMAT_VERSION) {
             check_version(FORMAT, version as u32, FORMAT_VERSION)?;
@@ -70,7 +87,57 @@ impl<'a> MarketView<'a> {
         if header.get_object_bytes() != byte_count {
             return Err(invalid());
         }
-        Ok(Self { header, pages })
+        Ok(Self {
+            header,
+            has_special_risk: pages[0][SPECIAL_RISK_OFFSET] != 0,
+            pages,
+            arrays: None,
+        })
+    }
+
+    /// Makes margins use the risk arrays in `dataset`, as logic version 3 does.
+    pub fn with_risk_arrays(self, dataset: Option<&'a [u8]>) -> Result<Self, MarginError> {
+        let arrays = dataset.map(RiskArrays::new).transpose()?;
+        let code = self.header.currency.map(|(code, _)| code);
+        arrays.iter().try_for_each(|arrays| arrays.check_currency(code))?;
+        Ok(Self { arrays, ..self })
+    }
+
+    pub fn get_risk_arrays(&self) -> Option<&RiskArrays<'a>> {
+        self.arrays.as_ref()
+    }
+
+    /// Returns whether every instrument has [`RiskSource::Class`].
+    #[inline]
+    pub(crate) fn has_only_class_risk(&self) -> bool {
+        self.arrays.is_none() && !self.has_special_risk
+    }
+
+    pub(crate) fn get_risk_source(&self, index: u32) -> RiskSource<'a> {
+        if self.has_only_class_risk() {
+            return RiskSource::Class;
+        }
+        let details = self.get_details(index);
+        let terms = details.as_ref().map(Details::get_terms).unwrap_or_default();
+        let array = self.arrays.as_ref().and_then(|arrays| match &details {
+            Some(details) => arrays.find_array(details.get_symbol()),
+            None => arrays.find_array(index.to_string().as_bytes()),
+        });
+        match array {
+            _ if terms.is_expired => RiskSource::Expired,
+            Some(array) => RiskSource::Array(array),
+            None if terms.is_option => RiskSource::Missing,
+            None => RiskSource::Class,
+        }
+    }
+
+    pub(crate) fn get_terms(&self, index: u32) -> ContractTerms {
+        self.get_details(index).map(|details| details.get_terms()).unwrap_or_default()
+    }
+
+    #[inline]
+    pub(crate) fn is_expired(&self, index: u32) -> bool {
+        self.has_special_risk && self.get_terms(index).is_expired
     }
 
     #[inline]
@@ -122,7 +189,14 @@ impl<'a> MarketView<'a> {
         let [price, price_floor] = [quote.value, quote.floor]
             .map(|value| unit.format_number(unit.compute_price(value, multiplier)));
         let name = self.get_instrument_name(index);
-        Instrument { name, price, multiplier, price_floor, risk_class: quote.risk_class }
+        Instrument {
+            name,
+            price,
+            multiplier,
+            price_floor,
+            risk_class: quote.risk_class,
+            terms: self.get_terms(index),
+        }
     }
 
     pub(crate) fn get_instrument_name(&self, index: u32) -> Name {

@@ -12,6 +12,7 @@ mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub(crate) use netting::sum_positions;
 pub(crate) use record::{MAX_LOT_RECORD_COUNT, RECORD_BYTES};
 use selex_service::{Access, AccessMode, ClientId, LogicVersion, Object, ObjectId, ObjectView};
 pub(crate) use summary::Summary;
@@ -20,11 +21,12 @@ pub(crate) use view::PortfolioView;
 use self::record::Record;
 use self::settlement::SettlementRecord;
 use crate::error::check_range;
+use crate::exposure::Exposure;
 use crate::limits::{
-    MAX_CONTRACT_AMOUNT, MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY,
-    MAX_RECORD_COUNT,
+    MAX_CONTRACT_AMOUNT, MAX_IMPORTED_RECORD_COUNT, MAX_LEG_COUNT, MAX_NAME_BYTES,
+    MAX_PORTFOLIO_ID, MAX_QUANTITY, MAX_RECORD_COUNT,
 };
-use crate::risk::{Balance, Exposure, Funds};
+use crate::risk::{Balance, Funds};
 use crate::unit::VALUE_PER_AMOUNT;
 use crate::{Decimal, Margin, MarginError, MarketView, Name};
 
@@ -42,6 +44,8 @@ pub struct Lot {
     /// Absent if it is not recorded, as before revision 3, when only the trade table had it. In a
     /// [`Portfolio`] whose lots account for all its pending credit, a credit of 0 is absent too.
     pub credit: Option<LotCredit>,
+    /// The number of lots that its trade booked, all with this `trade_id`.
+    pub leg_count: u8,
 }
 
 /// What a trade added to its portfolio's pending credit, and its cancellation takes back.
@@ -81,7 +85,15 @@ impl Lot {
     /// Returns a lot of [`LotKind::Unknown`].
     #[inline]
     pub fn new(instrument: u32, quantity: i64, price: Decimal, trade_id: Option<Name>) -> Self {
-        Self { instrument, quantity, price, trade_id, kind: LotKind::Unknown, credit: None }
+        Self {
+            instrument,
+            quantity,
+            price,
+            trade_id,
+            kind: LotKind::Unknown,
+            credit: None,
+            leg_count: 1,
+        }
     }
 
     /// Returns the part of [`Portfolio::pending_credit`] that is from this lot, if there is one.
@@ -125,6 +137,7 @@ impl Lot {
             return Err(MarginError::UnknownInstrument(u64::from(self.instrument).into()));
         }
         check_quantity(self.quantity)?;
+        check_range("leg_count", self.leg_count.into(), 1..=MAX_LEG_COUNT)?;
         self.trade_id.iter().try_for_each(|id| id.check_length("trade_id", MAX_NAME_BYTES))?;
         let value = market.convert_price(self.instrument, self.price)?;
         Ok(i128::from(self.quantity) * i128::from(value))
@@ -299,7 +312,7 @@ impl Portfolio {
     fn compute_balance(&self, market: &MarketView) -> Result<Balance, MarginError> {
         let (funds, mut exposure) = (self.compute_funds(market)?, Exposure::default());
         let lots = self.lots.iter();
-        exposure.add_positions(lots.map(|lot| (market.get_quote(lot.instrument), lot.quantity)));
+        exposure.add_positions(market, lots.map(|lot| (lot.instrument, lot.quantity)));
         Ok(Balance { funds, exposure })
     }
 
@@ -332,10 +345,13 @@ pub(crate) fn encode_settled_portfolio(
     choose_collateral: impl FnOnce(i128) -> i128,
 ) -> Result<Bytes, MarginError> {
     let (mut records, mut balance) = (create_records(lots.len()), Balance::default());
-    balance.exposure.add_positions(lots.map(|lot| {
-        record::append_lot(&mut records, &lot);
-        (market.get_quote(lot.instrument), lot.quantity)
-    }));
+    balance.exposure.add_positions(
+        market,
+        lots.map(|lot| {
+            record::append_lot(&mut records, &lot);
+            (lot.instrument, lot.quantity)
+        }),
+    );
     balance.funds.cost_basis = balance.get_unrealized_profit();
     let valuation = balance.compute_valuation(market, LogicVersion::INITIAL.0)?;
     let requirement = valuation.format_margin(market.get_unit()).requirement;

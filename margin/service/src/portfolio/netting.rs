@@ -11,7 +11,7 @@ use crate::{Lot, MarketView};
 const MIN_INTERVAL_RECORD_COUNT: usize = 8_192;
 
 /// Returns the sum of `positions` for each instrument where it is not 0, by instrument.
-pub(super) fn sum_positions(positions: impl Iterator<Item = (u32, i64)>) -> Vec<(u32, i64)> {
+pub(crate) fn sum_positions(positions: impl Iterator<Item = (u32, i64)>) -> Vec<(u32, i64)> {
     let mut positions: Vec<(u32, i64)> = positions.collect();
     positions.sort_unstable_by_key(|&(instrument, _)| instrument);
     let groups = positions.chunk_by(|left, right| left.0 == right.0);

@@ -6,7 +6,7 @@
 //! | 4 | the kind: without a trade identifier, with a number, with a text, a continuation, a credit, or part of a subtotal |
 //! | 5 | the price's scale |
 //! | 6 | the length of a text |
-//! | 7 | the [`LotKind`], and a flag for a [`LotCredit`] of 0 |
+//! | 7 | the [`LotKind`] in 3 bits, the leg count less 1 in 4 bits, and a flag for a [`LotCredit`] of 0 |
 //! | 8..16 | the quantity |
 //! | 16..24 | the price's mantissa |
 //! | 24..32 | the number, or the start of the text |
@@ -42,8 +42,10 @@ pub(super) const LOT_KIND_OFFSET: usize = 7;
 const LOT_UNKNOWN: u8 = 0;
 const LOT_BOOKED: u8 = 1;
 const LOT_CLEARED: u8 = 2;
-pub(super) const LOT_CANCELLED: u8 = 3;
+const LOT_CANCELLED: u8 = 3;
 const LOT_MIGRATED: u8 = 4;
+const LOT_KIND_MASK: u8 = 0x07;
+const LEG_COUNT_SHIFT: u8 = 3;
 const ZERO_CREDIT_FLAG: u8 = 0x80;
 const COUNTERPARTY_OFFSET: usize = 24;
 const ID_OFFSET: usize = 24;
@@ -112,6 +114,11 @@ fn create_continuation(text: &[u8]) -> Record {
     record
 }
 
+/// Returns the byte at [`LOT_KIND_OFFSET`] of a cancelled lot.
+pub(super) fn encode_cancelled_kind(leg_count: u8) -> u8 {
+    LOT_CANCELLED | (leg_count - 1) << LEG_COUNT_SHIFT
+}
+
 /// Appends the records of a valid `lot`.
 #[inline(always)]
 pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
@@ -143,7 +150,7 @@ pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
         LotKind::Cleared(_) => LOT_CLEARED,
         LotKind::Cancelled => LOT_CANCELLED,
         LotKind::Migrated => LOT_MIGRATED,
-    };
+    } | (lot.leg_count - 1) << LEG_COUNT_SHIFT;
     let credit = lot.credit.filter(|credit| credit.contract_value != 0);
     if credit != lot.credit {
         record[LOT_KIND_OFFSET] |= ZERO_CREDIT_FLAG;
@@ -197,7 +204,7 @@ pub(super) fn decode_lot<'a>(
         KIND_NUMBER => Name::Number(u64::from_le_bytes(words[3])),
         _ => Name::Text(String::from_utf8_lossy(&text[..record[6].into()]).into()),
     });
-    let kind = match record[LOT_KIND_OFFSET] & !ZERO_CREDIT_FLAG {
+    let kind = match record[LOT_KIND_OFFSET] & LOT_KIND_MASK {
         LOT_BOOKED => LotKind::Booked,
         LOT_CLEARED => LotKind::Cleared(ObjectId(u64::from_le_bytes(last_word))),
         LOT_CANCELLED => LotKind::Cancelled,
@@ -211,5 +218,6 @@ pub(super) fn decode_lot<'a>(
         });
     let has_zero_credit = record[LOT_KIND_OFFSET] & ZERO_CREDIT_FLAG != 0;
     let credit = credit.or(has_zero_credit.then_some(LotCredit::ZERO));
-    Lot { instrument, quantity, price, trade_id, kind, credit }
+    let leg_count = 1 + ((record[LOT_KIND_OFFSET] & !ZERO_CREDIT_FLAG) >> LEG_COUNT_SHIFT);
+    Lot { instrument, quantity, price, trade_id, kind, credit, leg_count }
 }

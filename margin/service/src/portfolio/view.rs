@@ -7,13 +7,12 @@ use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Revision, 
 use selex_types::prefetch;
 
 use super::netting::{create_netted_lots, net_records, sum_positions};
-use super::record::{
-    self, KIND_OFFSET, KIND_WITHOUT_ID, LOT_CANCELLED, LOT_KIND_OFFSET, RECORD_BYTES, Record,
-};
+use super::record::{self, KIND_OFFSET, KIND_WITHOUT_ID, LOT_KIND_OFFSET, RECORD_BYTES, Record};
 use super::summary::{StoredSummary, Summary};
+use crate::exposure::Exposure;
 use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::revision::MarginRevision;
-use crate::risk::{Exposure, Funds};
+use crate::risk::Funds;
 use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name, Portfolio};
 
 const RECORDS_PER_PAGE: usize = PAGE_BYTES / RECORD_BYTES;
@@ -126,15 +125,24 @@ impl<'a> PortfolioView<'a> {
         records.filter(|record| record::has_position(record)).map(record::get_position)
     }
 
-    pub fn count_lots(&self) -> usize {
-        self.iter_open_records().filter(|record| record::is_lot(record)).count()
+    /// Counts the lots of the instruments that have not expired.
+    pub fn count_live_lots(&self, market: &MarketView) -> usize {
+        self.iter_open_records().filter(|record| is_live_lot(record, market)).count()
     }
 
-    /// Iterates over the lots after the first `offset`.
-    pub fn iter_lots(&self, mut offset: usize) -> impl Iterator<Item = Lot> {
+    /// Iterates over those lots after the first `offset`.
+    pub fn iter_live_lots(&self, market: &MarketView, offset: usize) -> impl Iterator<Item = Lot> {
+        self.iter_lots(|record| is_live_lot(record, market), offset)
+    }
+
+    fn iter_lots(
+        &self,
+        is_selected: impl Fn(&Record) -> bool,
+        mut offset: usize,
+    ) -> impl Iterator<Item = Lot> {
         let mut records = self.iter_open_records().peekable();
         std::iter::from_fn(move || {
-            let mut lots = records.by_ref().filter(|record| record::is_lot(record));
+            let mut lots = records.by_ref().filter(|record| is_selected(record));
             let first = lots.nth(std::mem::take(&mut offset))?;
             Some(record::decode_lot(first, &mut records))
         })
@@ -142,7 +150,7 @@ impl<'a> PortfolioView<'a> {
 
     /// Iterates over all lots. A recorded credit is reduced to what is pending, with a count of 0.
     pub(super) fn iter_lots_with_pending_credits(&self) -> impl Iterator<Item = Lot> {
-        self.iter_lots(0).map(|lot| {
+        self.iter_lots(record::is_lot, 0).map(|lot| {
             let credit = lot.credit.filter(|_| lot.kind != LotKind::Cancelled).map(|credit| {
                 let contract_value = credit.get_pending_value(self.summary.settlement_count);
                 LotCredit { contract_value, settlement_count: 0 }
@@ -169,6 +177,10 @@ impl<'a> PortfolioView<'a> {
 
     pub fn compute_exposure(&self, market: &MarketView) -> Exposure {
         let mut exposure = Exposure::default();
+        if !market.has_only_class_risk() {
+            exposure.add_positions(market, self.iter_positions());
+            return exposure;
+        }
         let mut pages = self.iter_range(self.get_position_indexes()).peekable();
         while let Some(records) = pages.next() {
             market.prefetch_quotes(records.iter().map(|record| record::get_position(record).0));
@@ -176,28 +188,47 @@ impl<'a> PortfolioView<'a> {
             let next_records = pages.peek().copied().unwrap_or_default().iter().step_by(2);
             next_records.for_each(|record| prefetch(&record[0]));
             let lots = records.iter().filter(|record| record::has_position(record));
-            let positions = lots.map(record::get_position);
-            exposure.add_positions(positions.map(|(index, size)| (market.get_quote(index), size)));
+            exposure.add_positions(market, lots.map(record::get_position));
         }
         exposure
     }
 
-    /// Returns whether a trade of `quantity` moves the position toward 0, and not past it.
-    pub fn is_reduced_by(&self, instrument: u32, quantity: i64) -> bool {
-        let lots = self.iter_positions().filter(|position| position.0 == instrument);
-        let position: i64 = lots.map(|position| position.1).sum();
-        -position * quantity.signum() >= quantity.abs()
+    /// Returns whether the sums of `trades`, which are instruments and quantities, move each of their
+    /// positions toward 0, and not past it.
+    pub fn is_reduced_by(&self, trades: impl IntoIterator<Item = (u32, i64)>) -> bool {
+        let trades = sum_positions(trades.into_iter());
+        let mut positions = vec![0; trades.len()];
+        for (instrument, quantity) in self.iter_positions() {
+            if let Ok(index) = trades.binary_search_by_key(&instrument, |trade| trade.0) {
+                positions[index] += quantity;
+            }
+        }
+        let mut pairs = trades.iter().zip(positions);
+        !trades.is_empty()
+            && pairs.all(|(&(_, size), position)| -position * size.signum() >= size.abs())
     }
 
-    /// Returns the lot that has `trade_id`, also if it is closed, and the index of its record.
-    pub fn find_lot(&self, trade_id: &Name) -> Option<(usize, Lot)> {
-        self.find_lot_before(trade_id, self.record_count)
+    /// Returns the lots of `trade_id`, also if they are closed, each with the index of its record. They
+    /// are fewer than their [`Lot::leg_count`] if netting has replaced the first ones.
+    pub fn find_lots(&self, trade_id: &Name) -> Vec<(usize, Lot)> {
+        self.add_later_legs(self.find_lot_before(trade_id, self.record_count))
     }
 
-    /// Like [`Self::find_lot`], for a `trade_id` that the complete trade table lacks at `now`.
-    pub fn find_unretained_lot(&self, trade_id: &Name, now: Timestamp) -> Option<(usize, Lot)> {
+    /// Like [`Self::find_lots`], for a `trade_id` that the complete trade table lacks at `now`.
+    pub fn find_unretained_lots(&self, trade_id: &Name, now: Timestamp) -> Vec<(usize, Lot)> {
         let end = self.summary.shortcuts.find_retained_index(now);
-        self.find_lot_before(trade_id, end.unwrap_or(self.record_count))
+        self.add_later_legs(self.find_lot_before(trade_id, end.unwrap_or(self.record_count)))
+    }
+
+    fn add_later_legs(&self, first: Option<(usize, Lot)>) -> Vec<(usize, Lot)> {
+        let Some((first_index, first)) = first else { return Vec::new() };
+        let heads = (first_index..).zip(self.iter_pages(first_index).flatten());
+        let lots = heads.filter(|(_, head)| record::has_trade_id(head)).map(|(index, head)| {
+            let mut following = self.iter_pages(index + 1).flatten().peekable();
+            (index, record::decode_lot(head, &mut following))
+        });
+        let legs = lots.take(first.leg_count.into());
+        legs.take_while(|(_, lot)| lot.trade_id == first.trade_id).collect()
     }
 
     /// No lot has records on both sides of the index `end`.
@@ -239,23 +270,24 @@ impl<'a> PortfolioView<'a> {
         if market.header.mark_count > 0 { self.summary.imported_record_count as usize } else { 0 }
     }
 
-    /// Returns how many of the first lots of [`Self::iter_lots`] release 0.1 wrote.
+    /// Returns how many of the first open lots release 0.1 wrote.
     pub fn count_migrated_lots(&self, market: &MarketView) -> usize {
         let indexes =
             self.summary.closed_record_count as usize..self.get_migrated_record_count(market);
         self.iter_open_records().take(indexes.len()).filter(|record| record::is_lot(record)).count()
     }
 
-    /// Marks the lot of `trade_id` as cancelled. It keeps its identifier.
+    /// Marks the lots of `trade_id` as cancelled. They keep their identifier.
     pub fn mark_cancelled(&mut self, trade_id: &Name) {
-        if let Some((index, _)) = self.find_lot(trade_id) {
-            self.object.write_at(index * RECORD_BYTES + LOT_KIND_OFFSET, &[LOT_CANCELLED]);
+        for (index, lot) in self.find_lots(trade_id) {
+            let kind = record::encode_cancelled_kind(lot.leg_count);
+            self.object.write_at(index * RECORD_BYTES + LOT_KIND_OFFSET, &[kind]);
         }
     }
 
-    /// Makes the lot of `trade_id` anonymous, so that another lot can have its identifier.
+    /// Makes the lots of `trade_id` anonymous, so that other lots can have their identifier.
     pub fn remove_trade_id(&mut self, trade_id: &Name) {
-        if let Some((index, _)) = self.find_lot(trade_id) {
+        for (index, _) in self.find_lots(trade_id) {
             self.object.write_at(index * RECORD_BYTES + KIND_OFFSET, &[KIND_WITHOUT_ID]);
         }
     }
@@ -325,4 +357,9 @@ impl<'a> PortfolioView<'a> {
         self.summary.shortcuts.add_subtotal(self.record_count..end, now);
         self.record_count = end;
     }
+}
+
+#[inline]
+fn is_live_lot(record: &Record, market: &MarketView) -> bool {
+    record::is_lot(record) && !market.is_expired(record::get_position(record).0)
 }

@@ -1,12 +1,14 @@
 //! The service with its objects in memory, called in JSON.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use selex_margin::*;
 use selex_service::{
-    Caller, ClientId, Context, LogicVersion, Object, ObjectId, Plan, Revision, Sequence, Timestamp,
-    plan_request_for_revision, resolve_tables, run_request,
+    Caller, ClientId, Context, Dataset, DatasetContent, DatasetVersion, Digest, LogicVersion,
+    Object, ObjectId, Plan, Revision, Sequence, Timestamp, plan_request_for_revision,
+    resolve_tables, run_request,
 };
 use serde_json::{Value, json};
 
@@ -27,6 +29,7 @@ pub struct Fixture {
     /// The size from which a table node gets children.
     pub table_node_bytes: usize,
     trade_count: u64,
+    risk_arrays: Option<Arc<Dataset>>,
 }
 
 pub fn parse<T: std::str::FromStr<Err = MarginError>>(text: &str) -> T {
@@ -66,6 +69,7 @@ impl Fixture {
             logic_version: LogicVersion::INITIAL,
             table_node_bytes: selex_service::limits::TABLE_NODE_BYTES,
             trade_count: 0,
+            risk_arrays: None,
         }
     }
 
@@ -113,10 +117,19 @@ impl Fixture {
             trade_id: Some(parse(trade_id)),
             kind: LotKind::Unknown,
             credit: None,
+            leg_count: 1,
         });
         let portfolio = Portfolio::new(parse("GSI-HOUSE-01"), FIRM.client, parse("25000000.00"));
         fixture.set_portfolio(&Portfolio { lots: lots.into(), ..portfolio });
         fixture
+    }
+
+    pub fn upload_risk_arrays(&mut self, bytes: Vec<u8>) {
+        let number = self.risk_arrays.as_ref().map_or(1, |dataset| dataset.version.number + 1);
+        let content =
+            DatasetContent { digest: Digest::of_bytes(&bytes), byte_count: bytes.len() as u64 };
+        let version = DatasetVersion { number, content };
+        self.risk_arrays = Some(Arc::new(Dataset { version, bytes: bytes.into() }));
     }
 
     pub fn view_market(&self) -> MarketView<'_> {
@@ -181,7 +194,14 @@ impl Fixture {
             |id| self.objects.get(&id).is_some_and(|node| node.len() >= self.table_node_bytes);
         resolve_tables(&mut plan, |id| self.objects.contains_key(&id), is_full);
         let inputs = plan.accesses.iter().map(|access| self.objects.get(&access.object).cloned());
-        let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
+        let mut inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
+        if let Some(index) = plan.accesses.iter().position(|access| access.object.is_dataset())
+            && let Some(dataset) = &self.risk_arrays
+        {
+            let object = &mut plan.accesses[index].object;
+            *object = object.with_dataset_number(Some(dataset.version.number));
+            inputs[index] = Object::from_dataset(dataset.clone());
+        }
         let context = Context::new(Sequence(7), self.time, caller);
         let Self { logic_version, revision, running_time, .. } = *self;
         Ok((Context { logic_version, revision, running_time, ..context }, plan, inputs))

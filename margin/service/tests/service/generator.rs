@@ -13,6 +13,7 @@ fn create_generator(portfolio_bytes_mean: u64, portfolio_bytes_sigma: f64) -> St
         instrument_count: 2_000,
         portfolio_bytes_mean,
         portfolio_bytes_sigma,
+        scenario_count: 0,
     };
     StateGenerator::new(description).unwrap()
 }

@@ -200,7 +200,10 @@ fn trade_writes_only_its_portfolio_and_its_table() {
         .service
         .plan(&create_payload("book_trade", trade))
         .unwrap();
-    let [portfolio, table, legacy_table, market] = plan.accesses[..] else { panic!("{plan:?}") };
+    let [portfolio, table, legacy_table, market, arrays] = plan.accesses[..] else {
+        panic!("{plan:?}")
+    };
+    assert_eq!(arrays.object, selex_service::ObjectId::dataset(RISK_ARRAYS_DATASET));
     assert!(table.object.is_table_node_of(portfolio.object));
     assert!(legacy_table.object.is_companion_of(portfolio.object) && !legacy_table.is_write());
     assert_eq!((market.object, market.mode), (MARKET_OBJECT, AccessMode::Read));
@@ -240,8 +243,13 @@ fn filler_depends_on_the_payload_the_state_and_the_iteration_count() {
     let compute_work = |nonce, deposit, iterations_per_ms| {
         let mut fixture = Fixture::with_empty_portfolios();
         fixture.adjust_collateral(HOUSE, 1, deposit);
-        let settings =
-            Settings { min_cost_us: 50, max_cost_us: 50, iterations_per_ms, instrument_count: 2 };
+        let settings = Settings {
+            min_cost_us: 50,
+            max_cost_us: 50,
+            iterations_per_ms,
+            instrument_count: 2,
+            ..Settings::default()
+        };
         fixture.service = MarginService::new(settings).unwrap();
         let payload = Operation::GetMargin { portfolio: 1.into() }.encode_with_nonce(nonce);
         fixture.execute_payload(FIRM, &payload).unwrap().work_result

@@ -60,7 +60,8 @@ fn listed_instrument_can_be_traded_and_is_listed_once() {
 fn listing_refuses_by_name_what_cannot_be_valued() {
     let mut fixture = Fixture::with_futures();
     for (changes, expected) in [
-        (json!({"type": "PUT"}), "type \"PUT\" cannot be valued"),
+        (json!({"type": "swap"}), "type \"swap\" cannot be valued"),
+        (json!({"expiry": "3/19/27"}), "expected a date from 1970"),
         (json!({"strike": 5500}), "unknown field `strike`"),
         (json!({"currency": "EUR"}), "currency is EUR, but the book's is USD"),
         (json!({"currency": null}), "currency is missing"),

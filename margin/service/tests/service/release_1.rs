@@ -75,8 +75,13 @@ fn plans_outcomes_and_objects_equal_those_of_the_release() {
         (ObjectId(5), encode_portfolio(101, 1 << 50, &unnettable)),
     ]);
     objects.extend((0..4).map(|id| (ObjectId(id), encode_portfolio(100, 50_000, &[]))));
-    let settings =
-        Settings { min_cost_us: 5, max_cost_us: 40, iterations_per_ms: 9_000, instrument_count: 8 };
+    let settings = Settings {
+        min_cost_us: 5,
+        max_cost_us: 40,
+        iterations_per_ms: 9_000,
+        instrument_count: 8,
+        ..Settings::default()
+    };
     let service = MarginService::new(settings).unwrap();
 
     let (mut transcript, mut errors) = (Vec::new(), String::new());

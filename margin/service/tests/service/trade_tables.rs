@@ -111,6 +111,7 @@ fn replies_do_not_depend_on_when_tables_grow() {
         max_cost_us: 50,
         iterations_per_ms: 1_000,
         instrument_count: 3,
+        ..Settings::default()
     };
     fixture.service = MarginService::new(settings).unwrap();
     let mut growing = fixture.clone();

@@ -1,0 +1,102 @@
+//! Risk arrays, expiry and trades of several legs, on real processes.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::common::Workspace;
+use crate::common::gateway::Gateway;
+
+const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+const SPREAD: &str =
+    "MRX-HOUSE-01 NTC-HOUSE-01 --trade-id S-1 ESZ35=500@6012.25 ESH36=-500@6068.50";
+
+#[test]
+fn calendar_spread_needs_only_its_net_margin() {
+    let workspace =
+        Workspace::with_cluster(&format!("--replicas 4 --import {EXAMPLES_DIRECTORY}/futures"));
+    let _cluster = workspace.start_cluster();
+    workspace.call_operation("open_portfolio SPREAD --owner GSI");
+    workspace.call_operation("adjust_collateral SPREAD --amount 100000.00");
+    let first_leg = workspace.call_operation("--as GSI check_trades SPREAD CLG7=1000");
+    assert_eq!(first_leg["margin"]["requirement"], "10714500.00");
+    let legs = json!([
+        {"instrument": "CLG7", "quantity": 1000, "price": "71.43"},
+        {"instrument": "CLH7", "quantity": -1000, "price": "70.98"},
+    ]);
+    let trade = json!({"operation": "clear_legs", "buyer": "SPREAD", "seller": "NTC-HOUSE-01", "trade_id": 1, "legs": legs});
+    let gateway = Gateway::start(&workspace, "clearing-house-1", "");
+    let (status, reply) = gateway.post_operation(&trade, &[("Idempotency-Key", "spread")]);
+    assert_eq!((status, &reply["status"]), (200, &json!("applied")));
+    assert_eq!(reply["buyer_margin"]["requirement"], "67500.00");
+    let other_notation = trade.to_string().replace("71.43", "71.430");
+    assert_eq!(gateway.post_operation(&other_notation, &[("Idempotency-Key", "spread")]).1, reply);
+}
+
+/// Returns what every copy of the cluster must answer alike.
+fn read_book(workspace: &Workspace) -> Value {
+    let get_field = |(call, field): (&str, &str)| workspace.call_operation(call)[field].take();
+    let fields = [
+        ("get_margin GSI-HOUSE-01", "margin"),
+        ("get_margin MRX-HOUSE-01", "margin"),
+        ("get_positions MRX-HOUSE-01", "lots"),
+        ("get_trade NTC-HOUSE-01 --trade-id S-1", "trade"),
+        ("get_instrument CLZ35-C75", "is_expired"),
+        ("get_instrument ESZ35-P5800", "expiry"),
+        (&format!("clear_legs {SPREAD}"), "status"),
+    ];
+    fields.map(get_field).into()
+}
+
+#[test]
+fn options_book_survives_new_arrays_a_restore_and_an_export() {
+    let workspace =
+        Workspace::with_cluster(&format!("--replicas 4 --import {EXAMPLES_DIRECTORY}/options"));
+    let cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    workspace.run_command("backup --output backup");
+    let read_requirement = || {
+        let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
+        json!([reply["risk_array_version"], reply["margin"]["requirement"]])
+    };
+    assert_eq!(read_requirement(), json!([1, "205876.50"]));
+
+    let convert = format!("convert-arrays {EXAMPLES_DIRECTORY}/options/risk_arrays.csv --output");
+    workspace.run_command(&format!("{convert} arrays.bin --tail-count 1"));
+    workspace.run_command("dataset upload risk_arrays arrays.bin");
+    workspace.assert_error(&format!("{convert} arrays.bin --tail-count 80"), "from 1 to 79");
+    let bytes = fs::read(workspace.get_path("arrays.bin")).unwrap();
+    fs::write(workspace.get_path("truncated.bin"), &bytes[..bytes.len() - 1]).unwrap();
+    workspace.assert_error("dataset upload risk_arrays truncated.bin", "and its header says");
+    let upload = format!("dataset upload risk_arrays {EXAMPLES_DIRECTORY}/options/risk_arrays.csv");
+    workspace.assert_error(&upload, "selex convert-arrays");
+    assert_eq!(read_requirement(), json!([2, "211179.00"]));
+
+    assert_eq!(workspace.call_operation(&format!("clear_legs {SPREAD}"))["status"], "applied");
+    workspace.call_operation("expire_instruments CLZ35-C75=0");
+    let expected = read_book(&workspace);
+    assert_eq!((&expected[4], &expected[6]), (&json!(true), &json!("duplicate_trade")));
+    let sequence = &workspace.call_operation("get_market")["sequence"];
+    workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+    workspace.run_command("export --output export");
+    drop(cluster);
+
+    fs::rename(workspace.get_path("cluster"), workspace.get_path("source")).unwrap();
+    let sources = "--backup backup --archive archive --source-cluster source";
+    workspace.run_command(&format!("audit {sources}"));
+    for command in [
+        format!("restore {sources} --until-sequence {sequence} --accept-loss-after {sequence}"),
+        "init --import export --discard idempotency-keys".into(),
+    ] {
+        workspace.run_command(&format!("{command} --replicas 4"));
+        let cluster = workspace.start_cluster();
+        assert_eq!(read_book(&workspace), expected, "{command}");
+        let reply = workspace
+            .call_operation("cancel_trade MRX-HOUSE-01 --trade-id S-1 --counterparty NTC-HOUSE-01");
+        assert_eq!(reply["status"], "applied");
+        drop(cluster);
+        fs::remove_dir_all(workspace.get_path("cluster")).unwrap();
+    }
+    fs::remove_file(workspace.get_path("export/risk_arrays.bin")).unwrap();
+    workspace.assert_error("init --import export --discard idempotency-keys", "risk_arrays.bin");
+}

@@ -1,0 +1,211 @@
+//! The dataset of risk arrays: each instrument's profit per contract in each scenario.
+//!
+//! | Section | Contents |
+//! |---|---|
+//! | header | [`MAGIC`] and the [`Header`], padded to a cache line |
+//! | arrays | per instrument, an `i32` of minor units per scenario, padded with zeros to whole cache lines |
+//! | names | per instrument, its name, padded with zeros |
+//! | index | a hash table with linear probing: 0 for a free slot, or else an instrument's index plus 1 |
+//!
+//! Integers are little-endian. Arrays are found by name, so a version may precede a listing.
+
+mod kernel;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use kernel::add_profits;
+use selex_service::ObjectId;
+use selex_service::limits::MAX_DATASET_BYTES;
+
+use crate::error::check_range;
+use crate::limits::{MAX_ARRAY_SCENARIO_COUNT, MAX_SYMBOL_BYTES};
+use crate::market::iter_symbol_slots;
+use crate::{Currency, MarginError, Name};
+
+pub const RISK_ARRAYS_DATASET: &str = "risk_arrays";
+pub(crate) const RISK_ARRAYS_OBJECT: ObjectId = ObjectId::dataset(RISK_ARRAYS_DATASET);
+
+const MAGIC: &[u8] = b"selex risk arrays 1\n";
+const LINE_BYTES: usize = 64;
+const SLOTS_PER_NAME: usize = 2;
+/// By default the requirement is the mean of the worst 2.5% of the scenarios.
+const SCENARIOS_PER_TAIL_SCENARIO: usize = 40;
+
+/// One instrument's profits, with their padding.
+pub(crate) type RiskArray<'a> = &'a [[u8; 4]];
+type Symbol = [u8; MAX_SYMBOL_BYTES];
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Header {
+    instrument_count: u32,
+    scenario_count: u32,
+    tail_count: u32,
+    /// Absent for a book in minor units.
+    currency: Option<[u8; 3]>,
+}
+
+impl Header {
+    fn validate(&self) -> Result<(), MarginError> {
+        check_range("the number of scenarios", self.scenario_count, 2..=MAX_ARRAY_SCENARIO_COUNT)?;
+        check_range("tail_count", self.tail_count, 1..=self.scenario_count - 1)
+    }
+
+    fn get_array_bytes(&self) -> usize {
+        (self.scenario_count as usize * size_of::<i32>()).next_multiple_of(LINE_BYTES)
+    }
+
+    fn get_dataset_bytes(&self) -> usize {
+        let entry_bytes = size_of::<Symbol>() + SLOTS_PER_NAME * size_of::<u32>();
+        LINE_BYTES + self.instrument_count as usize * (self.get_array_bytes() + entry_bytes)
+    }
+}
+
+/// A view of the dataset's bytes.
+#[derive(Clone, Copy)]
+pub struct RiskArrays<'a> {
+    header: Header,
+    profits: &'a [[u8; 4]],
+    symbols: &'a [Symbol],
+    slots: &'a [[u8; 4]],
+}
+
+impl<'a> RiskArrays<'a> {
+    /// Checks the header and the size, in constant time. No method panics on any other bytes.
+    pub fn new(bytes: &'a [u8]) -> Result<Self, MarginError> {
+        let header = bytes.strip_prefix(MAGIC).and_then(|mut it| Header::deserialize(&mut it).ok());
+        let header = header.ok_or(MarginError::UnconvertedArrays)?;
+        header.validate()?;
+        let (actual, expected) = (bytes.len(), header.get_dataset_bytes());
+        if actual != expected {
+            return Err(MarginError::TruncatedArrays { actual, expected });
+        }
+        let count = header.instrument_count as usize;
+        let (profits, remainder) = bytes[LINE_BYTES..].split_at(count * header.get_array_bytes());
+        let (symbols, slots) = remainder.split_at(count * size_of::<Symbol>());
+        let (profits, slots) = (profits.as_chunks().0, slots.as_chunks().0);
+        Ok(Self { header, profits, symbols: symbols.as_chunks().0, slots })
+    }
+
+    /// Checks that the index finds every array.
+    pub fn check_index(&self) -> Result<(), MarginError> {
+        let is_found = |(index, symbol): (usize, &Symbol)| {
+            let length = symbol.iter().position(|&byte| byte == 0).unwrap_or(symbol.len());
+            self.find_index(&symbol[..length]) == Some(index)
+        };
+        let is_valid = self.symbols.iter().enumerate().all(is_found);
+        is_valid.then_some(()).ok_or(MarginError::UnconvertedArrays)
+    }
+
+    /// `expected` is the code of the book's currency.
+    pub fn check_currency(&self, expected: Option<[u8; 3]>) -> Result<(), MarginError> {
+        if self.header.currency == expected {
+            return Ok(());
+        }
+        let [actual, expected] = [self.header.currency, expected].map(format_unit);
+        Err(MarginError::ArrayCurrencyMismatch { actual, expected })
+    }
+
+    pub fn get_scenario_count(&self) -> usize {
+        self.header.scenario_count as usize
+    }
+
+    /// Returns how many of a portfolio's worst scenarios its requirement is the mean of.
+    pub fn get_tail_count(&self) -> usize {
+        self.header.tail_count as usize
+    }
+
+    pub fn contains_instrument(&self, name: &Name) -> bool {
+        self.find_index(name.to_string().as_bytes()).is_some()
+    }
+
+    pub(crate) fn find_array(&self, symbol: &[u8]) -> Option<RiskArray<'a>> {
+        let length = self.header.get_array_bytes() / size_of::<i32>();
+        Some(&self.profits[self.find_index(symbol)? * length..][..length])
+    }
+
+    fn find_index(&self, symbol: &[u8]) -> Option<usize> {
+        let expected = pad_symbol(symbol)?;
+        iter_symbol_slots(symbol, self.slots.len())
+            .map_while(|slot| (u32::from_le_bytes(self.slots[slot]) as usize).checked_sub(1))
+            .find(|&index| self.symbols.get(index) == Some(&expected))
+    }
+}
+
+impl std::fmt::Display for RiskArrays<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Header { instrument_count, scenario_count, tail_count, currency } = self.header;
+        write!(
+            formatter,
+            "{instrument_count} risk arrays of {scenario_count} scenarios, in {}. A requirement is \
+             the mean of the worst {tail_count}.",
+            format_unit(currency)
+        )
+    }
+}
+
+fn format_unit(currency: Option<[u8; 3]>) -> String {
+    currency.map_or("minor units".into(), |code| String::from_utf8_lossy(&code).into())
+}
+
+fn pad_symbol(symbol: &[u8]) -> Option<Symbol> {
+    let mut padded = Symbol::default();
+    padded.get_mut(..symbol.len())?.copy_from_slice(symbol);
+    Some(padded)
+}
+
+/// Encodes the dataset, one instrument at a time.
+pub struct RiskArrayEncoder {
+    header: Header,
+    bytes: Vec<u8>,
+    names: Vec<Name>,
+}
+
+impl RiskArrayEncoder {
+    /// `tail_count` defaults to 2.5% of the scenarios, rounded down, and at least 1.
+    pub fn new(
+        scenario_count: usize,
+        tail_count: Option<u32>,
+        currency: Option<&Currency>,
+    ) -> Result<Self, MarginError> {
+        let default_tail_count = (scenario_count / SCENARIOS_PER_TAIL_SCENARIO).max(1) as u32;
+        let header = Header {
+            instrument_count: 0,
+            scenario_count: scenario_count.try_into().unwrap_or(u32::MAX),
+            tail_count: tail_count.unwrap_or(default_tail_count),
+            currency: currency.map(Currency::encode_code),
+        };
+        header.validate()?;
+        Ok(Self { header, bytes: vec![0; LINE_BYTES], names: Vec::new() })
+    }
+
+    /// `profits` has one amount per scenario, in minor units per long contract.
+    pub fn add_array(&mut self, instrument: Name, profits: &[i32]) -> Result<(), MarginError> {
+        assert_eq!(profits.len(), self.header.scenario_count as usize, "profits of {instrument}");
+        instrument.check_length("instrument", MAX_SYMBOL_BYTES)?;
+        self.header.instrument_count += 1;
+        let byte_count = self.header.get_dataset_bytes() as u64;
+        check_range("the size of the risk arrays in bytes", byte_count, 0..=MAX_DATASET_BYTES)?;
+        let start = self.bytes.len();
+        self.bytes.resize(start + self.header.get_array_bytes(), 0);
+        let cells = self.bytes[start..].as_chunks_mut().0.iter_mut();
+        cells.zip(profits).for_each(|(cell, profit)| *cell = profit.to_le_bytes());
+        self.names.push(instrument);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Vec<u8>, MarginError> {
+        let Self { header, mut bytes, names } = self;
+        check_range("the number of risk arrays", names.len(), 1..=u32::MAX as usize)?;
+        crate::market::check_unique("the risk array of", names.iter())?;
+        let prefix = [MAGIC, &selex_types::encode(&header)].concat();
+        bytes[..prefix.len()].copy_from_slice(&prefix);
+        let mut slots = vec![[0; 4]; names.len() * SLOTS_PER_NAME];
+        for (number, name) in (1u32..).zip(&names) {
+            let symbol = name.to_string().into_bytes();
+            bytes.extend(pad_symbol(&symbol).expect("add_array checks the length"));
+            let free = iter_symbol_slots(&symbol, slots.len()).find(|&slot| slots[slot] == [0; 4]);
+            slots[free.expect("half of the slots stay free")] = number.to_le_bytes();
+        }
+        bytes.extend_from_slice(slots.as_flattened());
+        Ok(bytes)
+    }
+}

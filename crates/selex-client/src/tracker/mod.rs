@@ -279,7 +279,7 @@ impl<S: ResultSender> Tracker<S> {
         let recipient = ReplicaSet::single(replica);
         self.entries.send_subscriptions(recipient, &mut self.outbox);
         self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
-        let sent = self.pending.values().filter(|pending| pending.request.was_sent());
+        let sent = self.pending.values().filter(|pending| !self.credits.is_queued(pending));
         let mut requests = Vec::from_iter(sent);
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
@@ -386,7 +386,7 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.remove_request(digest) else { return };
-        self.credits.remove_request(pending.attempt.id, digest);
+        self.credits.end_request(pending.attempt.id, digest);
         self.credits.record_acceptance(&pending);
         let wrong_senders = pending.get_answered().difference(senders);
         // An answer that a poll or a retry has just fetched says nothing about the queue. Counting it would
@@ -482,7 +482,7 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Applies `modify` to a request, and returns its identifier if no caller waits for it anymore.
+    /// Applies `modify` to a request, as [`Self::modify_request`] does. Returns its identifier.
     fn modify_or_remove_request(
         &mut self,
         digest: Digest,
@@ -496,13 +496,14 @@ impl<S: ResultSender> Tracker<S> {
             if pending.refusing.len() < self.quorums.strong() {
                 self.abandoned.retain_request(&pending, now);
             }
-            self.credits.remove_request(pending.attempt.id, digest);
+            self.credits.end_request(pending.attempt.id, digest);
             self.record_abandonment(&pending, now);
             return Some(pending.attempt.id);
         }
         update_timer(&mut self.timers, &mut pending, self.quorums);
+        let id = pending.attempt.id;
         self.pending.insert(digest, pending);
-        None
+        Some(id)
     }
 }
 

@@ -37,8 +37,19 @@ impl ReplyCredits {
         *self.sent_counts.entry((id.client, id.session)).or_default() += 1;
     }
 
-    /// Removes a pending request that has ended.
-    pub fn remove_request(&mut self, id: RequestId, digest: Digest) {
+    /// Removes a pending request that has ended, and widens the credit.
+    pub fn end_request(&mut self, id: RequestId, digest: Digest) {
+        self.remove_request(id, digest);
+        if let Some(window) = self.windows.get_mut(&id.client) {
+            window.grow_by(is_sampled(window, id).into());
+        }
+    }
+
+    pub fn is_queued<S>(&self, pending: &Pending<S>) -> bool {
+        self.queue.contains(&(pending.attempt.id, pending.attempt.digest))
+    }
+
+    fn remove_request(&mut self, id: RequestId, digest: Digest) {
         if !self.queue.remove(&(id, digest)) {
             let key = (id.client, id.session);
             let count = self.sent_counts.get_mut(&key).expect("a pending request is counted");
@@ -56,21 +67,22 @@ impl ReplyCredits {
         }
     }
 
-    /// Returns whether `pending` must wait. A session always has one request in flight, whose answer
-    /// shows whether the quota is still full.
+    /// Returns whether `pending` must wait. A session always has a request in flight, or else sends
+    /// its oldest one, whose answer shows whether the quota is still full.
     fn is_beyond_credit<S>(&self, pending: &Pending<S>) -> bool {
         let id = pending.attempt.id;
         let Some(window) = self.windows.get(&id.client) else { return false };
-        let own_count = usize::from(!self.queue.contains(&(id, pending.attempt.digest)));
+        let own_count = usize::from(!self.is_queued(pending));
         window.is_full(pending.request.measure_lead())
-            && self.sent_counts.get(&(id.client, id.session)) > Some(&own_count)
+            && (self.sent_counts.get(&(id.client, id.session)) > Some(&own_count)
+                || self.iter_queued(id).next().is_some_and(|(oldest, _)| oldest < id))
     }
 
     /// Iterates over the queued requests of the session of `id`, oldest first.
-    fn iter_queued(&self, id: RequestId) -> impl Iterator<Item = Digest> {
+    fn iter_queued(&self, id: RequestId) -> impl Iterator<Item = (RequestId, Digest)> {
         let start = (RequestId { number: RequestNumber(0), ..id }, Digest::ZERO);
         let end = (RequestId { number: RequestNumber(u64::MAX), ..id }, Digest([u8::MAX; 32]));
-        self.queue.range(start..=end).map(|&(_, digest)| digest)
+        self.queue.range(start..=end).copied()
     }
 
     /// Queues a request that is about to be sent if it is beyond the credit, and returns whether it is.
@@ -130,7 +142,7 @@ impl<S: ResultSender> Tracker<S> {
         });
         // Their timers now await the proof of their expiry, after which they move to a new session.
         let moving = exhausted_id.into_iter().flat_map(|id| self.credits.iter_queued(id));
-        for digest in Vec::from_iter(moving) {
+        for (_, digest) in Vec::from_iter(moving) {
             self.modify_request(digest, now, |_, _| {});
         }
     }
@@ -149,12 +161,10 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Widens the credit, since `id` has ended, and sends the queued requests of its session that fit.
+    /// Sends the queued requests of the session of `id` that the credit allows.
     pub(super) fn send_deferred_requests(&mut self, id: RequestId, now: Instant) {
-        let Some(window) = self.credits.windows.get_mut(&id.client) else { return };
-        window.grow_by(is_sampled(window, id).into());
         loop {
-            let Some(digest) = self.credits.iter_queued(id).next() else { return };
+            let Some((_, digest)) = self.credits.iter_queued(id).next() else { return };
             let has_sent_request = self.credits.sent_counts.contains_key(&(id.client, id.session));
             if has_sent_request
                 && (self.outbox.is_full() || self.credits.is_beyond_credit(&self.pending[&digest]))

@@ -6,15 +6,14 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
-use std::sync::Arc;
 
 use selex_types::{ClientId, Digest, LocalTime, ObjectId, Plan, Sequence, prefetch};
 
 use super::PlannedRequest;
 use super::chains::{Chains, Link, get_chain_object};
 use super::table_space::TableSpace;
-use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
-use crate::{HashMap, RandomHashMap};
+use crate::RandomHashMap;
+use crate::coordinator::prefetching::GROUP_LENGTH;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -23,7 +22,9 @@ pub(super) struct Backlog {
     proposed: VecDeque<Item>,
     /// How often each digest is among them, by a keyed hash, which keeps the table in the CPU cache.
     proposed_counts: RandomHashMap<u64, u64>,
-    ordered: HashMap<Sequence, Item>,
+    /// The requests from `first_ordered` on, with `None` for the finished ones.
+    ordered: VecDeque<Option<Item>>,
+    first_ordered: Sequence,
     time_ns: u64,
     normal_time_ns: u64,
     cost_us: u64,
@@ -34,15 +35,15 @@ pub(super) struct Backlog {
     low_write_counts: RandomHashMap<ObjectId, u64>,
 }
 
+/// It has no reference to its request, which has left the CPU cache when it finishes.
 struct Item {
-    request: Arc<PlannedRequest>,
-    /// Copies, since `request` has left the CPU cache when it finishes.
     digest_hash: u64,
     client: ClientId,
     cost_us: u64,
     time_ns: u64,
     is_normal: bool,
-    link: Option<Link>,
+    /// `None` for a read.
+    write: Option<(Plan, Link)>,
 }
 
 impl Backlog {
@@ -99,7 +100,7 @@ impl Backlog {
 
     /// Appends a request of the newest unapplied block, for which the cluster needs `time_ns`.
     /// Returns the declared cost of the longest chain that ends with it.
-    pub fn push_proposed(&mut self, request: Arc<PlannedRequest>, time_ns: u64) -> u64 {
+    pub fn push_proposed(&mut self, request: &PlannedRequest, time_ns: u64) -> u64 {
         let cost_us = request.get_charged_cost_us();
         let client = request.request.body.id.client;
         let is_normal = !request.request.body.has_low_priority();
@@ -114,15 +115,8 @@ impl Backlog {
         let digest_hash = self.hash_digest(request.digest);
         *self.proposed_counts.entry(digest_hash).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
-        self.proposed.push_back(Item {
-            request,
-            digest_hash,
-            client,
-            cost_us,
-            time_ns,
-            is_normal,
-            link,
-        });
+        let write = link.map(|link| (request.plan.clone(), link));
+        self.proposed.push_back(Item { digest_hash, client, cost_us, time_ns, is_normal, write });
         chain_us
     }
 
@@ -137,10 +131,11 @@ impl Backlog {
         }
         // Those requests have displaced the earlier writes of their objects.
         let previous_chains = std::mem::take(&mut self.chains);
-        let mut ordered: Vec<_> = self.ordered.iter_mut().collect();
-        ordered.sort_unstable_by_key(|(sequence, _)| **sequence);
-        for item in ordered.into_iter().map(|(_, item)| item).chain(&mut self.proposed) {
-            (_, item.link) = self.chains.add_request(&item.request.plan, item.cost_us);
+        for item in self.ordered.iter_mut().flatten().chain(&mut self.proposed) {
+            if let Some((plan, link)) = &mut item.write {
+                *link =
+                    self.chains.add_request(plan, item.cost_us).1.expect("the plan has a write");
+            }
         }
         self.chains.copy_speeds(&previous_chains);
     }
@@ -153,7 +148,11 @@ impl Backlog {
         match sequence {
             Some(sequence) => {
                 self.ordered_cost_us += item.cost_us;
-                self.ordered.insert(sequence, item);
+                if self.ordered.is_empty() {
+                    self.first_ordered = sequence;
+                }
+                self.ordered.resize_with((sequence.0 - self.first_ordered.0) as usize, || None);
+                self.ordered.push_back(Some(item));
             }
             None => self.subtract_item(item),
         }
@@ -162,34 +161,44 @@ impl Backlog {
     /// Ignores the requests that are already finished.
     pub fn finish_requests(&mut self, sequences: &[Sequence]) {
         for group in sequences.chunks(GROUP_LENGTH) {
-            let items: Group<_> = group.iter().filter_map(|key| self.ordered.remove(key)).collect();
-            let writes = items.iter().filter(|item| item.link.is_some());
-            writes.clone().for_each(|item| prefetch(&item.request.plan));
-            writes.for_each(|item| prefetch(&item.request.plan.accesses[..]));
-            for item in items {
-                self.ordered_cost_us -= item.cost_us;
-                self.subtract_item(item);
+            let items =
+                group.iter().filter_map(|&sequence| self.ordered.get(self.find_index(sequence)?));
+            let writes = items.filter_map(|item| item.as_ref()?.write.as_ref());
+            writes.for_each(|(plan, _)| prefetch(&plan.accesses[..]));
+            for &sequence in group {
+                let item =
+                    self.find_index(sequence).and_then(|index| self.ordered.get_mut(index)?.take());
+                if let Some(item) = item {
+                    self.ordered_cost_us -= item.cost_us;
+                    self.subtract_item(item);
+                }
             }
+        }
+        while self.ordered.pop_front_if(|item| item.is_none()).is_some() {
+            self.first_ordered = self.first_ordered.next();
         }
     }
 
+    fn find_index(&self, sequence: Sequence) -> Option<usize> {
+        Some(sequence.0.checked_sub(self.first_ordered.0)? as usize)
+    }
+
     pub fn finish_through(&mut self, last: Sequence) {
-        let covered: Vec<_> =
-            self.ordered.keys().copied().filter(|&sequence| sequence <= last).collect();
-        self.finish_requests(&covered);
+        let covered = (self.first_ordered.0..=last.0).take(self.ordered.len()).map(Sequence);
+        self.finish_requests(&covered.collect::<Vec<_>>());
         self.tables.discard_sizes_through(last);
     }
 
     fn subtract_item(&mut self, item: Item) {
-        let Item { request, client, cost_us, time_ns, is_normal, link, .. } = item;
+        let Item { client, cost_us, time_ns, is_normal, write, .. } = item;
         self.normal_time_ns -= u64::from(is_normal) * time_ns;
         self.time_ns -= time_ns;
         self.cost_us -= cost_us;
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);
-        if let Some(link) = link {
-            self.chains.finish_write(&request.plan, cost_us, link);
-            self.tables.remove_writes(&request.plan);
-            for object in request.plan.iter_writes().filter(|_| !is_normal) {
+        if let Some((plan, link)) = write {
+            self.chains.finish_write(&plan, cost_us, link);
+            self.tables.remove_writes(&plan);
+            for object in plan.iter_writes().filter(|_| !is_normal) {
                 subtract_from_entry(&mut self.low_write_counts, get_chain_object(object), 1);
             }
         }
@@ -220,11 +229,10 @@ mod tests {
     #[test]
     fn discarded_block_leaves_the_chains_and_sums_of_the_earlier_requests() {
         let (mut backlog, client) = (Backlog::default(), ClientId(1));
-        let requests = [0, 1, 2].map(|number| {
-            Arc::new(create_planned_request(client, RequestNumber(number), ObjectId(7)))
-        });
+        let requests = [0, 1, 2]
+            .map(|number| create_planned_request(client, RequestNumber(number), ObjectId(7)));
         let cost_us = requests[0].get_charged_cost_us();
-        let chains_us = requests.clone().map(|request| backlog.push_proposed(request, 5));
+        let chains_us = requests.each_ref().map(|request| backlog.push_proposed(request, 5));
         assert_eq!(chains_us, [cost_us, 2 * cost_us, 3 * cost_us]);
         backlog.apply_oldest(Some(Sequence(1)));
         backlog.discard_proposed(1);

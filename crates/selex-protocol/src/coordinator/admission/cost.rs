@@ -158,11 +158,12 @@ impl CostModel {
     pub fn estimate_time_ns(&self, request: &PlannedRequest) -> u64 {
         let declared_us =
             compute_cost_us(request.get_charged_cost_us(), request.estimated_input_bytes);
-        let cost_us = declared_us as f64 * self.get_factor(request.request.body.id.client);
+        let factor = self.get_factor(request.request.body.id.client);
+        let cost_us = declared_us as f64 * factor;
         // Every replica executes a write to a shared object.
         let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
         // The selector balances declared costs, so it may give all far costlier requests to the same replicas.
-        let is_unbalanced = self.get_factor(request.request.body.id.client) >= MIN_STATED_FACTOR;
+        let is_unbalanced = factor >= MIN_STATED_FACTOR;
         let capacity =
             if is_shared_write || is_unbalanced { self.thread_count } else { self.capacity };
         let execution_ns = (cost_us * 1e3 / capacity.max(1.0)) as u64;

@@ -42,8 +42,12 @@ impl Lanes {
         }
     }
 
+    pub fn contains(&self, lane: Lane) -> bool {
+        self.lanes.contains_key(&lane)
+    }
+
     /// Returns the first head of a lane from `start` on.
-    pub fn find_head(&self, start: Bound<Tag>) -> Option<usize> {
-        self.heads.range((start, Bound::Unbounded)).next().map(|(_, &index)| index)
+    pub fn find_head(&self, start: Bound<Tag>) -> Option<(Tag, usize)> {
+        self.heads.range((start, Bound::Unbounded)).next().map(|(&tag, &index)| (tag, index))
     }
 }

@@ -49,6 +49,8 @@ pub(crate) struct PlannedBlock {
     pub proposed_at: Option<LocalTime>,
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
+    /// The sum of the requests' charged costs.
+    pub cost_us: u64,
     pub hints: SelectionHints,
     pub start_nonces: Vec<StartNonce>,
     pub abort_votes: Vec<Signed<AbortVote>>,
@@ -62,7 +64,7 @@ impl PlannedBlock {
     }
 
     pub fn sum_cost_us(&self) -> u64 {
-        self.requests.iter().map(|request| request.get_charged_cost_us()).sum()
+        self.cost_us
     }
 }
 
@@ -132,8 +134,8 @@ impl Admission {
     }
 
     /// See [`super::backlog::Backlog::push_proposed`].
-    pub(super) fn add_to_backlog(&mut self, request: &Arc<PlannedRequest>) -> u64 {
-        self.backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request))
+    pub(super) fn add_to_backlog(&mut self, request: &PlannedRequest) -> u64 {
+        self.backlog.push_proposed(request, self.costs.estimate_time_ns(request))
     }
 
     /// Returns whether this very attempt is in the pool, so that its signature is verified.
@@ -152,7 +154,7 @@ impl Admission {
         if count > limit {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }
-        let mut unpooled_indexes = Vec::new();
+        let (mut unpooled_indexes, mut cost_us) = (Vec::new(), 0);
         let mut requests = Vec::with_capacity(digests.len());
         for (group, digests) in
             entries.requests.chunks(GROUP_LENGTH).zip(digests.chunks(GROUP_LENGTH))
@@ -167,6 +169,7 @@ impl Admission {
                         Arc::new(planned.map_err(|error| error.to_string())?)
                     }
                 };
+                cost_us += planned.get_charged_cost_us();
                 requests.push(planned);
             }
         }
@@ -180,6 +183,7 @@ impl Admission {
             proposed_at: None,
             reports: entries.reports.clone(),
             requests,
+            cost_us,
             hints: entries.hints.clone(),
             start_nonces: entries.start_nonces.clone(),
             abort_votes: entries.abort_votes.clone(),

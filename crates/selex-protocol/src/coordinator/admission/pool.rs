@@ -1,7 +1,7 @@
 //! Verified requests that wait to be ordered.
 //!
-//! No operation takes longer with more pooled requests, apart from lookups in trees. Requests are
-//! ranked only for a proposal or in a backlog, so other replicas usually spend nothing on the order.
+//! No operation takes longer with more pooled requests, apart from lookups in trees. A request enters
+//! those trees only in a backlog, or when a proposal leaves it waiting.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -28,7 +28,9 @@ use crate::coordinator::ConnectionId;
 
 const MAX_SUBSCRIBER_COUNT: usize = 8;
 /// One call ranks, moves or expires at most this many requests. Further ones are ranked on arrival.
-const MAX_STEP_COUNT: usize = 8192;
+pub(super) const MAX_STEP_COUNT: usize = 16_384;
+/// How many requests ahead of its visit a proposer prefetches a plan.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
@@ -67,6 +69,10 @@ impl PooledRequest {
     /// Returns whether one of its attempts has reached the last third of its time.
     pub fn is_urgent(&self) -> bool {
         self.tag.is_urgent
+    }
+
+    fn get_lane(&self, awaited_object: Option<ObjectId>) -> Lane {
+        (self.demand.client, self.demand.class, awaited_object)
     }
 }
 
@@ -295,24 +301,64 @@ impl Pool {
 
     /// Offers requests to `visit` in fair order.
     pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
-        self.rank_arrivals();
+        let arrivals = self.sort_arrivals();
+        let mut arrivals = arrivals.as_slice();
         let (mut start, mut step_count) = (Bound::Unbounded, 0);
-        while let Some(index) = self.lanes.find_head(start).filter(|_| step_count < MAX_STEP_COUNT)
+        while step_count < MAX_STEP_COUNT
+            && let Some(index) = self.find_next_request(start, &mut arrivals)
         {
             let pooled = &self.requests[index];
             start = Bound::Excluded(pooled.tag);
-            match (visit(pooled), pooled.state) {
+            let decision = visit(pooled);
+            if !matches!(decision, Visit::Withdraw) && pooled.state == State::Unranked {
+                self.move_request(index, pooled.demand.hot_object);
+            }
+            match (decision, self.requests[index].state) {
                 (Visit::Withdraw, _) => self.withdraw_request(index),
                 // A request moves only once, or the requests for two hot objects would move with each block.
                 (Visit::WaitFor(object), State::Ranked((_, _, None))) => {
-                    self.withdraw_request(index);
-                    self.rank_request(index, Some(object));
+                    self.move_request(index, Some(object))
                 }
                 (Visit::WaitFor(_) | Visit::SkipLane, _) => continue,
-                (Visit::Stop, _) => return,
+                (Visit::Stop, _) => break,
             }
             step_count += 1;
         }
+        for &(_, index) in arrivals {
+            self.move_request(index, self.requests[index].demand.hot_object);
+        }
+    }
+
+    /// Returns the first head of a lane from `start` on, or the first of `arrivals` if that precedes it
+    /// and its lane is empty. The earlier ones of `arrivals` join their lanes.
+    fn find_next_request(
+        &mut self,
+        start: Bound<Tag>,
+        arrivals: &mut &[(Tag, usize)],
+    ) -> Option<usize> {
+        let mut head = self.lanes.find_head(start);
+        while let Some((&(tag, index), later)) = arrivals.split_first()
+            && head.is_none_or(|(head_tag, _)| tag < head_tag)
+        {
+            *arrivals = later;
+            self.prefetch_arrivals(later);
+            let pooled = &self.requests[index];
+            if !self.lanes.contains(pooled.get_lane(pooled.demand.hot_object)) {
+                return Some(index);
+            }
+            self.move_request(index, pooled.demand.hot_object);
+            head = self.lanes.find_head(start);
+        }
+        head.map(|(_, index)| index)
+    }
+
+    fn prefetch_arrivals(&self, arrivals: &[(Tag, usize)]) {
+        let get_pooled = |level| {
+            arrivals.get(level * PREFETCH_DISTANCE).map(|&(_, index)| &self.requests[index])
+        };
+        get_pooled(3).inspect(|&pooled| prefetch(pooled));
+        get_pooled(2).inspect(|pooled| prefetch(&*pooled.request));
+        get_pooled(1).inspect(|pooled| pooled.request.prefetch_accesses());
     }
 
     fn find_index(&self, digest: Digest) -> Option<usize> {
@@ -336,7 +382,7 @@ impl Pool {
         self.set_timer(index, time + deadline.duration_since(time) * 2 / 3);
     }
 
-    /// Replaces the request's timer.
+    /// Replaces the request's timer, if it has one.
     fn set_timer(&mut self, index: usize, time: Timestamp) {
         self.timers.remove(std::mem::replace(&mut self.requests[index].timer, time), index);
         self.timers.insert(time, index);
@@ -355,22 +401,29 @@ impl Pool {
         self.set_timer(index, deadline);
     }
 
-    fn rank_arrivals(&mut self) {
-        self.unranked_count = 0;
-        for (word_index, mut bits) in
-            std::mem::take(&mut self.unranked_bits).into_iter().enumerate()
-        {
+    /// Returns the tag and the index of each unranked request, in fair order.
+    fn sort_arrivals(&self) -> Vec<(Tag, usize)> {
+        let mut arrivals = Vec::with_capacity(self.unranked_count);
+        for (word_index, mut bits) in self.unranked_bits.iter().copied().enumerate() {
             while bits != 0 {
                 let index = 64 * word_index + bits.trailing_zeros() as usize;
-                self.rank_request(index, self.requests[index].demand.hot_object);
+                arrivals.push((self.requests[index].tag, index));
                 bits &= bits - 1;
             }
         }
+        // The slab reuses indexes in runs, which this sort merges.
+        arrivals.sort_by_key(|&(tag, _)| tag);
+        arrivals
+    }
+
+    fn move_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
+        self.withdraw_request(index);
+        self.rank_request(index, awaited_object);
     }
 
     fn rank_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
         let pooled = &mut self.requests[index];
-        let lane = (pooled.demand.client, pooled.demand.class, awaited_object);
+        let lane = pooled.get_lane(awaited_object);
         pooled.state = State::Ranked(lane);
         self.lanes.insert(lane, pooled.tag, index);
     }

@@ -72,3 +72,9 @@ impl Admission {
         context.state.base.prefetch_objects(&objects);
     }
 }
+
+impl PlannedRequest {
+    pub(super) fn prefetch_accesses(&self) {
+        prefetch(&self.plan.accesses[..]);
+    }
+}

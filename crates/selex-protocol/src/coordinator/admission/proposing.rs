@@ -36,7 +36,7 @@ const HEAVY_CLIENT_DELAY: Duration = Duration::from_secs(2);
 /// with a low priority come last, so they instead exceed their limits, one at a time.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
-const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
+const MAX_PROPOSED_REQUEST_COUNT: usize = 8192;
 /// A pooled request can lose its effect, by a newer attempt or by another request of its client. The
 /// block that includes it removes it from the pools, but voters that lack it count it as padding. So
 /// a proposer stays below their limit.
@@ -86,7 +86,7 @@ impl Admission {
         }
         self.follow_ancestors(context, ancestors);
         let mut chain_segments = Vec::new();
-        let requests = self.select_requests(context, time, &mut chain_segments);
+        let (requests, cost_us) = self.select_requests(context, time, &mut chain_segments);
         while chain_segments.pop_if(|segment| *segment == 0).is_some() {}
         let entries = BlockPayload {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
@@ -120,6 +120,7 @@ impl Admission {
             proposed_at,
             reports,
             requests,
+            cost_us,
             hints,
             start_nonces,
             abort_votes,
@@ -128,16 +129,17 @@ impl Admission {
         self.unapplied_blocks.back().cloned()
     }
 
-    /// Adds the requests that it returns to the backlog, and their segments to `chain_segments`.
+    /// Adds the requests that it returns to the backlog, and their segments to `chain_segments`. Also
+    /// returns their cost.
     fn select_requests(
         &mut self,
         context: &Context,
         block_time: Timestamp,
         chain_segments: &mut Vec<u8>,
-    ) -> Vec<Arc<PlannedRequest>> {
-        let mut requests = Vec::new();
+    ) -> (Vec<Arc<PlannedRequest>>, u64) {
+        let (mut requests, mut block_cost_us) = (Vec::<Arc<PlannedRequest>>::new(), 0);
         if self.pool.len() == 0 || context.conditions.is_starting {
-            return requests;
+            return (requests, block_cost_us);
         }
         let (tuning, scale) =
             (&context.config.tuning, self.window.get_scale() * get_open_share(context));
@@ -162,8 +164,8 @@ impl Admission {
             self.byte_window.get_open_bytes(unapplied_bytes, unacknowledged_bytes, context.now);
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
-        let (mut block_chains, thread_count) =
-            (Chains::default(), context.conditions.median_thread_count);
+        let (mut block_chains, mut chained_count) = (Chains::default(), 0);
+        let thread_count = context.conditions.median_thread_count;
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
             // A wait for a checkpoint would block the request's lane. Its next attempt restores it.
@@ -265,16 +267,24 @@ impl Admission {
             }
             // This limit does not follow a chain's speed, since all voters must agree on it.
             let cost_us = request.get_charged_cost_us();
-            if block_chains.add_request(&request.plan, cost_us).0 > MAX_BLOCK_CHAIN_US {
-                return Visit::Stop;
+            // No chain costs more than the whole block, so a cheap block needs none.
+            if block_cost_us + cost_us > MAX_BLOCK_CHAIN_US {
+                for earlier in &requests[chained_count..] {
+                    block_chains.add_request(&earlier.plan, earlier.get_charged_cost_us());
+                }
+                chained_count = requests.len() + 1;
+                if block_chains.add_request(&request.plan, cost_us).0 > MAX_BLOCK_CHAIN_US {
+                    return Visit::Stop;
+                }
             }
-            backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request));
+            block_cost_us += cost_us;
+            backlog.push_proposed(request, self.costs.estimate_time_ns(request));
             chain_segments.push(backlog.get_chains().compute_segment(&request.plan, thread_count));
             byte_count += block_bytes;
             requests.push(request.clone());
             Visit::Withdraw
         });
-        requests
+        (requests, block_cost_us)
     }
 
     /// Records how long a quorum took to acknowledge this replica's frames.

@@ -113,6 +113,10 @@ fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String>
     {
         return Err("a request has the format of an earlier release".into());
     }
+    // No chain costs more than the whole block.
+    if block.cost_us <= MAX_BLOCK_CHAIN_US {
+        return Ok(());
+    }
     let mut chains = Chains::default();
     let add_request = |request: &Arc<PlannedRequest>| {
         chains.add_request(&request.plan, request.get_charged_cost_us()).0

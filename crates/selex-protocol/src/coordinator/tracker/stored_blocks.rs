@@ -21,12 +21,14 @@ pub fn list_block_tasks(
         let BlockPayload { reports, requests, hints, start_nonces, abort_votes } =
             BlockPayload::decode(&block.payload).map_err(|error| error.to_string())?;
         let plan_request = |request| PlannedRequest::new(service, request).map(Arc::new);
-        let requests: Result<_, _> = requests.into_iter().map(plan_request).collect();
+        let requests: Result<Vec<_>, _> = requests.into_iter().map(plan_request).collect();
+        let requests = requests.map_err(|error| error.to_string())?;
         let planned = PlannedBlock {
+            cost_us: requests.iter().map(|request| request.get_charged_cost_us()).sum(),
             time: block.time,
             payload: block.payload.clone(),
             proposed_at: None,
-            requests: requests.map_err(|error| error.to_string())?,
+            requests,
             reports,
             hints,
             start_nonces,

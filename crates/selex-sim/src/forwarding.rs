@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{
-    ConnectionId, OrderingInput, UnverifiedRequest, VerifiedRequest, decode_batch, verify_requests,
+    ConnectionId, OrderingInput, VerifiedRequest, decode_batch, verify_requests,
 };
 use selex_types::{ForwardedRequest, RequestBatch, decode, encode};
 
@@ -20,15 +20,14 @@ const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
 #[derive(Clone, Debug)]
 pub(crate) struct CheckedBatch {
     batch: RequestBatch,
-    requests: Vec<UnverifiedRequest>,
     verified: Vec<VerifiedRequest>,
 }
 
 impl CheckedBatch {
     fn new(batch: RequestBatch) -> Self {
         let requests = decode_batch(&DigestService, &batch).expect("the batch is well-formed");
-        let verified = verify_requests(CLUSTER, requests.clone()).into_iter().flatten().collect();
-        Self { batch, requests, verified }
+        let verified = verify_requests(CLUSTER, requests).into_iter().flatten().collect();
+        Self { batch, verified }
     }
 }
 
@@ -74,14 +73,8 @@ impl Cluster {
     }
 
     pub(crate) fn handle_batch(&mut self, node: NodeId, checked: CheckedBatch) {
-        let CheckedBatch { batch, requests, mut verified } = checked;
+        let CheckedBatch { batch, verified } = checked;
         self.add_simplex_batch(node, &batch);
-        let new_requests = self
-            .call_ordering(node, |ordering, now| ordering.filter_forwarded_requests(now, requests));
-        let Some(new_requests) = new_requests else { return };
-        let signatures: std::collections::HashSet<_> =
-            new_requests.iter().map(|new| new.request().signature).collect();
-        verified.retain(|request| signatures.contains(&request.request().signature));
-        self.handle_ordering_input(node, OrderingInput::SubmitForwarded(verified));
+        self.call_ordering(node, |ordering, now| ordering.submit_forwarded_requests(now, verified));
     }
 }

@@ -93,6 +93,11 @@ impl RequestBatch {
         self.id
     }
 
+    /// Returns the count of requests that the batch states. It is right if the batch can be decoded.
+    pub fn get_request_count(&self) -> usize {
+        self.bytes.first_chunk().map_or(0, |&count| u32::from_le_bytes(count) as usize)
+    }
+
     pub fn get_bytes(&self) -> &Bytes {
         &self.bytes
     }

@@ -11,8 +11,8 @@ use selex_protocol::coordinator::{
 };
 use selex_service::Service;
 use selex_types::{
-    Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, ReplySubscription, RequestId,
-    Timestamp, WorkerEvent, WorkerId, WorkerInfo,
+    Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, ReplySubscription,
+    RequestBatch, RequestId, Timestamp, WorkerEvent, WorkerId, WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -139,7 +139,7 @@ pub(super) struct OrderingMessage {
 pub(super) struct EventSender {
     agreement: UnboundedSender<AgreementEvent>,
     clients: UnboundedSender<(ClientBatch, ClientPermit)>,
-    forwarded: UnboundedSender<(Vec<UnverifiedRequest>, BatchPermit)>,
+    forwarded: UnboundedSender<(RequestBatch, BatchPermit)>,
     control: UnboundedSender<ControlEvent>,
     ordering: UnboundedSender<OrderingMessage>,
     peers: UnboundedSender<PeerEvent>,
@@ -149,7 +149,7 @@ pub(super) struct EventSender {
 pub(super) struct OrderingInbox {
     pub agreement: UnboundedReceiver<AgreementEvent>,
     pub clients: UnboundedReceiver<(ClientBatch, ClientPermit)>,
-    pub forwarded: UnboundedReceiver<(Vec<UnverifiedRequest>, BatchPermit)>,
+    pub forwarded: UnboundedReceiver<(RequestBatch, BatchPermit)>,
     /// It wakes no one: its events matter only for the next call, request or tick.
     pub tracking: std::sync::mpsc::Receiver<TrackingEvents>,
 }
@@ -214,8 +214,8 @@ impl EventSender {
         drop(self.clients.send((batch, permit)));
     }
 
-    pub fn send_forwarded_requests(&self, requests: Vec<UnverifiedRequest>, permit: BatchPermit) {
-        drop(self.forwarded.send((requests, permit)));
+    pub fn send_forwarded_batch(&self, batch: RequestBatch, permit: BatchPermit) {
+        drop(self.forwarded.send((batch, permit)));
     }
 
     pub fn send_worker_event(&self, link: WorkerLinkId, event: WorkerLinkEvent) {

@@ -1,17 +1,16 @@
-//! Paces the batches that this replica forwards, and decodes those of the other entry replicas.
+//! Paces the batches that this replica forwards, and limits those of the other entry replicas.
 
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use selex_protocol::PeerError;
-use selex_protocol::coordinator::{UnverifiedRequest, decode_batch};
-use selex_service::Service;
+use selex_protocol::coordinator::UnverifiedRequest;
 use selex_types::{LocalTime, RateLimiter, ReplicaId, RequestBatch};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Sleep;
 
@@ -30,8 +29,12 @@ const BATCH_COST: Duration = Duration::from_micros(50);
 const REQUEST_COST: Duration = Duration::from_micros(2);
 const BYTE_COST: Duration = Duration::from_nanos(4);
 const BURST_COST: Duration = Duration::from_millis(100);
+/// A request that was pooled or ordered already counts as this many toward a second limit of that rate.
+const REDUNDANCY_FACTOR: u32 = 10;
 /// A peer's share of the queue for signature checks.
 const MAX_UNVERIFIED_COUNT: usize = 2048;
+// The largest batch fits into that share, since each request has a key and a signature.
+const _: () = assert!(RequestBatch::MAX_BYTES / 128 < MAX_UNVERIFIED_COUNT);
 /// How long a peer's batches are ignored after a malformed one or a wrong signature. A correct entry
 /// replica sends neither.
 const BAN_DURATION: Duration = Duration::from_secs(10);
@@ -81,50 +84,68 @@ impl EntryQueue {
     }
 }
 
-/// The local time until which a peer's batches are ignored.
-#[derive(Clone, Default)]
-struct Ban(Arc<AtomicU64>);
+/// Decides whether one peer's batches are verified.
+struct EntryState {
+    banned_until: Instant,
+    redundant_requests: RateLimiter<Instant>,
+}
 
-impl Ban {
-    fn start_ban(&self, entry: ReplicaId, cause: &dyn std::fmt::Display) {
-        if !self.is_active() {
-            tracing::warn!(%entry, %cause, "ignoring a replica's batches for {BAN_DURATION:?}");
-            self.0.store((LocalTime::now() + BAN_DURATION).0, Ordering::Relaxed);
+#[derive(Clone)]
+pub(super) struct EntryGuard(ReplicaId, Arc<Mutex<EntryState>>);
+
+impl EntryGuard {
+    fn new(entry: ReplicaId) -> Self {
+        let redundant_requests = RateLimiter::new(BURST_COST);
+        let state = EntryState { banned_until: Instant::now(), redundant_requests };
+        Self(entry, Arc::new(Mutex::new(state)))
+    }
+
+    pub fn start_ban(&self, cause: &dyn std::fmt::Display) {
+        if !self.is_banned() {
+            tracing::warn!(entry = %self.0, %cause, "ignoring a replica's batches for {BAN_DURATION:?}");
+            self.lock_state().banned_until = Instant::now() + BAN_DURATION;
         }
     }
 
-    fn is_active(&self) -> bool {
-        LocalTime::now().0 < self.0.load(Ordering::Relaxed)
+    pub fn is_banned(&self) -> bool {
+        Instant::now() < self.lock_state().banned_until
+    }
+
+    /// Batches beyond this limit are skipped and not delayed, which would make further requests redundant.
+    pub fn charge_redundant_requests(&self, request_count: usize) {
+        let cost = REQUEST_COST * REDUNDANCY_FACTOR * request_count as u32;
+        self.lock_state().redundant_requests.charge_cost(Instant::now(), cost);
+    }
+
+    fn is_skipped(&self) -> bool {
+        self.is_banned() || !self.lock_state().redundant_requests.has_capacity(Instant::now())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, EntryState> {
+        self.1.lock().expect("no holder of the lock panics")
     }
 }
 
 /// A batch's share of its entry replica's budget. Dropping it returns the share.
 pub(super) struct BatchPermit {
-    entry: ReplicaId,
-    ban: Ban,
+    pub entry: EntryGuard,
     _permit: OwnedSemaphorePermit,
-}
-
-impl BatchPermit {
-    pub fn ban_entry(&self, cause: &dyn std::fmt::Display) {
-        self.ban.start_ban(self.entry, cause);
-    }
 }
 
 /// Receives one peer's batches.
 pub(super) struct BatchReceiver {
     entry: ReplicaId,
     limit: QueueLimit,
-    ban: Ban,
-    decoder: mpsc::UnboundedSender<(RequestBatch, OwnedSemaphorePermit)>,
+    guard: EntryGuard,
+    pacer: mpsc::UnboundedSender<(RequestBatch, OwnedSemaphorePermit)>,
 }
 
 impl BatchReceiver {
-    /// Starts the task that decodes the batches, on the current runtime.
-    pub fn start(entry: ReplicaId, service: Arc<dyn Service>, events: EventSender) -> Self {
-        let ((decoder, batches), ban) = (mpsc::unbounded_channel(), Ban::default());
-        tokio::spawn(decode_batches(batches, service, events, ban.clone()));
-        Self { entry, limit: QueueLimit::new(), ban, decoder }
+    /// Starts the task that paces the batches. On the `runtime` of the links it needs no wake-up.
+    pub fn start(entry: ReplicaId, runtime: &Handle, events: EventSender) -> Self {
+        let ((pacer, batches), guard) = (mpsc::unbounded_channel(), EntryGuard::new(entry));
+        runtime.spawn(pace_batches(batches, events, guard.clone()));
+        Self { entry, limit: QueueLimit::new(), guard, pacer }
     }
 
     /// Agreement gets the batch at once, so that it has it before any proposal that follows.
@@ -135,49 +156,67 @@ impl BatchReceiver {
         now: LocalTime,
     ) -> Result<(), PeerError> {
         if bytes.len() > RequestBatch::MAX_BYTES {
-            self.ban.start_ban(self.entry, &format_args!("a batch has {} bytes", bytes.len()));
+            self.guard.start_ban(&format_args!("a batch has {} bytes", bytes.len()));
         }
-        if !self.ban.is_active()
+        if !self.guard.is_banned()
             && let Some(permit) = self.limit.acquire_permit(now, bytes.len()).transpose()?
         {
             // A slice would retain the link's whole buffer.
             let batch = RequestBatch::new(self.entry, Bytes::copy_from_slice(bytes));
             agreement.get().inspect(|handle| handle.add_batch(batch.clone()));
-            drop(self.decoder.send((batch, permit)));
+            drop(self.pacer.send((batch, permit)));
         }
         Ok(())
     }
 }
 
-async fn decode_batches(
+async fn pace_batches(
     mut batches: mpsc::UnboundedReceiver<(RequestBatch, OwnedSemaphorePermit)>,
-    service: Arc<dyn Service>,
     events: EventSender,
-    ban: Ban,
+    guard: EntryGuard,
 ) {
     let budget = Arc::new(Semaphore::new(MAX_UNVERIFIED_COUNT));
     let mut limiter = RateLimiter::new(BURST_COST);
     while let Some((batch, _queue_permit)) = batches.recv().await {
-        if ban.is_active() {
+        if guard.is_skipped() {
             continue;
         }
-        let (entry, byte_count) = (batch.get_id().entry, batch.get_bytes().len());
-        let requests = match decode_batch(service.as_ref(), &batch) {
-            Ok(requests) => requests,
-            Err(error) => {
-                ban.start_ban(entry, &error);
-                continue;
-            }
-        };
-        let cost =
-            BATCH_COST + REQUEST_COST * requests.len() as u32 + BYTE_COST * byte_count as u32;
+        let byte_count = batch.get_bytes().len();
+        let request_count = batch.get_request_count().min(MAX_UNVERIFIED_COUNT);
+        let cost = BATCH_COST + REQUEST_COST * request_count as u32 + BYTE_COST * byte_count as u32;
         while !limiter.try_charge(Instant::now(), cost) {
             tokio::time::sleep_until(limiter.get_ready_time(Instant::now()).into()).await;
         }
         // A large request counts as one per KiB, so that the budget also bounds memory.
-        let count = requests.len().max(byte_count >> 10).clamp(1, MAX_UNVERIFIED_COUNT);
+        let count = request_count.max(byte_count >> 10).max(1);
         let permit = budget.clone().acquire_many_owned(count as u32).await;
         let _permit = permit.expect("the semaphore is never closed");
-        events.send_forwarded_requests(requests, BatchPermit { entry, ban: ban.clone(), _permit });
+        events.send_forwarded_batch(batch, BatchPermit { entry: guard.clone(), _permit });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::events::create_queues;
+    use super::*;
+
+    #[tokio::test]
+    async fn batches_are_delayed_beyond_their_rate_and_skipped_after_redundant_requests() {
+        let (events, mut inbox, _) = create_queues(std::sync::mpsc::channel().1);
+        let mut receiver = BatchReceiver::start(ReplicaId(1), &Handle::current(), events);
+        let mut send_batch =
+            || receiver.receive_batch(&[0; 4], &HandleSlot::default(), LocalTime(1)).unwrap();
+        let (started_at, batch_count) = (Instant::now(), 4000);
+        (0..batch_count).for_each(|_| send_batch());
+        for _ in 1..batch_count {
+            inbox.forwarded.recv().await.unwrap();
+        }
+        let (_, permit) = inbox.forwarded.recv().await.unwrap();
+        assert!(started_at.elapsed() >= BATCH_COST * (batch_count - 1) - BURST_COST);
+
+        permit.entry.charge_redundant_requests(10_000_000);
+        send_batch();
+        drop(receiver);
+        assert!(inbox.forwarded.recv().await.is_none());
     }
 }

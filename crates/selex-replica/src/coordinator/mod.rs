@@ -146,7 +146,7 @@ async fn start_drivers(
     if let Some(position) = position {
         agreement.start_agreement(position, ordering.list_memberships())?;
     }
-    peers.start_receiving(mesh_receiver, agreement.slot.clone(), &service, &events, &mut tasks);
+    peers.start_receiving(mesh_receiver, agreement.slot.clone(), &events, &mut tasks);
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(acceptor.clone().poll_configured_workers());
@@ -154,7 +154,7 @@ async fn start_drivers(
     let shards = clients::start_shards(
         listeners.client,
         &endpoint,
-        service,
+        service.clone(),
         &events,
         thread_count,
         &mut tasks,
@@ -168,7 +168,7 @@ async fn start_drivers(
         events: events.clone(),
     };
     tasks.spawn_blocking(|| scrubber.serve_requests());
-    let verifier = Verifier::new(cluster.id, thread_count)?;
+    let verifier = Verifier::new(cluster.id, service, thread_count)?;
     let (slot, clients) = (agreement.slot.clone(), ClientTable::new(shards.clone(), peers.clone()));
     let driver =
         OrderingDriver::new(ordering, ordering_inbox, verifier, agreement, clients, events.clone());

@@ -30,6 +30,8 @@ pub(super) struct OrderingDriver {
     half: OrderingHalf,
     inbox: OrderingInbox,
     verifier: Verifier,
+    /// The check of a block, which waits until the driver has taken this many of the verifier's batches.
+    deferred_check: Option<(AgreementEvent, usize)>,
     entry_queue: EntryQueue,
     agreement: AgreementLink,
     clients: ClientTable,
@@ -94,6 +96,7 @@ impl OrderingDriver {
             agreement,
             clients,
             events,
+            deferred_check: None,
             entry_queue: EntryQueue::new(),
             query_permits: Vec::new(),
             timer: create_timer(TICK_INTERVAL),
@@ -145,11 +148,28 @@ impl OrderingDriver {
     }
 
     fn poll_agreement(&mut self, context: &mut Context) -> anyhow::Result<usize> {
-        let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) else {
-            return Ok(0);
+        let (_, taken_count) = self.verifier.count_batches();
+        let event = match self.deferred_check {
+            Some((_, batch_count)) if taken_count < batch_count => None,
+            Some(_) => self.deferred_check.take().map(|(event, _)| event),
+            None => self.poll_agreement_event(context)?,
         };
+        let Some(event) = event else { return Ok(0) };
         self.now = self.agreement.slot.read_clocks();
+        self.handle_agreement_event(event);
+        self.perform_actions().map(|()| 1)
+    }
+
+    /// Returns the next event, unless it has to wait for the verifier.
+    fn poll_agreement_event(
+        &mut self,
+        context: &mut Context,
+    ) -> anyhow::Result<Option<AgreementEvent>> {
+        let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) else {
+            return Ok(None);
+        };
         if !matches!(event, AgreementEvent::Input(_)) {
+            self.now = self.agreement.slot.read_clocks();
             // The block's requests would otherwise be planned and verified twice.
             self.poll_forwarded_requests(context, usize::MAX);
             let batch = self.verifier.verify_waiting_requests();
@@ -157,8 +177,15 @@ impl OrderingDriver {
             // A batch must precede the proposal that refers to it.
             self.perform_actions()?;
         }
-        self.handle_agreement_event(event);
-        self.perform_actions().map(|()| 1)
+        if let AgreementEvent::CheckBlock { block, .. } = &event
+            && let (started_count, taken_count) = self.verifier.count_batches()
+            && taken_count < started_count
+            && !self.half.has_all_requests(block)
+        {
+            self.deferred_check = Some((event, started_count));
+            return Ok(None);
+        }
+        Ok(Some(event))
     }
 
     /// Handles clients' messages and their checked signatures, until none waits or `deadline`.
@@ -216,14 +243,11 @@ impl OrderingDriver {
         let mut message_count = 0;
         while message_count < max_count
             && !self.verifier.is_saturated()
-            && let Poll::Ready(Some((requests, permit))) = self.inbox.forwarded.poll_recv(context)
+            && let Poll::Ready(Some((batch, permit))) = self.inbox.forwarded.poll_recv(context)
         {
-            message_count += requests.len().max(1);
-            let permit = Arc::new(permit);
-            for request in self.half.filter_forwarded_requests(self.now, requests) {
-                count_request();
-                self.verifier.add_request(request, Origin::Entry(permit.clone()));
-            }
+            let request_count = self.verifier.add_forwarded_batch(batch, permit);
+            (0..request_count).for_each(|_| count_request());
+            message_count += request_count;
         }
         self.notify_unverified_work(message_count);
         message_count
@@ -263,7 +287,7 @@ impl OrderingDriver {
             let requests = turn.map(|(_, request)| request).collect();
             for request in self.half.filter_new_requests(self.now, connection, requests) {
                 count_request();
-                let origin = Origin::Client { connection, _permit: permit.clone() };
+                let origin = Origin { connection, _permit: permit.clone() };
                 match request.needs_forwarding() {
                     true => self.entry_queue.push_request(request, origin),
                     false => self.verifier.add_request(request, origin),
@@ -286,20 +310,18 @@ impl OrderingDriver {
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
-        let (mut submissions, mut forwarded) = (Vec::new(), Vec::with_capacity(batch.len()));
-        for (origin, result) in batch {
-            match (origin, result) {
-                (Origin::Client { connection, .. }, Ok(request)) => {
-                    submissions.push((connection, request))
-                }
-                (Origin::Client { connection, .. }, Err(invalid)) => {
-                    self.clients.send_message(connection, invalid.into_reply())
-                }
-                (Origin::Entry(_), Ok(request)) => forwarded.push(request),
-                (Origin::Entry(permit), Err(invalid)) => permit.ban_entry(&invalid),
+        for (permit, requests) in batch.forwarded {
+            permit
+                .entry
+                .charge_redundant_requests(self.half.submit_forwarded_requests(self.now, requests));
+        }
+        let mut submissions = Vec::with_capacity(batch.submitted.len());
+        for (Origin { connection, .. }, result) in batch.submitted {
+            match result {
+                Ok(request) => submissions.push((connection, request)),
+                Err(invalid) => self.clients.send_message(connection, invalid.into_reply()),
             }
         }
-        self.handle_input(OrderingInput::SubmitForwarded(forwarded));
         self.handle_input(OrderingInput::Submit(submissions));
     }
 }

@@ -1,4 +1,5 @@
-//! Checks the signatures of requests in batches, which are several times cheaper per signature.
+//! Checks the signatures of requests in batches, which are several times cheaper per signature. It also
+//! decodes the forwarded ones, so that the ordering half first sees them when they are verified.
 //!
 //! A coordinator with threads to spare starts a batch whenever none is running, so batches grow with
 //! the rate and no request waits for a timer. One that shares its cores with execution collects the
@@ -6,18 +7,18 @@
 //! The pool of threads is apart from the runtime, so that
 //! agreement and the links never queue behind signature checks.
 
-use std::collections::VecDeque;
 use std::mem::take;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::executor::ThreadPool;
 use futures::stream::FuturesOrdered;
 use selex_protocol::coordinator::{
     ConnectionId, InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed,
-    verify_requests,
+    decode_batch, verify_requests,
 };
-use selex_types::{ClusterId, Request};
+use selex_service::Service;
+use selex_types::{ClusterId, RequestBatch};
 use tokio::sync::oneshot;
 
 use super::client_shard::ClientPermit;
@@ -37,31 +38,73 @@ const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,
+    service: Arc<dyn Service>,
     is_continuous: bool,
     /// The ticks since the last batch.
     waiting_tick_count: u32,
-    requests: Vec<UnverifiedRequest>,
-    /// One per request.
-    permits: Vec<Origin>,
+    waiting: UnverifiedBatch,
     /// The batches that the driver has not yet taken.
     pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
-    /// One for each of the latest batches, newest first.
-    recent_results: VecDeque<SignedRequests>,
+    started_count: usize,
 }
 
-/// The correctly signed requests of a batch, once its check has finished.
-type SignedRequests = Arc<OnceLock<Vec<Request>>>;
-
-/// Where a request came from, with the permit for its bytes.
-pub(super) enum Origin {
-    Client { connection: ConnectionId, _permit: Arc<ClientPermit> },
-    Entry(Arc<BatchPermit>),
+/// Where a client's request came from, with the permit for its bytes.
+pub(super) struct Origin {
+    pub connection: ConnectionId,
+    pub _permit: Arc<ClientPermit>,
 }
 
-pub(super) type VerifiedBatch = Vec<(Origin, Result<VerifiedRequest, InvalidRequest>)>;
+#[derive(Default)]
+struct UnverifiedBatch {
+    submitted: Vec<UnverifiedRequest>,
+    /// One per submitted request.
+    origins: Vec<Origin>,
+    forwarded: Vec<(RequestBatch, BatchPermit)>,
+    /// A forwarded batch counts as at least one.
+    request_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct VerifiedBatch {
+    pub submitted: Vec<(Origin, Result<VerifiedRequest, InvalidRequest>)>,
+    pub forwarded: Vec<(BatchPermit, Vec<VerifiedRequest>)>,
+}
+
+impl UnverifiedBatch {
+    /// Bans the entry replicas of malformed batches and of wrong signatures.
+    fn verify_requests(self, cluster: ClusterId, service: &dyn Service) -> VerifiedBatch {
+        let (mut requests, mut lengths) = (self.submitted, Vec::new());
+        for (batch, permit) in
+            self.forwarded.into_iter().filter(|(_, permit)| !permit.entry.is_banned())
+        {
+            match decode_batch(service, &batch) {
+                Ok(decoded) => {
+                    lengths.push((permit, decoded.len()));
+                    requests.extend(decoded);
+                }
+                Err(error) => permit.entry.start_ban(&error),
+            }
+        }
+        let mut results = verify_requests(cluster, requests).into_iter();
+        let submitted = self.origins.into_iter().zip(&mut results).collect();
+        let take_results = |(permit, length): (BatchPermit, usize)| {
+            let results = results.by_ref().take(length);
+            let verified = results.filter_map(|result| {
+                result.inspect_err(|error| permit.entry.start_ban(error)).ok()
+            });
+            let verified = verified.collect();
+            (permit, verified)
+        };
+        VerifiedBatch { submitted, forwarded: lengths.into_iter().map(take_results).collect() }
+    }
+}
 
 impl Verifier {
-    pub fn new(cluster: ClusterId, protocol_thread_count: u16) -> anyhow::Result<Self> {
+    pub fn new(
+        cluster: ClusterId,
+        service: Arc<dyn Service>,
+        protocol_thread_count: u16,
+    ) -> anyhow::Result<Self> {
         let (_, thread_count) = threads::divide_threads(protocol_thread_count);
         // Idle threads of `rayon` yield before they sleep, and then queue behind execution threads.
         let pool = ThreadPool::builder()
@@ -69,29 +112,29 @@ impl Verifier {
             .after_start(|_| threads::pin_thread())
             .pool_size(thread_count)
             .create()?;
-        let checker = SignatureChecker { cluster, pool, thread_count, earlier_results: Vec::new() };
-        let (requests, permits, pending) = Default::default();
         Ok(Self {
-            checker,
+            checker: SignatureChecker { cluster, pool, thread_count },
+            service,
             is_continuous: protocol_thread_count > 1,
             waiting_tick_count: 0,
-            requests,
-            permits,
-            pending,
-            recent_results: VecDeque::new(),
+            waiting: UnverifiedBatch::default(),
+            pending: FuturesOrdered::new(),
+            started_count: 0,
         })
     }
 
-    /// Returns the checker for a block whose requests have just been looked up in the pool.
     pub fn get_checker(&self) -> SignatureChecker {
-        let earlier_results =
-            self.recent_results.iter().take(self.pending.len()).cloned().collect();
-        SignatureChecker { earlier_results, ..self.checker.clone() }
+        self.checker.clone()
+    }
+
+    /// Returns how many batches have been started, and how many of them the driver has taken.
+    pub fn count_batches(&self) -> (usize, usize) {
+        (self.started_count, self.started_count - self.pending.len())
     }
 
     /// Returns whether requests wait for [`Self::verify_waiting_requests`].
     pub fn is_waiting_for_block(&self) -> bool {
-        !self.is_continuous && !self.requests.is_empty()
+        !self.is_continuous && self.waiting.request_count > 0
     }
 
     /// Returns whether the driver should leave further requests in their queue.
@@ -99,16 +142,30 @@ impl Verifier {
         self.pending.len() >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.thread_count
     }
 
-    pub fn add_request(&mut self, request: UnverifiedRequest, permit: Origin) {
-        self.requests.push(request);
-        self.permits.push(permit);
-        if self.requests.len() >= BATCH_LENGTH {
+    pub fn add_request(&mut self, request: UnverifiedRequest, origin: Origin) {
+        self.waiting.submitted.push(request);
+        self.waiting.origins.push(origin);
+        self.count_waiting_requests(1);
+    }
+
+    /// Returns how many requests the batch counts as.
+    pub fn add_forwarded_batch(&mut self, batch: RequestBatch, permit: BatchPermit) -> usize {
+        let request_count = batch.get_request_count().clamp(1, BATCH_LENGTH);
+        self.waiting.forwarded.push((batch, permit));
+        self.count_waiting_requests(request_count);
+        request_count
+    }
+
+    fn count_waiting_requests(&mut self, added_count: usize) {
+        self.waiting.request_count += added_count;
+        if self.waiting.request_count >= BATCH_LENGTH {
             self.start_batch();
         }
     }
 
     pub fn start_batch_if_due(&mut self) {
-        if self.requests.len() >= MIN_PARALLEL_BATCH_LENGTH
+        let has_idle_thread = self.pending.len() < self.checker.thread_count;
+        if (has_idle_thread && self.waiting.request_count >= MIN_PARALLEL_BATCH_LENGTH)
             || (self.is_continuous && self.pending.is_empty())
         {
             self.start_batch();
@@ -126,34 +183,24 @@ impl Verifier {
     pub fn verify_waiting_requests(&mut self) -> VerifiedBatch {
         if self.is_continuous {
             self.start_batch();
-            Vec::new()
+            VerifiedBatch::default()
         } else {
-            self.take_batch().map_or_else(Vec::new, |check| check())
+            self.take_batch().map_or_else(VerifiedBatch::default, |check| check())
         }
     }
 
     fn start_batch(&mut self) {
         let Some(check) = self.take_batch() else { return };
-        let signed_requests = SignedRequests::default();
-        self.recent_results.truncate(self.pending.len());
-        self.recent_results.push_front(signed_requests.clone());
-        self.pending.push_back(self.checker.spawn_check(move || {
-            let batch = check();
-            let verified = batch.iter().filter_map(|(_, result)| result.as_ref().ok());
-            signed_requests
-                .get_or_init(|| verified.map(VerifiedRequest::request).cloned().collect());
-            batch
-        }));
+        self.started_count += 1;
+        self.pending.push_back(self.checker.spawn_check(check));
     }
 
     /// Returns the check of the waiting requests, if there are any.
     fn take_batch(&mut self) -> Option<impl FnOnce() -> VerifiedBatch + use<>> {
         self.waiting_tick_count = 0;
-        let cluster = self.checker.cluster;
-        let (requests, permits) = (take(&mut self.requests), take(&mut self.permits));
-        (!requests.is_empty()).then_some(move || {
-            permits.into_iter().zip(verify_requests(cluster, requests)).collect()
-        })
+        let (cluster, service) = (self.checker.cluster, self.service.clone());
+        let batch = Some(take(&mut self.waiting)).filter(|batch| batch.request_count > 0)?;
+        Some(move || batch.verify_requests(cluster, service.as_ref()))
     }
 }
 
@@ -162,8 +209,6 @@ pub(super) struct SignatureChecker {
     cluster: ClusterId,
     pool: ThreadPool,
     thread_count: usize,
-    /// Those of the batches that are ahead of the block in the threads' queue.
-    earlier_results: Vec<SignedRequests>,
 }
 
 impl SignatureChecker {
@@ -173,14 +218,8 @@ impl SignatureChecker {
         if requests.len() <= MAX_INLINE_BATCH_LENGTH {
             return are_requests_signed(cluster, &requests);
         }
-        // Threads that lag would otherwise check most requests twice, and so lag further.
-        let check_batch = |mut batch: Vec<UnverifiedRequest>| {
-            let earlier_results = self.earlier_results.clone();
-            self.spawn_check(move || {
-                batch.retain(|unverified| !is_verified(&earlier_results, unverified.request()));
-                are_requests_signed(cluster, &batch)
-            })
-        };
+        let check_batch =
+            |batch: Vec<_>| self.spawn_check(move || are_requests_signed(cluster, &batch));
         let length = requests.len().div_ceil(self.thread_count);
         let batches = futures::stream::iter(requests)
             .chunks(length.clamp(MIN_PARALLEL_BATCH_LENGTH, BATCH_LENGTH));
@@ -195,52 +234,5 @@ impl SignatureChecker {
         let (sender, receiver) = oneshot::channel();
         self.pool.spawn_ok(async move { drop(sender.send(check())) });
         receiver
-    }
-}
-
-fn is_verified(results: &[SignedRequests], request: &Request) -> bool {
-    let mut verified = results.iter().filter_map(|requests| requests.get()).flatten();
-    verified
-        .any(|verified| verified.signature == request.signature && verified.body == request.body)
-}
-
-#[cfg(test)]
-mod tests {
-    use selex_testing::IncrementService;
-    use selex_types::{
-        ClientId, Command, RequestBody, RequestId, RequestNumber, SecretKey, SessionId,
-    };
-
-    use super::*;
-
-    fn create_request(cluster: ClusterId, number: u64) -> Request {
-        let (key, number) = (SecretKey::from_seed([1; 32]), RequestNumber(number));
-        let id = RequestId { client: ClientId(0), session: SessionId(1), number };
-        let (terms, command) = (None, Command::Acknowledge);
-        key.sign(
-            cluster,
-            RequestBody { id, key: key.public_key(), acknowledged: number, terms, command },
-        )
-    }
-
-    #[tokio::test]
-    async fn block_check_skips_only_requests_that_equal_a_verified_one() {
-        let cluster = ClusterId([1; 16]);
-        // A check of `recorded` would fail, which shows whether it is skipped.
-        let (valid, recorded) = (create_request(cluster, 0), create_request(ClusterId([2; 16]), 1));
-        let mut checker = Verifier::new(cluster, 1).unwrap().get_checker();
-        checker.earlier_results.push(Arc::new(vec![valid.clone(), recorded.clone()].into()));
-        for (request, expected) in [
-            (recorded.clone(), true),
-            (create_request(cluster, 2), true),
-            (Request { signature: valid.signature, ..recorded }, false),
-        ] {
-            let requests =
-                std::iter::repeat_n(valid.clone(), MAX_INLINE_BATCH_LENGTH).chain([request]);
-            let service = IncrementService { object_bytes: 1 };
-            let requests =
-                requests.map(|request| UnverifiedRequest::new(&service, request).unwrap());
-            assert_eq!(checker.clone().are_requests_signed(requests.collect()).await, expected);
-        }
     }
 }

@@ -4,7 +4,7 @@
 //! refused only after its signature check, and is never answered as invalid.
 
 use std::borrow::Borrow;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use selex_service::Service;
@@ -36,13 +36,15 @@ pub(crate) struct Route {
 /// The forwarded requests whose replies a connection has asked for.
 struct ReplyFilter {
     address: ReplyAddress,
-    keys: HashSet<PublicKey, foldhash::fast::RandomState>,
+    keys: Vec<PublicKey>,
 }
 
 #[derive(Default)]
 pub(super) struct Forwarder {
     connections: RandomHashMap<ReplyAddress, ConnectionId>,
     filters: RandomHashMap<ConnectionId, ReplyFilter>,
+    /// The contents of `filters`, so that a request needs one lookup.
+    subscribers: RandomHashMap<(ReplyAddress, PublicKey), ConnectionId>,
     /// The pooled requests for the next batch.
     queue: Vec<(Digest, ReplyAddress)>,
     queued_bytes: usize,
@@ -50,8 +52,9 @@ pub(super) struct Forwarder {
 
 impl Forwarder {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(filter) = self.filters.remove(&connection) {
-            self.connections.remove(&filter.address);
+        if let Some(ReplyFilter { address, keys }) = self.filters.remove(&connection) {
+            self.connections.remove(&address);
+            keys.into_iter().for_each(|key| _ = self.subscribers.remove(&(address, key)));
         }
     }
 
@@ -61,19 +64,15 @@ impl Forwarder {
             return;
         }
         self.remove_connection(connection);
-        if let Some(earlier) = self.connections.insert(address, connection) {
-            self.filters.remove(&earlier);
+        if let Some(&earlier) = self.connections.get(&address) {
+            self.remove_connection(earlier);
         }
-        self.filters.insert(connection, ReplyFilter { address, keys: HashSet::default() });
+        self.connections.insert(address, connection);
+        self.filters.insert(connection, ReplyFilter { address, keys: Vec::new() });
     }
 
     fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
-        let connection = *self.connections.get(&request.route?.reply_address)?;
-        self.filters
-            .get(&connection)?
-            .keys
-            .contains(&request.request.body.key)
-            .then_some(connection)
+        self.subscribers.get(&(request.route?.reply_address, request.request.body.key)).copied()
     }
 }
 
@@ -139,12 +138,15 @@ impl Admission {
             };
             self.forwarder.assign_address(connection, address);
         }
-        let Some(ReplyFilter { keys, .. }) = self.forwarder.filters.get_mut(&connection) else {
+        let Forwarder { filters, subscribers, .. } = &mut self.forwarder;
+        let Some(ReplyFilter { address, keys }) = filters.get_mut(&connection) else {
             return;
         };
         for &key in subscription.keys.iter().take(ReplySubscription::MAX_KEY_COUNT) {
-            if keys.len() < ReplySubscription::MAX_KEY_COUNT {
-                keys.insert(key);
+            if keys.len() < ReplySubscription::MAX_KEY_COUNT
+                && subscribers.insert((*address, key), connection).is_none()
+            {
+                keys.push(key);
             }
         }
         let key_count = keys.len() as u32;
@@ -198,56 +200,44 @@ impl Admission {
         outbox.push(OrderingAction::Forward(batch));
     }
 
-    /// Returns the requests of a batch whose signatures must be checked.
+    /// Pools the requests of one batch. Returns how many of them needed no signature check.
     ///
     /// An ordered request subscribes only while it has no result, and once per batch. Otherwise a faulty
     /// entry replica could repeat it, and make all replicas flood any client with its reply.
-    pub fn filter_forwarded_requests(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        requests: Vec<UnverifiedRequest>,
-    ) -> Vec<UnverifiedRequest> {
-        let mut subscribed = BTreeSet::new();
-        self.retain_requests(context, requests, |this, request| {
-            let connection = this.forwarder.find_connection(request);
-            if let Some(pooled) = this.pool.get_mut(request.digest) {
-                connection.inspect(|&connection| pooled.subscribers.add(connection, false));
-                if !request.supersedes(&pooled.request) {
-                    return false;
-                }
-            }
-            match (find_new_request_client(context, &this.recent_reads, request), connection) {
-                (Ok(_), _) => return true,
-                (
-                    Err(ref ordered @ Disposition::Duplicate(sequence, ref slot)),
-                    Some(connection),
-                ) if slot.0.get().is_none() && subscribed.insert(sequence) => {
-                    this.answer_connection(outbox, connection, false, request.digest, ordered);
-                }
-                (Err(_), _) => {}
-            }
-            false
-        })
-    }
-
     pub fn handle_forwarded_requests(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         mut requests: Vec<VerifiedRequest>,
-    ) {
+    ) -> usize {
+        let (mut subscribed, mut redundant_count) = (BTreeSet::new(), 0);
         estimate_input_sizes(context, requests.iter_mut().map(|request| &mut request.0));
-        handle_in_groups(
-            self,
-            requests,
-            |this, group| {
-                _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
-            },
-            |this, VerifiedRequest(request)| {
-                let connection = this.forwarder.find_connection(&request);
-                this.handle_submission(context, outbox, connection, request);
-            },
-        );
+        let handle_request = |this: &mut Self, VerifiedRequest(mut request)| {
+            Arc::make_mut(&mut request).received_at = Some(context.now);
+            let (digest, connection) = (request.digest, this.forwarder.find_connection(&request));
+            let client = find_new_request_client(context, &this.recent_reads, &request);
+            if let Some(pooled) = this.pool.get_mut(digest) {
+                connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+                if client.is_ok() && request.supersedes(&pooled.request) {
+                    this.pool.update_attempt(&request, context.block_clock);
+                    return;
+                }
+            } else if let Ok(record) = client {
+                return this.admit_request(context, outbox, connection, record, request);
+            }
+            redundant_count += 1;
+            if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
+                (&client, connection)
+                && slot.0.get().is_none()
+                && subscribed.insert(*sequence)
+            {
+                this.answer_connection(outbox, connection, false, digest, ordered);
+            }
+        };
+        let prefetch_group = |this: &Self, group: &[VerifiedRequest]| {
+            this.prefetch_clients(context, group.iter().map(|request| &*request.0));
+        };
+        handle_in_groups(self, requests, prefetch_group, handle_request);
+        redundant_count
     }
 }

@@ -143,6 +143,12 @@ impl Admission {
         self.pool.find_attempt(request.digest, &request.request).is_some()
     }
 
+    /// Returns whether an attempt of each request of `block` is in the pool.
+    pub fn has_all_requests(&self, block: &DecodedBlock) -> bool {
+        let digests = block.contents.iter().flat_map(|(_, digests)| digests);
+        digests.rev().all(|&digest| self.pool.get(digest).is_some())
+    }
+
     /// Returns the plan of `block`, and the indexes of its requests that are not pooled.
     pub(super) fn plan_block(
         &self,

@@ -27,18 +27,6 @@ impl Admission {
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
-        self.retain_requests(context, requests, |this, request| {
-            this.screen_request(context, outbox, connection, request)
-        })
-    }
-
-    /// Returns the requests for which `is_new` holds, with their time of arrival.
-    pub(super) fn retain_requests(
-        &mut self,
-        context: &Context,
-        requests: Vec<UnverifiedRequest>,
-        mut is_new: impl FnMut(&mut Self, &PlannedRequest) -> bool,
-    ) -> Vec<UnverifiedRequest> {
         let mut new_requests = Vec::with_capacity(requests.len());
         handle_in_groups(
             self,
@@ -47,7 +35,7 @@ impl Admission {
                 _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
             },
             |this, mut request| {
-                if is_new(this, &request.0) {
+                if this.screen_request(context, outbox, connection, &request.0) {
                     Arc::make_mut(&mut request.0).received_at = Some(context.now);
                     new_requests.push(request);
                 }
@@ -70,7 +58,12 @@ impl Admission {
                 && find_new_request_client(context, &self.recent_reads, request).is_ok();
         }
         let disposition = match find_new_request_client(context, &self.recent_reads, request) {
-            Ok(record) => match self.find_refusal(context, record, request) {
+            Ok(record) => match self.find_refusal(
+                context,
+                record,
+                request,
+                self.compute_demand(context, record, request),
+            ) {
                 Some(refusal) => Disposition::Refused(refusal),
                 None => return true,
             },
@@ -95,18 +88,17 @@ impl Admission {
                 _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
             },
             |this, (connection, request)| {
-                this.handle_submission(context, outbox, Some(connection), request.0)
+                this.handle_submission(context, outbox, connection, request.0)
             },
         );
         self.send_batch(context, outbox);
     }
 
-    /// `connection` is `None` if the request was forwarded, and its client is not subscribed here.
-    pub(super) fn handle_submission(
+    fn handle_submission(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        connection: Option<ConnectionId>,
+        connection: ConnectionId,
         mut request: Arc<PlannedRequest>,
     ) {
         if request.received_at.is_none() {
@@ -119,37 +111,51 @@ impl Admission {
             Ok(_) => self.pool.update_attempt(&request, context.block_clock),
             Err(_) => self.pool.get_mut(digest),
         };
-        if let Some(pooled) = pooled {
-            connection.inspect(|&connection| pooled.subscribers.add(connection, false));
-            return;
+        match (pooled, client) {
+            (Some(pooled), _) => pooled.subscribers.add(connection, false),
+            (None, Ok(record)) => {
+                self.admit_request(context, outbox, Some(connection), record, request)
+            }
+            (None, Err(disposition)) => {
+                count_refusal(outbox, &request, &disposition);
+                self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
+            }
         }
+    }
+
+    /// Pools or refuses a new request of the client with `record`. `connection` is `None` if the request
+    /// was forwarded, and its client is not subscribed here.
+    pub(super) fn admit_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: Option<ConnectionId>,
+        record: &ClientRecord,
+        request: Arc<PlannedRequest>,
+    ) {
+        let (digest, demand) = (request.digest, self.compute_demand(context, record, &request));
         // The others were screened before their signature check.
-        let refusal = (client.as_ref().ok().filter(|_| request.route.is_some()))
-            .and_then(|record| self.find_refusal(context, record, &request));
-        let client = refusal.map_or(client, |refusal| Err(Disposition::Refused(refusal)));
-        let disposition = match client {
-            Ok(record) => {
-                let demand = self.compute_demand(context, record, &request);
-                if !self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
-                    Disposition::Refused(demand.get_refusal())
-                } else if self.backlog.tables.needs_checkpoint(context, &request.plan)
-                    || !self.try_charge_forbidden_request(context, record, &request)
-                {
-                    Disposition::Refused(Refusal::Throttled)
-                } else {
-                    let needs_forwarding = request.needs_forwarding();
-                    let pooled = self.pool.insert(request, demand, context.get_now());
-                    if let Some(connection) = connection {
-                        pooled.subscribers.add(connection, false);
-                        if needs_forwarding {
-                            self.forward_request(context, outbox, connection, digest);
-                        }
-                    }
-                    return outbox.notify_work();
+        let refusal =
+            request.route.and_then(|_| self.find_refusal(context, record, &request, demand));
+        let disposition = Disposition::Refused(if let Some(refusal) = refusal {
+            refusal
+        } else if !self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
+            demand.get_refusal()
+        } else if self.backlog.tables.needs_checkpoint(context, &request.plan)
+            || !self.try_charge_forbidden_request(context, record, &request)
+        {
+            Refusal::Throttled
+        } else {
+            let needs_forwarding = request.needs_forwarding();
+            let pooled = self.pool.insert(request, demand, context.get_now());
+            if let Some(connection) = connection {
+                pooled.subscribers.add(connection, false);
+                if needs_forwarding {
+                    self.forward_request(context, outbox, connection, digest);
                 }
             }
-            Err(disposition) => disposition,
-        };
+            return outbox.notify_work();
+        });
         count_refusal(outbox, &request, &disposition);
         if let Some(connection) = connection {
             self.answer_when_ready(context, outbox, connection, false, digest, &disposition);

@@ -115,6 +115,7 @@ impl Admission {
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
+        demand: Demand,
     ) -> Option<Refusal> {
         if let Some(refusal) = find_history_refusal(context, request) {
             return Some(refusal);
@@ -122,7 +123,6 @@ impl Admission {
         if self.backlog.tables.needs_checkpoint(context, &request.plan) {
             return Some(Refusal::Throttled);
         }
-        let demand = self.compute_demand(context, record, request);
         if self.is_wait_too_long(context, request, demand)
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
         {

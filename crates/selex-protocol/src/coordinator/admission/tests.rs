@@ -593,10 +593,10 @@ fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
     let mut subscribe_and_forward = |proof, key| {
         let subscription = selex_types::ReplySubscription { proof, keys: vec![key] };
         admission.handle_subscription(context, outbox, ConnectionId(1), &subscription);
-        admission.filter_forwarded_requests(
+        admission.handle_forwarded_requests(
             context,
             outbox,
-            vec![UnverifiedRequest(request.clone())],
+            vec![VerifiedRequest(request.clone())],
         );
         admission.pool.iter().next().unwrap().subscribers.0.to_vec()
     };

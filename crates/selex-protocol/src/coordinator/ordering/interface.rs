@@ -16,8 +16,6 @@ pub enum OrderingInput {
     Tick,
     /// A longer batch takes less time per request.
     Submit(Vec<(ConnectionId, VerifiedRequest)>),
-    /// The same for requests of other replicas' batches.
-    SubmitForwarded(Vec<VerifiedRequest>),
     Subscribe(ConnectionId, ReplySubscription),
     /// A connection that has sent [`Self::Subscribe`] has ended.
     ConnectionClosed(ConnectionId),

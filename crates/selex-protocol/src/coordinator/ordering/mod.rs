@@ -21,7 +21,7 @@ use super::admission::{Admission, ProposalContents};
 use super::clock::TimerClock;
 use super::exchange::{OrderingEvent, OrderingStatus, TrackingEvent};
 use super::state::ReplicatedState;
-use super::{ConnectionId, CoordinatorConfig, UnverifiedRequest};
+use super::{ConnectionId, CoordinatorConfig, DecodedBlock, UnverifiedRequest, VerifiedRequest};
 pub(super) use context::Context;
 pub use interface::*;
 pub(super) use outbox::Outbox;
@@ -78,9 +78,6 @@ impl OrderingHalf {
             OrderingInput::Submit(submissions) => {
                 admission.handle_submissions(context, outbox, submissions)
             }
-            OrderingInput::SubmitForwarded(requests) => {
-                admission.handle_forwarded_requests(context, outbox, requests)
-            }
             OrderingInput::Subscribe(connection, subscription) => {
                 admission.handle_subscription(context, outbox, connection, &subscription)
             }
@@ -131,14 +128,17 @@ impl OrderingHalf {
         admission.filter_new_requests(context, outbox, connection, requests)
     }
 
-    /// Does the same for the result of [`super::decode_batch`].
-    pub fn filter_forwarded_requests(
-        &mut self,
-        now: Now,
-        requests: Vec<UnverifiedRequest>,
-    ) -> Vec<UnverifiedRequest> {
+    /// Pools the requests of another replica's batch, from [`super::decode_batch`]. Returns how many of
+    /// them were pooled already or can have no effect, which a driver must limit.
+    pub fn submit_forwarded_requests(&mut self, now: Now, requests: Vec<VerifiedRequest>) -> usize {
         self.advance_clock(now);
-        self.admission.filter_forwarded_requests(&self.context, &mut self.outbox, requests)
+        self.admission.handle_forwarded_requests(&self.context, &mut self.outbox, requests)
+    }
+
+    /// Returns whether the pool has an attempt of each request of `block`. Otherwise [`Self::check_block`]
+    /// plans those requests, and leaves their signatures to be checked.
+    pub fn has_all_requests(&self, block: &DecodedBlock) -> bool {
+        self.admission.has_all_requests(block)
     }
 
     /// Starts this replica's executions of the latest proposal. That only saves latency, so call it

@@ -46,7 +46,9 @@ fn sum_equations<T: Signable>(
         let (commitment, response) =
             (*signed.signature.0.first_chunk()?, *signed.signature.0.last_chunk()?);
         let message = signed.body.compute_signed_digest(cluster);
-        let hash = Sha512::digest([commitment, key.0, message.0].as_flattened());
+        let hash = Sha512::new_with_prefix([commitment, key.0].as_flattened())
+            .chain_update(message.0)
+            .finalize();
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
         let weight = Scalar::from(u128::from_le_bytes(weight));
         base_coefficient -= weight * Scalar::from_canonical_bytes(response).into_option()?;

@@ -9,6 +9,8 @@ use rand_core::{OsRng, RngCore};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use smallvec::SmallVec;
+
 use crate::codec::with_encoding;
 
 macro_rules! define_byte_arrays {
@@ -142,9 +144,16 @@ impl std::fmt::Debug for SecretKey {
 pub trait Signable: BorshSerialize + Sized {
     const DOMAIN: &'static str;
 
-    fn compute_signed_digest(&self, cluster: ClusterId) -> Digest {
-        Digest::of_value(Self::DOMAIN, &(cluster, self))
+    fn compute_signed_digest(&self, cluster: ClusterId) -> SignedMessage {
+        encode_signed_digest(self, cluster)
     }
+}
+
+/// The bytes that Ed25519 signs.
+pub struct SignedMessage(pub SmallVec<[u8; 96]>);
+
+pub(crate) fn encode_signed_digest<T: Signable>(value: &T, cluster: ClusterId) -> SignedMessage {
+    SignedMessage(SmallVec::from_slice(&Digest::of_value(T::DOMAIN, &(cluster, value)).0))
 }
 
 /// A value with a signature that has not necessarily been verified.
@@ -156,9 +165,9 @@ pub struct Signed<T> {
 
 impl<T: Signable> Signed<T> {
     pub fn is_signed_by(&self, cluster: ClusterId, key: PublicKey) -> bool {
-        let digest = self.body.compute_signed_digest(cluster);
+        let message = self.body.compute_signed_digest(cluster);
         VerificationKey::try_from(key.0)
-            .and_then(|key| key.verify(&self.signature.0.into(), &digest.0))
+            .and_then(|key| key.verify(&self.signature.0.into(), &message.0))
             .is_ok()
     }
 }

@@ -6,9 +6,12 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::codec::with_encoding;
+use crate::crypto::encode_signed_digest;
 use crate::{
-    ClientId, ClientProfile, Digest, IdempotencyKey, LogicVersion, Member, ObjectId, PublicKey,
-    ReplicaId, RequestNumber, Revision, SessionId, Signable, Signed, Timestamp,
+    ClientId, ClientProfile, ClusterId, Digest, IdempotencyKey, LogicVersion, Member, ObjectId,
+    PublicKey, ReplicaId, RequestNumber, Revision, SessionId, Signable, Signed, SignedMessage,
+    Timestamp,
 };
 
 /// A request with its client's signature.
@@ -135,19 +138,49 @@ impl BorshDeserialize for RequestBody {
 
 impl Signable for RequestBody {
     const DOMAIN: &'static str = "selex request";
+
+    /// From [`Revision::R4`] on, it is the domain's length in one byte, the domain, and
+    /// [`Self::encode_attempt`]. The library that verifies batches of requests requires that framing.
+    fn compute_signed_digest(&self, cluster: ClusterId) -> SignedMessage {
+        let attempt =
+            self.compute_identity().and_then(|digest| self.encode_attempt(cluster, digest));
+        let Some(attempt) = attempt else { return encode_signed_digest(self, cluster) };
+        let mut message = smallvec::SmallVec::from_slice(&[Self::DOMAIN.len() as u8]);
+        message.extend_from_slice(Self::DOMAIN.as_bytes());
+        message.extend_from_slice(&attempt);
+        SignedMessage(message)
+    }
+}
+
+impl RequestBody {
+    /// Returns the request's `digest` with the fields that it does not cover, so that signing needs no
+    /// second hash. Returns `None` for a revision that signs a digest of the whole body instead.
+    pub fn encode_attempt(&self, cluster: ClusterId, digest: Digest) -> Option<[u8; 65]> {
+        let terms = self.terms.filter(|terms| terms.revision.signs_request_digest())?;
+        let fields =
+            (cluster, terms.revision.get_request_tag(), digest, self.acknowledged, terms.deadline);
+        Some(with_encoding(&fields, |bytes| bytes.try_into().expect("the fields have 65 bytes")))
+    }
+
+    /// Returns [`Request::compute_digest`], except in the legacy format.
+    fn compute_identity(&self) -> Option<Digest> {
+        const DOMAIN: &str = "selex request identity";
+        let terms = self.terms?;
+        let fields = (self.id, self.key, terms.options, &self.command);
+        Some(match terms.revision.signs_request_digest() {
+            true => with_encoding(&(DOMAIN, fields), |bytes| Digest::compute_sha256(&[bytes])),
+            false => Digest::of_value(DOMAIN, &fields),
+        })
+    }
 }
 
 impl Request {
     /// Returns the digest that all attempts of the request share. It covers the request's number,
     /// which starts at a random value, so only a holder of the request can poll for its reply.
     pub fn compute_digest(&self) -> Digest {
-        let RequestBody { id, key, terms, command, .. } = &self.body;
-        match terms {
-            Some(terms) => {
-                Digest::of_value("selex request identity", &(id, key, terms.options, command))
-            }
-            None => Digest::of_value("selex signed request", self),
-        }
+        self.body
+            .compute_identity()
+            .unwrap_or_else(|| Digest::of_value("selex signed request", self))
     }
 }
 
@@ -325,7 +358,7 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, SecretKey, Signature, decode, encode};
+    use crate::{SecretKey, Signature, decode, encode};
 
     fn sign_request(acknowledged: u64, terms: Option<RequestTerms>) -> Request {
         let key = SecretKey::from_seed([1; 32]);
@@ -343,6 +376,28 @@ mod tests {
         assert_eq!(encode(&request), encode(&fields));
         assert_eq!(decode::<Request>(&encode(&fields)).unwrap(), request);
         assert_eq!(request.compute_digest(), Digest::of_value("selex signed request", &fields));
+    }
+
+    #[test]
+    fn signature_covers_each_byte_of_a_request_in_each_revision() {
+        for revision in Revision::ALL.into_iter().skip(1) {
+            let idempotency_key = Some(IdempotencyKey::from_text("key"));
+            let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+            let request =
+                sign_request(1, Some(RequestTerms { revision, deadline: Timestamp(9), options }));
+            let (cluster, key) = (ClusterId([5; 16]), request.body.key);
+            assert!(
+                request.is_signed_by(cluster, key)
+                    && !request.is_signed_by(ClusterId([6; 16]), key)
+            );
+            for index in 0..encode(&request).len() {
+                let mut bytes = encode(&request).to_vec();
+                bytes[index] ^= 1;
+                let is_valid =
+                    decode(&bytes).is_ok_and(|changed: Request| changed.is_signed_by(cluster, key));
+                assert!(!is_valid, "byte {index} in revision {revision:?}");
+            }
+        }
     }
 
     #[test]

@@ -123,6 +123,8 @@ define_predicates! {
     checks_owners: R4,
     /// A revoked client or a former member gets access again only by an explicit command.
     protects_revoked_keys: R4,
+    /// A request's digest is SHA-256, and its signature covers that digest instead of its own.
+    signs_request_digest: R4,
     /// A chunk of the history is hashed as a Merkle tree.
     has_history_tree: R4,
 }

@@ -86,6 +86,7 @@ pub(super) fn create_planned_request(
         call_progress: Default::default(),
         route: None,
         estimated_input_bytes: 0,
+        stored_inputs: Default::default(),
         required_logic_version: LogicVersion::INITIAL,
     }
 }

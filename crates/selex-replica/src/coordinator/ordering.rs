@@ -53,6 +53,7 @@ impl Driver for OrderingDriver {
             self.handle_input(OrderingInput::Tracking(events));
             event_count += 1;
         }
+        self.verifier.checkpoint = Some(self.half.get_stable_checkpoint().clone());
         event_count += self.poll_verifier(context)?;
         let started_at = Instant::now();
         event_count += self.poll_agreement(context)?;

@@ -18,7 +18,7 @@ use selex_protocol::coordinator::{
     decode_batch, verify_requests,
 };
 use selex_service::Service;
-use selex_types::{ClusterId, RequestBatch};
+use selex_types::{ClusterId, RequestBatch, Snapshot};
 use tokio::sync::oneshot;
 
 use super::client_shard::ClientPermit;
@@ -39,6 +39,8 @@ const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 pub(super) struct Verifier {
     checker: SignatureChecker,
     service: Arc<dyn Service>,
+    /// The ordering half's stable checkpoint.
+    pub checkpoint: Option<Arc<Snapshot>>,
     is_continuous: bool,
     /// The ticks since the last batch.
     waiting_tick_count: u32,
@@ -72,7 +74,12 @@ pub(super) struct VerifiedBatch {
 
 impl UnverifiedBatch {
     /// Bans the entry replicas of malformed batches and of wrong signatures.
-    fn verify_requests(self, cluster: ClusterId, service: &dyn Service) -> VerifiedBatch {
+    fn verify_requests(
+        self,
+        cluster: ClusterId,
+        service: &dyn Service,
+        checkpoint: Option<&Snapshot>,
+    ) -> VerifiedBatch {
         let (mut requests, mut lengths) = (self.submitted, Vec::new());
         for (batch, permit) in
             self.forwarded.into_iter().filter(|(_, permit)| !permit.entry.is_banned())
@@ -85,7 +92,11 @@ impl UnverifiedBatch {
                 Err(error) => permit.entry.start_ban(&error),
             }
         }
-        let mut results = verify_requests(cluster, requests).into_iter();
+        let mut results = verify_requests(cluster, requests);
+        if let Some(checkpoint) = checkpoint {
+            VerifiedRequest::look_up_inputs(checkpoint, results.iter_mut().flatten());
+        }
+        let mut results = results.into_iter();
         let submitted = self.origins.into_iter().zip(&mut results).collect();
         let take_results = |(permit, length): (BatchPermit, usize)| {
             let results = results.by_ref().take(length);
@@ -115,6 +126,7 @@ impl Verifier {
         Ok(Self {
             checker: SignatureChecker { cluster, pool, thread_count },
             service,
+            checkpoint: None,
             is_continuous: protocol_thread_count > 1,
             waiting_tick_count: 0,
             waiting: UnverifiedBatch::default(),
@@ -200,7 +212,8 @@ impl Verifier {
         self.waiting_tick_count = 0;
         let (cluster, service) = (self.checker.cluster, self.service.clone());
         let batch = Some(take(&mut self.waiting)).filter(|batch| batch.request_count > 0)?;
-        Some(move || batch.verify_requests(cluster, service.as_ref()))
+        let checkpoint = self.checkpoint.clone();
+        Some(move || batch.verify_requests(cluster, service.as_ref(), checkpoint.as_deref()))
     }
 }
 

@@ -8,12 +8,11 @@
 //! all propose them. So replicas exchange their large factors, and each uses what f + 1 have stated.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, SizeClass,
-    compute_cost_us, update_average,
+    ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, compute_cost_us,
+    update_average,
 };
 
 use super::PlannedRequest;
@@ -169,20 +168,6 @@ impl CostModel {
         let execution_ns = (cost_us * 1e3 / capacity.max(1.0)) as u64;
         let ordering_ns = request.get_charged_bytes() as u64 * ORDERING_NS_PER_BYTE;
         execution_ns.max(ordering_ns)
-    }
-}
-
-/// Sets the `estimated_input_bytes` of `requests`.
-pub(super) fn estimate_input_sizes<'a>(
-    context: &Context,
-    requests: impl Iterator<Item = &'a mut Arc<PlannedRequest>>,
-) {
-    let requests: Vec<_> = requests.collect();
-    let classes = context.state.list_size_classes(requests.iter().map(|request| &**request));
-    let mut sizes = classes.iter().map(|&class| SizeClass(class).get_byte_count());
-    for request in requests {
-        let object_count = request.plan.iter_ordinary_objects().count();
-        Arc::make_mut(request).estimated_input_bytes = sizes.by_ref().take(object_count).sum();
     }
 }
 

@@ -14,8 +14,8 @@ use selex_types::{
     get_encoded_length,
 };
 
-use super::cost::estimate_input_sizes;
 use super::requests::find_new_request_client;
+use super::stored_inputs::look_up_inputs;
 use super::{Admission, PlannedBlock, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
@@ -211,7 +211,7 @@ impl Admission {
         mut requests: Vec<VerifiedRequest>,
     ) -> usize {
         let (mut subscribed, mut redundant_count) = (BTreeSet::new(), 0);
-        estimate_input_sizes(context, requests.iter_mut().map(|request| &mut request.0));
+        look_up_inputs(&context.state.base, requests.iter_mut().map(|request| &mut request.0));
         let handle_request = |this: &mut Self, VerifiedRequest(mut request)| {
             Arc::make_mut(&mut request).received_at = Some(context.now);
             let (digest, connection) = (request.digest, this.forwarder.find_connection(&request));

@@ -4,7 +4,7 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
+//! | Answer, refuse or queue a request | `verification`, `stored_inputs`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
 //! | Pass requests between replicas | `forwarding` |
 //! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
@@ -24,6 +24,7 @@ mod proposing;
 mod recent_reads;
 mod requests;
 mod shedding;
+mod stored_inputs;
 mod table_space;
 mod timers;
 mod verification;
@@ -39,7 +40,7 @@ use selex_types::{ClientId, LocalTime, ReplicaId, Sequence, Stage};
 
 use super::exchange::{ExecutionCost, Progress};
 use super::ordering::{Context, Outbox};
-use super::state::{OrderedRequest, session};
+use super::state::{OrderedRequest, SequencedRequest, session};
 use crate::PeerError;
 pub use forwarding::decode_batch;
 pub use pacing::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
@@ -47,6 +48,7 @@ pub use planning::DecodedBlock;
 pub(super) use planning::PlannedBlock;
 pub(super) use pool::Subscribers;
 pub(super) use proposing::ProposalContents;
+pub(super) use stored_inputs::StoredInputs;
 pub use verification::*;
 
 const NEAR_WAIT_LIMIT_TTL: Duration = Duration::from_secs(1);
@@ -120,6 +122,11 @@ impl Admission {
         }
     }
 
+    /// Records whether the request that was ordered last needs an execution.
+    pub fn record_decision(&mut self, ordered: &OrderedRequest) {
+        self.backlog.apply_oldest(ordered.decision.is_ok().then_some(ordered.sequence));
+    }
+
     /// Removes an ordered request from the pool, and returns the connections that wait for it.
     pub fn handle_ordered_request(
         &mut self,
@@ -127,9 +134,8 @@ impl Admission {
         outbox: &mut Outbox,
         block: &PlannedBlock,
         request: &PlannedRequest,
-        ordered: &OrderedRequest,
+        ordered: &SequencedRequest,
     ) -> PendingCall {
-        self.backlog.apply_oldest(ordered.decision.is_ok().then_some(ordered.sequence));
         if !session::is_reply_retained(&context.state.control.rules.sessions, request) {
             let read = (ordered.sequence, ordered.result_slot.clone());
             let byte_count = request.get_charged_bytes();

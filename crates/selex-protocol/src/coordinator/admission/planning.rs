@@ -10,8 +10,8 @@ use selex_types::{
     Signed, StartNonce, Timestamp,
 };
 
-use super::cost::estimate_input_sizes;
 use super::proposing::get_max_report_count;
+use super::stored_inputs::look_up_inputs;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::GROUP_LENGTH;
@@ -61,10 +61,6 @@ impl PlannedBlock {
     pub fn find_revision(&self) -> Option<Revision> {
         let revision = self.requests.first().map(|planned| planned.request.body.get_revision());
         revision.or((self.hints.thread_count > 0).then_some(Revision::R3))
-    }
-
-    pub fn sum_cost_us(&self) -> u64 {
-        self.cost_us
     }
 }
 
@@ -182,7 +178,7 @@ impl Admission {
         let unpooled = requests.iter_mut().enumerate().filter_map(|(index, request)| {
             unpooled_indexes.binary_search(&index).is_ok().then_some(request)
         });
-        estimate_input_sizes(context, unpooled);
+        look_up_inputs(&context.state.base, unpooled);
         let planned = PlannedBlock {
             time: block.time,
             payload: block.payload.clone(),

@@ -3,7 +3,7 @@
 use selex_types::{Digest, Session, prefetch};
 use smallvec::SmallVec;
 
-use super::{Admission, PlannedRequest};
+use super::{Admission, PlannedRequest, StoredInputs};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 pub(super) use crate::coordinator::prefetching::Group;
@@ -62,19 +62,28 @@ impl Admission {
         let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
         oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
         self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
-        let accesses = requests.flat_map(|request| &request.plan.accesses);
-        let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
-        let objects = (objects.filter(|object| !object.is_legacy_key_table()))
-            .map(|object| if object.is_table_node() { object.get_root_node() } else { object });
-        let mut objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
-        objects.iter().for_each(|&object| context.state.placement.prefetch_maintainers(object));
-        objects.retain(|&mut object| context.state.find_recent_version(object).is_none());
-        context.state.base.prefetch_objects(&objects);
+        requests.clone().for_each(|request| request.stored_inputs.prefetch_entries());
+        let (state, mut objects) = (&context.state, SmallVec::<[_; 8 * GROUP_LENGTH]>::new());
+        objects.extend(requests.clone().flat_map(|request| request.stored_inputs.iter_objects()));
+        for &object in objects.iter().filter(|object| object.is_ordinary()) {
+            state.placement.prefetch_maintainers(object);
+        }
+        // Without a branch on their results, these lookups overlap.
+        objects
+            .iter()
+            .for_each(|&object| _ = std::hint::black_box(state.find_recent_version(object)));
+        let stale = requests
+            .map(|request| &request.stored_inputs)
+            .filter(|inputs| !inputs.is_from(&state.base));
+        objects.clear();
+        objects.extend(stale.flat_map(StoredInputs::iter_objects));
+        state.base.prefetch_objects(&objects);
     }
 }
 
 impl PlannedRequest {
     pub(super) fn prefetch_accesses(&self) {
+        self.stored_inputs.prefetch_entries();
         prefetch(&self.plan.accesses[..]);
     }
 }

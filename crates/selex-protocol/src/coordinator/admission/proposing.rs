@@ -208,7 +208,7 @@ impl Admission {
                 && is_overdue
                 && !backlog.has_low_priority_write(&request.plan);
             if let Some(table) =
-                backlog.tables.find_blocking_table(context, &request.plan, may_join_full_chain)
+                backlog.tables.find_blocking_table(context, request, may_join_full_chain)
             {
                 return Visit::WaitFor(table);
             }

@@ -6,10 +6,10 @@ use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
 };
 
-use super::cost::estimate_input_sizes;
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
 use super::shedding::find_history_refusal;
+use super::stored_inputs::look_up_inputs;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 use crate::coordinator::ConnectionId;
 use crate::coordinator::exchange::{OrderingEvent, Subscription};
@@ -80,7 +80,10 @@ impl Admission {
         outbox: &mut Outbox,
         mut submissions: Vec<(ConnectionId, VerifiedRequest)>,
     ) {
-        estimate_input_sizes(context, submissions.iter_mut().map(|(_, request)| &mut request.0));
+        look_up_inputs(
+            &context.state.base,
+            submissions.iter_mut().map(|(_, request)| &mut request.0),
+        );
         handle_in_groups(
             self,
             submissions,

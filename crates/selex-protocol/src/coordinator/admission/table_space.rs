@@ -10,6 +10,7 @@ use selex_types::limits::{MAX_ACCESS_COUNT, MAX_OBJECT_BYTES, PAGE_BYTES, TABLE_
 use selex_types::{ObjectId, Plan, Sequence};
 
 use super::backlog::subtract_from_entry;
+use super::{PlannedRequest, StoredInputs};
 use crate::RandomHashMap;
 use crate::coordinator::exchange::NodeSize;
 use crate::coordinator::ordering::Context;
@@ -72,30 +73,36 @@ impl TableSpace {
     pub fn needs_checkpoint(&self, context: &Context, plan: &Plan) -> bool {
         !self.recent_sizes.is_empty()
             && iter_written_tables(plan)
-                .filter_map(|table| find_written_node(context, table))
+                .filter_map(|table| find_written_node(context, &StoredInputs::default(), table))
                 .any(|node| self.is_at_limit(node))
     }
 
-    /// Returns the root of a table that might have no space for a write of `plan`.
+    /// Returns the root of a table that might have no space for a write of `request`.
     pub fn find_blocking_table(
         &self,
         context: &Context,
-        plan: &Plan,
+        request: &PlannedRequest,
         may_use_reserve: bool,
     ) -> Option<ObjectId> {
         let limit = MAX_NODE_BYTES + if may_use_reserve { RESERVE_BYTES } else { 0 };
-        let mut tables = iter_written_tables(plan);
-        let table = tables.find(|&table| self.compute_size_bound(context, table) >= limit)?;
+        let (mut tables, inputs) = (iter_written_tables(&request.plan), &request.stored_inputs);
+        let table =
+            tables.find(|&table| self.compute_size_bound(context, inputs, table) >= limit)?;
         Some(table.get_root_node())
     }
 
     /// Returns the size that the node for a write of `table` can have after the unfinished writes.
-    fn compute_size_bound(&self, context: &Context, table: ObjectId) -> usize {
+    fn compute_size_bound(
+        &self,
+        context: &Context,
+        inputs: &StoredInputs,
+        table: ObjectId,
+    ) -> usize {
         let get_byte_count = |node| match self.recent_sizes.get(&node) {
             Some(size) => size.byte_count,
-            None => context.state.base.get_size_class(node).get_byte_count() as usize,
+            None => inputs.get_size_class(&context.state.base, node).get_byte_count() as usize,
         };
-        let byte_count = find_written_node(context, table).map_or(0, get_byte_count);
+        let byte_count = find_written_node(context, inputs, table).map_or(0, get_byte_count);
         let write_count = self.write_counts.get(&table.get_root_node()).copied().unwrap_or(0);
         byte_count.max(TABLE_NODE_BYTES) + write_count as usize * PAGE_BYTES
     }
@@ -106,8 +113,12 @@ fn iter_written_tables(plan: &Plan) -> impl Iterator<Item = ObjectId> {
 }
 
 /// Returns the node that a write of `table` in this replica's next block gets, unless that is a new one.
-fn find_written_node(context: &Context, table: ObjectId) -> Option<ObjectId> {
+fn find_written_node(
+    context: &Context,
+    inputs: &StoredInputs,
+    table: ObjectId,
+) -> Option<ObjectId> {
     let common_checkpoint = context.conditions.common_checkpoint.as_deref();
-    let node = context.state.find_last_node(table)?;
-    (!context.state.may_declare_full(node, common_checkpoint)).then_some(node)
+    let node = context.state.find_last_node(inputs, table)?;
+    (!context.state.may_declare_full(inputs, node, common_checkpoint)).then_some(node)
 }

@@ -37,6 +37,7 @@ pub(crate) struct PlannedRequest {
     pub route: Option<super::forwarding::Route>,
     /// The size of its objects in this replica's stable checkpoint, or 0 if it was not submitted.
     pub estimated_input_bytes: u64,
+    pub stored_inputs: super::StoredInputs,
 }
 
 /// What a request counts for in the limits on work and memory.
@@ -110,6 +111,7 @@ impl PlannedRequest {
                 call_progress: CallProgress::default(),
                 route: None,
                 estimated_input_bytes: 0,
+                stored_inputs: Default::default(),
             }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }

@@ -115,7 +115,7 @@ impl OrderingHalf {
     fn apply_block(&mut self, block: Block, is_late: bool) {
         let planned = (self.context.check_logic_version())
             .and_then(|()| self.admission.begin_final_block(&self.context, &block));
-        let planned = match planned {
+        let mut planned = match planned {
             Ok(planned) => planned,
             Err(reason) => return self.outbox.push(OrderingAction::Halt(reason)),
         };
@@ -129,8 +129,8 @@ impl OrderingHalf {
         for report in &planned.reports {
             state.apply_report(self.context.config.cluster, report);
         }
-        state.apply_hints(&planned.hints, planned.sum_cost_us());
-        let (requests, calls) = self.apply_requests(&planned);
+        state.apply_hints(&planned.hints, planned.cost_us);
+        let (requests, calls) = self.apply_requests(&mut planned);
         let state = &mut self.context.state;
         if let Err(reason) = state.control.rules.check_revision() {
             return self.outbox.push(OrderingAction::Halt(reason));
@@ -156,19 +156,32 @@ impl OrderingHalf {
 
     fn apply_requests(
         &mut self,
-        block: &PlannedBlock,
+        block: &mut Arc<PlannedBlock>,
     ) -> (Vec<RequestDescriptor>, Vec<PendingCall>) {
         let Self { context, outbox, admission, .. } = self;
-        let mut requests = Vec::with_capacity(block.requests.len());
-        let mut calls = Vec::with_capacity(block.requests.len());
-        for group in block.requests.chunks(GROUP_LENGTH) {
+        // Without references from the block and the pool, a request's plan is resolved in place.
+        let mut remaining = match Arc::get_mut(block) {
+            Some(block) => std::mem::take(&mut block.requests).into_iter(),
+            None => block.requests.clone().into_iter(),
+        };
+        let mut requests = Vec::with_capacity(remaining.len());
+        let mut calls = Vec::with_capacity(remaining.len());
+        while let Some(group) = remaining.as_slice().chunks(GROUP_LENGTH).next() {
             admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
-            for mut request in group.iter().cloned() {
-                match context.state.apply_request(admission.get_service(), &mut request) {
-                    Ok(ordered) => {
-                        let call = admission
-                            .handle_ordered_request(context, outbox, block, &request, &ordered);
-                        calls.push(call);
+            for mut request in remaining.by_ref().take(GROUP_LENGTH) {
+                match context.state.sequence_request(&request) {
+                    Ok(sequenced) => {
+                        calls.push(
+                            admission.handle_ordered_request(
+                                context, outbox, block, &request, &sequenced,
+                            ),
+                        );
+                        let ordered = context.state.complete_request(
+                            admission.get_service(),
+                            &mut request,
+                            sequenced,
+                        );
+                        admission.record_decision(&ordered);
                         let time = context.state.position.time;
                         requests.push(RequestDescriptor::new(request, ordered, time));
                     }

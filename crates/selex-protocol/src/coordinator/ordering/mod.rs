@@ -152,6 +152,11 @@ impl OrderingHalf {
         self.outbox.drain()
     }
 
+    /// Returns the argument for [`VerifiedRequest::look_up_inputs`].
+    pub fn get_stable_checkpoint(&self) -> &Arc<Snapshot> {
+        &self.context.state.base
+    }
+
     /// Returns the last applied block and request.
     pub fn get_position(&self) -> selex_types::Position {
         self.context.state.position

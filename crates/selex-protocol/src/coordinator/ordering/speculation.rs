@@ -111,7 +111,7 @@ impl Speculator {
         let state = &context.state;
         let forecast = self.forecast.get_or_insert_with(|| Forecast::new(state));
         for block in unapplied().skip(self.blocks.len()) {
-            forecast.begin_block(block.time, &block.hints, block.sum_cost_us());
+            forecast.begin_block(block.time, &block.hints, block.cost_us);
             for group in block.requests.chunks(GROUP_LENGTH) {
                 admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
                 for mut request in group.iter().cloned() {

@@ -115,9 +115,10 @@ impl Forecast {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let key_quota = rules.get_key_quota(record);
         add_unindexed_tables(request, rules);
-        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, find_version)
+        if let Some(mut resolved) =
+            resolve_request(request, key_quota, rules, full_nodes, find_version)
         {
-            *request = resolved;
+            resolved.swap_with(request);
         }
         let (sequence, plan) = (self.sequence, &request.plan);
         let inputs = plan.accesses.iter().map(|access| {

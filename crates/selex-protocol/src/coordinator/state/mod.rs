@@ -24,7 +24,7 @@ use selex_types::{
 };
 
 use super::PlannedRequest;
-use super::prefetching::GROUP_LENGTH;
+use super::admission::StoredInputs;
 use crate::HashMap;
 pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
@@ -48,7 +48,14 @@ pub(crate) struct ReplicatedState {
     selector: Selector,
 }
 
-/// A request that was given a sequence number.
+/// A request that was given a sequence number, and is retained in its session.
+pub(crate) struct SequencedRequest {
+    pub sequence: Sequence,
+    caller: Caller,
+    pub result_slot: ResultSlot,
+}
+
+/// The same, with what the order has decided for it.
 pub(crate) struct OrderedRequest {
     pub sequence: Sequence,
     pub caller: Caller,
@@ -137,15 +144,14 @@ impl ReplicatedState {
 
     /// Returns [`SelectionHints::size_classes`] for a block of `requests`. The sizes are those of
     /// the stable checkpoint, which differs between replicas, so selection gets them from a block.
-    pub fn list_size_classes<'a>(
-        &self,
-        requests: impl IntoIterator<Item = &'a Arc<PlannedRequest>>,
-    ) -> Bytes {
-        let objects = requests.into_iter().flat_map(|request| request.plan.iter_ordinary_objects());
-        let objects: Vec<_> = objects.collect();
-        let groups =
-            objects.chunks(GROUP_LENGTH).inspect(|group| self.base.prefetch_objects(group));
-        groups.flatten().map(|&object| self.base.get_size_class(object).0).collect()
+    pub fn list_size_classes(&self, requests: &[Arc<PlannedRequest>]) -> Bytes {
+        let mut classes = Vec::with_capacity(2 * requests.len());
+        for PlannedRequest { plan, stored_inputs, .. } in requests.iter().map(Arc::as_ref) {
+            let objects = plan.iter_ordinary_objects();
+            classes
+                .extend(objects.map(|object| stored_inputs.get_size_class(&self.base, object).0));
+        }
+        classes.into()
     }
 
     /// Prepares selection for the block's requests, which cost `cost_us`.
@@ -160,6 +166,15 @@ impl ReplicatedState {
         service: &dyn Service,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<OrderedRequest, Disposition> {
+        let sequenced = self.sequence_request(request)?;
+        Ok(self.complete_request(service, request, sequenced))
+    }
+
+    /// The first step of [`Self::apply_request`].
+    pub fn sequence_request(
+        &mut self,
+        request: &PlannedRequest,
+    ) -> Result<SequencedRequest, Disposition> {
         if self.control.rules.unimplemented_revision.is_some() {
             return Err(Disposition::Refused(selex_types::Refusal::NotReady));
         }
@@ -180,10 +195,20 @@ impl ReplicatedState {
         let result_slot = session::record_request(rules, record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
+        Ok(SequencedRequest { sequence, caller, result_slot })
+    }
+
+    /// The second step. It copies `request` only if its plan changes while it has other references.
+    pub fn complete_request(
+        &mut self,
+        service: &dyn Service,
+        request: &mut Arc<PlannedRequest>,
+        SequencedRequest { sequence, caller, result_slot }: SequencedRequest,
+    ) -> OrderedRequest {
         let decision = self.decide_request(service, caller, request);
         let (logic_version, running_time) =
             (self.control.rules.logic_version, self.get_running_time());
-        Ok(OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision })
+        OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision }
     }
 
     /// Applies the request at the present position. Returns its assignment, or its result if the
@@ -263,6 +288,11 @@ impl ReplicatedState {
         self.find_recent_version(object).or_else(|| Some(self.base.find_object(object)?.version))
     }
 
+    /// Returns the same as [`Self::find_version`], but faster for an object of `inputs`.
+    fn find_input_version(&self, inputs: &StoredInputs, object: ObjectId) -> Option<Sequence> {
+        self.find_recent_version(object).or_else(|| inputs.find_version(&self.base, object))
+    }
+
     /// Returns whether `object` would have the companions of an object that exists or that `request`
     /// names. Anyone can compute such an identifier, and its creator could then write another
     /// client's companions.
@@ -285,8 +315,11 @@ impl ReplicatedState {
         request: &PlannedRequest,
     ) -> Result<Assignment, Failure> {
         let plan = &request.plan;
-        let inputs: Inputs =
-            plan.accesses.iter().map(|access| self.find_version(access.object)).collect();
+        let inputs: Inputs = plan
+            .accesses
+            .iter()
+            .map(|access| self.find_input_version(&request.stored_inputs, access.object))
+            .collect();
         let mut created_count = 0;
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {
             match access.mode {

@@ -11,10 +11,13 @@ use selex_service::{
     Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
     restrict_to_key_tables,
 };
-use selex_types::{Caller, Command, Failure, IdempotencyKey, ObjectId, Rules, Sequence, Snapshot};
+use selex_types::{
+    Caller, Command, Failure, IdempotencyKey, ObjectId, Plan, Rules, Sequence, Snapshot,
+};
 
 use super::{Assignment, ReplicatedState};
 use crate::coordinator::PlannedRequest;
+use crate::coordinator::admission::StoredInputs;
 
 /// Returns `request` with the table nodes and the versions of datasets that it accesses, or `None` if it
 /// has neither. `key_quota` is that of its client.
@@ -24,27 +27,42 @@ pub(super) fn resolve_request(
     rules: &Rules,
     full_nodes: &[ObjectId],
     find_version: impl Fn(ObjectId) -> Option<Sequence>,
-) -> Option<Arc<PlannedRequest>> {
+) -> Option<ResolvedPlan> {
     let mut objects = request.plan.accesses.iter().map(|access| access.object);
     objects.find(|object| object.is_key_table() || object.is_dataset())?;
     let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
-    let mut request = request.clone();
-    rules.datasets.resolve_plan(&mut request.plan);
-    request.full_node = resolve_tables(
-        &mut request.plan,
+    let mut plan = request.plan.clone();
+    rules.datasets.resolve_plan(&mut plan);
+    let full_node = resolve_tables(
+        &mut plan,
         |table| (has_legacy_keys || !table.is_legacy_key_table()) && find_version(table).is_some(),
         |node| full_nodes.binary_search(&node).is_ok() && node.allows_child(key_quota),
     );
     // A node is not written once it has all its children, so the top of a path soon has no live key.
     let first_retained = rules.key_horizon.first_retained;
     if first_retained > Sequence(0) {
-        request.plan.accesses.retain(|access| {
+        plan.accesses.retain(|access| {
             access.is_write()
                 || !access.object.is_key_index_node()
                 || find_version(access.object).is_none_or(|version| version >= first_retained)
         });
     }
-    Some(Arc::new(request))
+    (plan != request.plan || full_node != request.full_node)
+        .then_some(ResolvedPlan { plan, full_node })
+}
+
+/// The fields of a request that [`resolve_request`] changes.
+pub(super) struct ResolvedPlan {
+    plan: Plan,
+    full_node: Option<ObjectId>,
+}
+
+impl ResolvedPlan {
+    pub fn swap_with(&mut self, request: &mut Arc<PlannedRequest>) {
+        let request = Arc::make_mut(request);
+        std::mem::swap(&mut self.plan, &mut request.plan);
+        std::mem::swap(&mut self.full_node, &mut request.full_node);
+    }
 }
 
 /// Returns the idempotency key of `request`, unless it is ignored or has the rules of an earlier revision.
@@ -91,25 +109,38 @@ impl ReplicatedState {
         requests: &[Arc<PlannedRequest>],
         common_checkpoint: Option<&Snapshot>,
     ) -> Vec<ObjectId> {
-        let accesses = requests.iter().flat_map(|request| &request.plan.accesses);
-        let mut nodes: Vec<_> = (accesses.map(|access| access.object))
-            .filter(|object| object.is_deepest_node())
-            .filter_map(|table| self.find_last_node(table))
-            .filter(|&node| self.may_declare_full(node, common_checkpoint))
-            .collect();
+        let mut nodes = Vec::new();
+        for PlannedRequest { plan, stored_inputs, .. } in requests.iter().map(Arc::as_ref) {
+            let tables = plan
+                .accesses
+                .iter()
+                .map(|access| access.object)
+                .filter(|object| object.is_deepest_node());
+            let last_nodes = tables.filter_map(|table| self.find_last_node(stored_inputs, table));
+            nodes.extend(
+                last_nodes
+                    .filter(|&node| self.may_declare_full(stored_inputs, node, common_checkpoint)),
+            );
+        }
         nodes.sort_unstable();
         nodes.dedup();
         nodes
     }
 
     /// Returns the last node that exists on the path to `table`.
-    pub fn find_last_node(&self, table: ObjectId) -> Option<ObjectId> {
-        find_last_node(table, |node| self.contains_object(node))
+    pub fn find_last_node(&self, inputs: &StoredInputs, table: ObjectId) -> Option<ObjectId> {
+        find_last_node(table, |node| self.find_input_version(inputs, node).is_some())
     }
 
     /// Returns whether [`Self::list_full_nodes`] lists `node` for a request whose path ends there.
-    pub fn may_declare_full(&self, node: ObjectId, common_checkpoint: Option<&Snapshot>) -> bool {
-        get_byte_count(&self.base, node) >= node.get_full_node_bytes()
+    pub fn may_declare_full(
+        &self,
+        inputs: &StoredInputs,
+        node: ObjectId,
+        common_checkpoint: Option<&Snapshot>,
+    ) -> bool {
+        inputs.get_size_class(&self.base, node).get_byte_count() as usize
+            >= node.get_full_node_bytes()
             && common_checkpoint.is_some_and(|common| is_nearly_full(common, node))
     }
 
@@ -194,14 +225,12 @@ impl ReplicatedState {
         let client = self.registry.get(caller.client);
         let key_quota =
             rules.get_key_quota(client.expect("the caller of an ordered request is registered"));
-        let resolved =
-            resolve_request(request, key_quota, rules, full_nodes, |id| self.find_version(id));
-        let assignment =
-            self.assign_request(service, caller, resolved.as_ref().unwrap_or(request))?;
-        if let Some(resolved) = resolved {
-            *request = resolved;
-        }
-        Ok(assignment)
+        let find_version = |object| self.find_input_version(&request.stored_inputs, object);
+        let mut resolved = resolve_request(request, key_quota, rules, full_nodes, find_version);
+        resolved.iter_mut().for_each(|resolved| resolved.swap_with(request));
+        // A rejected request keeps its earlier plan.
+        self.assign_request(service, caller, request)
+            .inspect_err(|_| resolved.iter_mut().for_each(|earlier| earlier.swap_with(request)))
     }
 }
 
@@ -213,8 +242,8 @@ mod tests {
     use selex_service::{Context, ObjectView, add_key_tables};
     use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
     use selex_types::{
-        AdminCommand, ClientId, ClientRecord, ClientTemplate, Height, Plan, PublicKey,
-        RequestNumber, RequestOptions, RequestTerms, Timestamp,
+        AdminCommand, ClientId, ClientRecord, ClientTemplate, Height, PublicKey, RequestNumber,
+        RequestOptions, RequestTerms, Timestamp,
     };
 
     use super::*;

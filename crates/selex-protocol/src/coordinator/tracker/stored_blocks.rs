@@ -36,7 +36,7 @@ pub fn list_block_tasks(
         };
         // Reports and votes change no task.
         state.begin_block(block, planned.find_revision());
-        state.apply_hints(&planned.hints, planned.sum_cost_us());
+        state.apply_hints(&planned.hints, planned.cost_us);
         for mut request in planned.requests {
             let Ok(ordered) = state.apply_request(service, &mut request) else { continue };
             let Ok(assignment) = ordered.decision else { continue };

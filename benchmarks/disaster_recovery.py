@@ -48,7 +48,8 @@ class Drill:
         return output, time.monotonic() - started_at, usage
 
     def measure_command(self, name, arguments, cores=None):
-        _, seconds, usage = self.run_command(arguments, cores)
+        output, seconds, usage = self.run_command(arguments, cores)
+        print(*(line + "\n" for line in output.splitlines() if "Applied" in line), end="")
         read_mb, written_mb = (
             n * BLOCK_BYTES / 1e6 for n in (usage.ru_inblock, usage.ru_oublock)
         )

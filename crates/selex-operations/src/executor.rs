@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+use rayon::Scope;
 use selex_protocol::coordinator::{ReplayTask, check_outcome};
 use selex_protocol::worker::keep_inputs;
 use selex_service::{
@@ -147,6 +148,21 @@ pub(crate) struct Losses {
     pub unchecked_sequences: BTreeSet<Sequence>,
 }
 
+/// The dependencies within a batch.
+struct Graph<'a> {
+    batch: &'a [(ReplayTask, HistoryRecord)],
+    /// One per request.
+    nodes: Vec<Node>,
+    /// By the request's index.
+    errors: Mutex<BTreeMap<usize, OperationError>>,
+}
+
+struct Node {
+    /// The inputs that are not yet produced.
+    pending_count: AtomicUsize,
+    consumers: Vec<usize>,
+}
+
 pub(crate) struct Executor<'a> {
     pub service: Arc<dyn Service>,
     /// The versions that are active during the batch.
@@ -181,26 +197,44 @@ impl<'a> Executor<'a> {
     }
 
     pub fn execute_batch(&self, batch: &[(ReplayTask, HistoryRecord)]) -> Result<()> {
-        // A request's depth exceeds that of each request of the batch that produces an input of it.
-        let mut levels: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+        let mut graph = Graph { batch, nodes: Vec::new(), errors: Mutex::default() };
         let mut last_writes: HashMap<ObjectId, (Sequence, usize)> = HashMap::new();
-        for (task, record) in batch {
+        let mut ready_indexes = Vec::new();
+        for (index, (task, record)) in batch.iter().enumerate() {
             let producers = task.plan.accesses.iter().filter_map(|a| last_writes.get(&a.object));
-            let depth = producers.map(|&(_, depth)| depth + 1).max().unwrap_or(0);
-            last_writes.extend(task.plan.iter_writes().map(|id| (id, (record.sequence, depth))));
-            levels.entry(depth).or_default().push((task, record));
+            let producers = Vec::from_iter(producers.map(|&(_, producer)| producer));
+            producers.iter().for_each(|&producer| graph.nodes[producer].consumers.push(index));
+            ready_indexes.extend(producers.is_empty().then_some(index));
+            graph.nodes.push(Node { pending_count: producers.len().into(), consumers: Vec::new() });
+            last_writes.extend(task.plan.iter_writes().map(|id| (id, (record.sequence, index))));
         }
-        for level in levels.values() {
-            let results: Vec<_> =
-                level.par_iter().map(|(task, record)| self.execute_task(task, record)).collect();
-            results.into_iter().collect::<Result<()>>()?;
-        }
+        // Requests with consumers start first, so that chains of writes overlap the other work.
+        ready_indexes.sort_by_key(|&index| graph.nodes[index].consumers.is_empty());
+        rayon::in_place_scope(|scope| {
+            ready_indexes.into_iter().for_each(|index| self.spawn_task(scope, &graph, index))
+        });
+        graph.errors.into_inner().into_values().next().map_or(Ok(()), Err)?;
         let lost_digests = &mut self.losses.write().digests;
         lost_digests.retain(|key, _| {
             last_writes.get(&key.object).is_none_or(|&(version, _)| version == key.version)
         });
         let create_key = |(object, (version, _))| ObjectVersion { object, version };
         self.versions.prune_versions(&Vec::from_iter(last_writes.into_iter().map(create_key)))
+    }
+
+    /// Executes the request at `index`, and then each consumer that waits for no other.
+    fn spawn_task<'s>(&'s self, scope: &Scope<'s>, graph: &'s Graph, index: usize) {
+        scope.spawn(move |scope| {
+            let (task, record) = &graph.batch[index];
+            if let Err(error) = self.execute_task(task, record) {
+                return drop(graph.errors.lock().insert(index, error));
+            }
+            for &consumer in &graph.nodes[index].consumers {
+                if graph.nodes[consumer].pending_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+                    self.spawn_task(scope, graph, consumer);
+                }
+            }
+        });
     }
 
     fn execute_task(&self, task: &ReplayTask, record: &HistoryRecord) -> Result<()> {

@@ -12,7 +12,8 @@ use crate::error::{OperationError, Result};
 use crate::executor::{Executor, Losses, VersionStore};
 use crate::{Archive, Backup};
 
-const BATCH_RECORD_COUNT: usize = 1024;
+/// The end of a batch leaves threads idle, so its length grows with their number.
+const BATCH_RECORDS_PER_THREAD: usize = 128;
 
 /// How to bring a backup forward.
 pub struct ReplayOptions<'a> {
@@ -73,6 +74,7 @@ impl RecoveredState {
         let versions = VersionStore::create(options.scratch_directory, snapshot.bucket_count())?;
         let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
         let mut executor = Executor::new(service, &state.backup, versions);
+        let batch_length = BATCH_RECORDS_PER_THREAD * rayon::current_num_threads();
         state.archive_directory = Some(options.archive.path().into());
         executor.load_datasets(state.replayer.get_rules(), options.archive)?;
         options.archive.read_records(start.sequence, last, |position, record| {
@@ -89,7 +91,7 @@ impl RecoveredState {
             }
             let is_activation = find_activated_content(&record).is_some();
             batch.extend(task?.map(|task| (task, record)));
-            if batch.len() == BATCH_RECORD_COUNT || sequence == last || is_activation {
+            if batch.len() == batch_length || sequence == last || is_activation {
                 executor.execute_batch(&batch)?;
                 state.executed_count += std::mem::take(&mut batch).len() as u64;
                 report_progress(sequence.0 - start.sequence.0, last.0 - start.sequence.0);

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use selex_types::{
     Certificate, ClusterId, Manifest, ObjectEntry, ObjectId, Snapshot, StableCheckpoint,
-    create_object_table, iter_object_table, merge_object_tables,
+    create_object_table, get_encoded_length, iter_object_table, merge_object_tables,
 };
 
 use crate::diff::{apply_diff, compute_diff};
@@ -49,18 +49,6 @@ enum PartitionUpdate {
     Whole(Bytes),
     /// For a client table: its [`crate::diff`] from the previous frame.
     Diff(Bytes),
-}
-
-impl PartitionUpdate {
-    fn get_byte_count(&self) -> u64 {
-        match self {
-            Self::Unchanged => 0,
-            Self::Rows(bytes)
-            | Self::DeltaAndRows(bytes)
-            | Self::Whole(bytes)
-            | Self::Diff(bytes) => bytes.len() as u64,
-        }
-    }
 }
 
 pub struct CheckpointStore {
@@ -178,11 +166,13 @@ impl Writer {
         let needs_rewrite = std::mem::take(&mut self.needs_rewrite);
         let saved = self.saved.take().filter(|_| !needs_rewrite).map(|saved| saved.snapshot);
         let saved = saved.filter(|saved| saved.bucket_count() == snapshot.bucket_count());
+        let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
+        let certificate = Certificate::clone(&checkpoint.certificate);
         let (mut updates, mut rewrite_budget) = match saved {
             Some(saved) => {
                 let updates = compute_updates(&saved, snapshot);
                 let live_bytes = partitions.iter().map(|bytes| bytes.len() as u64).sum();
-                let change_bytes = updates.iter().map(PartitionUpdate::get_byte_count).sum();
+                let change_bytes = get_encoded_length(&(&certificate, &manifest, &updates)) as u64;
                 (updates, self.journal.plan_rewrite(live_bytes, change_bytes).unwrap_or(0))
             }
             None => {
@@ -199,8 +189,6 @@ impl Writer {
             rewrite_budget = rewrite_budget.saturating_sub(bytes.len() as u64);
             self.rewrite_cursor += 1;
         }
-        let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
-        let certificate = Certificate::clone(&checkpoint.certificate);
         self.journal.append_frame(&Frame { certificate, manifest, updates })?;
         self.saved = Some(checkpoint.clone());
         if self.rewrite_cursor == partitions.len() {

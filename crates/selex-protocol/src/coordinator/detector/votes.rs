@@ -21,15 +21,13 @@ struct Review {
 pub(crate) struct VoteReviewer {
     /// In order of height.
     reviews: VecDeque<Review>,
-    /// The replicas that lacked a bucket in the latest review, and in the one before it.
-    incomplete: [ReplicaSet; 2],
+    repairing: ReplicaSet,
 }
 
 impl VoteReviewer {
-    /// Returns the replicas whose votes do not show all their buckets as complete. One review does not
-    /// suffice: in a burst of checkpoints, an unchanged bucket at its limit of jobs is not claimed whole.
+    /// Returns the replicas whose votes do not show all their buckets as complete.
     pub fn get_repairing(&self) -> ReplicaSet {
-        self.incomplete[0].intersection(self.incomplete[1])
+        self.repairing
     }
 
     /// Schedules the review of a stable `checkpoint` that the next one has just superseded.
@@ -68,7 +66,7 @@ impl VoteReviewer {
             for vote in reviewed.chain(pending.iter().flat_map(PendingCheckpoint::iter_votes)) {
                 votes[vote.voter.index()].push(vote);
             }
-            self.incomplete = [judge_votes(context, outbox, &votes), self.incomplete[0]];
+            self.repairing = judge_votes(context, outbox, &votes);
             self.reviews.pop_front();
         }
     }

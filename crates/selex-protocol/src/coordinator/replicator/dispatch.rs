@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use selex_types::{
     LocalTime, ObjectEntry, PersistJob, PersistJobId, PersistPriority, Snapshot, WorkerCommand,
-    WorkerId,
+    WorkerId, prefetch,
 };
 
 use super::Replicator;
@@ -39,6 +39,14 @@ impl Replicator {
         snapshot: &Arc<Snapshot>,
         mut jobs: Vec<(WorkerId, Job)>,
     ) {
+        // In the queue, a burst of checkpoints would take an unchanged bucket to its limit of jobs.
+        let is_empty = |(_, job): &mut (_, Job)| {
+            job.span.after.is_some_and(|after| !snapshot.has_changes(job.bucket, after))
+        };
+        for (owner, job) in jobs.extract_if(.., is_empty) {
+            let id = self.inventory.open_job(job, owner);
+            self.finish_job(context.now, owner, id);
+        }
         jobs.sort_by_key(|(owner, _)| *owner);
         let interval =
             Duration::from_millis(context.config.parameters.checkpoint_interval_ms.into());
@@ -105,17 +113,18 @@ impl Replicator {
         log: Option<&RequestLog>,
     ) -> usize {
         let OpenJob { id, owner, job: Job { bucket, span, priority, .. } } = open;
-        let add_producers = |entry: ObjectEntry| {
-            let stored = log.and_then(|log| log.get(entry.version));
-            (entry, stored.map_or(Vec::new(), |stored| stored.tally.get_producers().to_vec()))
-        };
         let entries: Vec<_> = match span.after {
             Some(after) => (snapshot.iter_changes(bucket, after))
                 .filter(|entry| entry.version <= span.through)
-                .map(add_producers)
                 .collect(),
-            None => snapshot.iter_bucket(bucket).map(add_producers).collect(),
+            None => snapshot.iter_bucket(bucket).collect(),
         };
+        let find_tally = |entry: &ObjectEntry| Some(&log?.get(entry.version)?.tally);
+        entries.iter().filter_map(find_tally).for_each(prefetch);
+        let add_producers = |entry| {
+            (entry, find_tally(&entry).map_or(Vec::new(), |it| it.get_producers().to_vec()))
+        };
+        let entries: Vec<_> = entries.into_iter().map(add_producers).collect();
         let entry_count = entries.len();
         if entries.is_empty() {
             self.finish_job(context.now, owner, id);
@@ -127,5 +136,32 @@ impl Replicator {
             outbox.send_to_worker(owner, WorkerCommand::Persist(job));
         }
         entry_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{BucketId, Height};
+
+    use super::*;
+    use crate::coordinator::replicator::inventory::Span;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn unchanged_bucket_is_claimed_whole_for_each_checkpoint_of_a_burst() {
+        let (context, bucket, owner) = (create_context(1), BucketId(0), WorkerId(0));
+        let (mut replicator, snapshot) = (Replicator::new(&context), &context.state.base);
+        let through = snapshot.position().sequence;
+        let (span, priority) = (Span { after: None, through }, PersistPriority::Repair);
+        let repair = Job { bucket, span, priority, height: Height(0) };
+        let id = replicator.inventory.open_job(repair, owner);
+        replicator.finish_job(context.now, owner, id);
+        for height in (1..=100).map(Height) {
+            let span = replicator.inventory.plan_span(bucket, through).expect("below the limit");
+            let job = Job { bucket, span, priority: PersistPriority::Maintainer, height };
+            replicator.queue_jobs(&context, snapshot, vec![(owner, job)]);
+        }
+        let closed_jobs = replicator.inventory.take_closed_jobs();
+        assert_eq!(closed_jobs.iter().filter(|closed| closed.holds_all).count(), 100);
     }
 }

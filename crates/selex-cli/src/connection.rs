@@ -9,13 +9,13 @@ use futures::stream::FuturesUnordered;
 use selex_client::{Client, ClientOptions, ClusterStatus, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
-use selex_types::{Query, Sequence};
+use selex_types::{PROGRESS_TIMEOUT, Query, Sequence};
 
 const DEFAULT_TIMEOUT_S: u32 = 10;
 /// The timeout of a command without `--timeout`.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_TIMEOUT_S as u64);
-/// A connection that fails later than this may have timed out, and its next attempt gets more time.
-const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a command checks a condition that it waits for.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -171,31 +171,35 @@ impl Connection {
         Ok(Self { client, directory, cluster, timeout })
     }
 
-    /// Returns the timeout for a query: `min_timeout`, or more if f + 1 replicas, which include a
-    /// correct one, are slow to connect and answer. It waits for them up to the command's timeout.
-    pub(crate) async fn measure_query_timeout(&self, min_timeout: Duration) -> Duration {
-        let (quorums, started_at) =
-            (self.client.watch_membership().borrow().quorums(), Instant::now());
-        while let Some(timeout) = self.timeout.checked_sub(started_at.elapsed()) {
-            let sent_at = Instant::now();
-            let send_query =
-                |replica| self.client.query_replica(replica, Query::Membership, timeout);
-            let results: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
-            let responses = results.filter(|result| std::future::ready(result.is_ok()));
-            if responses.take(quorums.weak()).count().await == quorums.weak() {
-                return min_timeout.max(2 * sent_at.elapsed());
-            }
-            if sent_at.elapsed() < MIN_CONNECTION_TIMEOUT {
-                break;
-            }
-        }
-        min_timeout
+    /// See [`measure_query_timeout`].
+    pub(crate) async fn measure_query_timeout(&self) -> Duration {
+        measure_query_timeout(&self.client, self.timeout).await
     }
 
-    /// Returns the replicas' reports, with the timeout of [`Self::measure_query_timeout`].
-    pub(crate) async fn fetch_status(&self, min_timeout: Duration) -> ClusterStatus {
-        self.client.get_cluster_status(self.measure_query_timeout(min_timeout).await).await
+    /// Returns the replicas' reports, with the timeout of [`measure_query_timeout`].
+    pub(crate) async fn fetch_status(&self) -> ClusterStatus {
+        self.client.get_cluster_status(self.measure_query_timeout().await).await
     }
+}
+
+/// Returns the timeout of a command's queries: [`PROGRESS_TIMEOUT`], or more if f + 1 replicas, which
+/// include a correct one, are slow to connect and answer. It waits for them up to `max_wait`.
+pub(crate) async fn measure_query_timeout(client: &Client, max_wait: Duration) -> Duration {
+    let (quorums, started_at) = (client.watch_membership().borrow().quorums(), Instant::now());
+    while let Some(timeout) = max_wait.checked_sub(started_at.elapsed()) {
+        let sent_at = Instant::now();
+        let send_query = |replica| client.query_replica(replica, Query::Membership, timeout);
+        let results: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+        let responses = results.filter(|result| std::future::ready(result.is_ok()));
+        if responses.take(quorums.weak()).count().await == quorums.weak() {
+            return PROGRESS_TIMEOUT.max(2 * sent_at.elapsed());
+        }
+        // A connection that fails this early was refused, and has not timed out.
+        if sent_at.elapsed() < PROGRESS_TIMEOUT / 2 {
+            break;
+        }
+    }
+    PROGRESS_TIMEOUT
 }
 
 impl Drop for Connection {

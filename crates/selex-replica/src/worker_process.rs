@@ -4,7 +4,6 @@
 //! One thread runs the state machine and all connections, so no message waits for a second wake-up.
 
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use selex_config::{ProcessId, WorkerSettings};
 use selex_service::ServiceFactory;
@@ -19,8 +18,6 @@ use crate::monitoring::{MonitoringServer, Report};
 use crate::process::{Process, run_on_threads};
 use crate::worker::{CoordinatorLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
-
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a worker until a local error.
 pub fn run_worker(arguments: WorkerArguments, factory: ServiceFactory) -> anyhow::Result<()> {
@@ -73,7 +70,7 @@ async fn serve_coordinator(
             tracing::warn!("{failure}");
             status.send_modify(|status| status.failure = Some(failure));
         }
-        tokio::time::sleep(RECONNECT_DELAY).await;
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
 }
 

@@ -7,14 +7,10 @@ use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
+use crate::connection::POLL_INTERVAL;
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::convert_admin_error;
 use crate::runtime::block_on;
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a replica that has just restarted may take to report the request again.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -57,8 +53,9 @@ async fn wait_for_reports(
     connection: &Connection,
     sequence: Sequence,
 ) -> anyhow::Result<ClusterStatus> {
-    let status_timeout = connection.measure_query_timeout(STATUS_TIMEOUT).await;
-    let deadline = Instant::now() + REPORT_TIMEOUT;
+    let status_timeout = connection.measure_query_timeout().await;
+    // A replica that has just restarted reports the request again after a delay.
+    let deadline = Instant::now() + status_timeout;
     loop {
         let status = connection.client.get_cluster_status(status_timeout).await;
         let reporters =

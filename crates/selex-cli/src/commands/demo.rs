@@ -15,11 +15,11 @@ use selex_types::ExecutionMode;
 
 use super::bench::check_and_print;
 use crate::Application;
+use crate::connection::POLL_INTERVAL;
 
 const REPLICA_COUNT: usize = 10;
 const CACHE_BYTES: u64 = 128 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
-const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 /// With fewer cores than replicas, agreement takes most of them, so requests are fewer and cheaper.
 const SMALL_MACHINE_RATE_PER_CORE: usize = 20;
 
@@ -113,7 +113,7 @@ fn supervise_cluster<A: Application>(cluster: &mut Cluster) -> anyhow::Result<()
         if let Err(error) = cluster.check_processes() {
             eprintln!("{error:#}");
         }
-        std::thread::sleep(SUPERVISION_INTERVAL);
+        std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
 }

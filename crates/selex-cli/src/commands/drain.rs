@@ -1,13 +1,12 @@
 //! `selex drain`: moves a process's work to the others, and waits until it can be stopped.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use selex_client::{Client, ClusterStatus, ReplicaReport};
 use selex_types::{Query, QueryResponse, ReplicaId, ReplicaStatus, WorkerId};
 
-use super::scrub::{POLL_INTERVAL, QUERY_TIMEOUT};
-use crate::connection::AdministratorArguments;
+use crate::connection::{AdministratorArguments, POLL_INTERVAL, measure_query_timeout};
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -37,7 +36,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let Arguments { administrator, replica, worker, cancel } = &arguments;
         let client = administrator.create_client()?;
-        let status = client.get_cluster_status(QUERY_TIMEOUT).await;
+        let query_timeout = measure_query_timeout(&client, administrator.get_timeout()).await;
+        let status = client.get_cluster_status(query_timeout).await;
         let last_index = status.replicas.len() - 1;
         ensure!(
             replica.index() <= last_index,
@@ -48,13 +48,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             None => format!("The coordinator of replica {replica}"),
         };
         if *cancel {
-            send_drain(&client, &arguments).await?;
+            send_drain(&client, &arguments, query_timeout).await?;
             return print_line(format_args!("{name} is not draining."));
         }
         if worker.is_none() {
             check_tolerance(&status, *replica)?;
         }
-        wait_until_drained(&client, &arguments).await?;
+        wait_until_drained(&client, &arguments, query_timeout).await?;
         print_line(format_args!("{name} is drained, and can be stopped."))
     })
 }
@@ -76,17 +76,24 @@ fn check_tolerance(status: &ClusterStatus, replica: ReplicaId) -> anyhow::Result
     Ok(())
 }
 
-async fn wait_until_drained(client: &Client, arguments: &Arguments) -> anyhow::Result<()> {
+async fn wait_until_drained(
+    client: &Client,
+    arguments: &Arguments,
+    query_timeout: Duration,
+) -> anyhow::Result<()> {
     let progress = Progress::new(if arguments.worker.is_some() { "buckets" } else { "peers" });
     let (mut max_count, mut min_count, mut progressed_at) = (0, usize::MAX, Instant::now());
     let mut fetched_bytes = 0;
     loop {
         // Each repeat restarts a drain that a lost connection or a restart has ended.
-        let status = send_drain(client, arguments).await?;
+        let status = send_drain(client, arguments, query_timeout).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
         let (remaining_count, cause) = match arguments.worker {
             Some(worker) => (count_remaining_buckets(&status, worker)?, WORKER_DELAY_CAUSE),
-            None => (count_dependent_peers(client, arguments.replica).await, PEER_DELAY_CAUSE),
+            None => (
+                count_dependent_peers(client, arguments.replica, query_timeout).await,
+                PEER_DELAY_CAUSE,
+            ),
         };
         if remaining_count == 0 {
             return Ok(());
@@ -108,9 +115,13 @@ async fn wait_until_drained(client: &Client, arguments: &Arguments) -> anyhow::R
     }
 }
 
-async fn send_drain(client: &Client, arguments: &Arguments) -> anyhow::Result<ReplicaStatus> {
+async fn send_drain(
+    client: &Client,
+    arguments: &Arguments,
+    query_timeout: Duration,
+) -> anyhow::Result<ReplicaStatus> {
     let query = Query::Drain { worker: arguments.worker, is_draining: !arguments.cancel };
-    match client.query_replica(arguments.replica, query, QUERY_TIMEOUT).await? {
+    match client.query_replica(arguments.replica, query, query_timeout).await? {
         QueryResponse::Status(status) => Ok(*status),
         QueryResponse::Unauthorized => bail!("the key is not an administrator's"),
         _ => bail!("replica {} is not ready; see `selex status`", arguments.replica),
@@ -129,8 +140,12 @@ fn count_remaining_buckets(status: &ReplicaStatus, worker: WorkerId) -> anyhow::
 }
 
 /// Counts the peers that give requests to `replica`, beyond the f that may be faulty.
-async fn count_dependent_peers(client: &Client, replica: ReplicaId) -> usize {
-    let status = client.get_cluster_status(QUERY_TIMEOUT).await;
+async fn count_dependent_peers(
+    client: &Client,
+    replica: ReplicaId,
+    query_timeout: Duration,
+) -> usize {
+    let status = client.get_cluster_status(query_timeout).await;
     let peers = status.replicas.iter().filter(|report| report.replica != replica);
     let is_dependent = |report: &&ReplicaReport| {
         report.status.as_ref().is_none_or(|peer| !peer.suspected.contains(replica))

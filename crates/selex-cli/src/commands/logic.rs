@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, LogicVersion, PROGRESS_TIMEOUT, ReplicaStatus, Sequence};
+use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::outcome::convert_admin_error;
@@ -38,12 +38,12 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
         match action {
             Action::Show(cluster) => {
                 let connection = Connection::open(cluster.get_directory(), DEFAULT_TIMEOUT)?;
-                print_versions(&connection.fetch_status(PROGRESS_TIMEOUT).await)
+                print_versions(&connection.fetch_status().await)
             }
             Action::Set { version, cluster, caller, force } => {
                 let directory = cluster.get_directory();
                 let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
-                let status = connection.fetch_status(PROGRESS_TIMEOUT).await;
+                let status = connection.fetch_status().await;
                 check_support(&status, &format!("logic version {version}"), force, |status| {
                     status.max_logic_version >= version
                 })?;

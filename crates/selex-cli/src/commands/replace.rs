@@ -14,14 +14,13 @@ use selex_replica::{StagingDirectory, Topology};
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
 use selex_types::{AdminCommand, Height, Member, Membership, ReplicaId};
 
+use crate::connection::POLL_INTERVAL;
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::{Outcome, convert_admin_error};
 use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
 const REPEAT_ADVICE: &str = "repeat the command with the same --output";
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-const STATUS_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the new epoch may make no progress.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,7 +61,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let (replica, output_directory) =
             (arguments.replica, ClusterDirectory::new(&arguments.output));
         cluster.get_member(replica)?;
-        let status_timeout = connection.measure_query_timeout(STATUS_TIMEOUT).await;
+        let status_timeout = connection.measure_query_timeout().await;
         let member = if arguments.output.join(MEMBER_FILE_NAME).exists() {
             let member = load_unfinished_output(&arguments, cluster)?;
             // If the change is in force, ordering may need the new replica, which needs the output.
@@ -217,7 +216,7 @@ async fn check_other_replicas(
                 "too few replicas reported the current members within --timeout; \
                  see `selex status`, and repeat the command"
             );
-            tokio::time::sleep(STATUS_RETRY_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
             continue;
         }
         if status.epoch <= Some(epoch) {

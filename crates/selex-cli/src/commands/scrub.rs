@@ -14,12 +14,11 @@ use selex_types::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::AdministratorArguments;
+use crate::connection::{POLL_INTERVAL, measure_query_timeout};
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;
 
-pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The last f replicas get this many times as long as the others took, or as `--timeout`.
 const STRAGGLER_TIMEOUT_FACTOR: u32 = 10;
 /// The rate of a worker's background pass. A requested pass of a working replica is faster.
@@ -37,8 +36,9 @@ pub struct Arguments {
 pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (client, timeout) = (administrator.create_client()?, administrator.get_timeout());
+        let query_timeout = measure_query_timeout(&client, timeout).await;
         // It makes the client adopt the current members.
-        client.get_cluster_status(QUERY_TIMEOUT).await;
+        client.get_cluster_status(query_timeout).await;
         let membership = client.watch_membership().borrow().clone();
         let quorums = membership.quorums();
         let all = quorums.all();
@@ -57,18 +57,20 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
             let text = result.unwrap_or_else(|error| format!("not verified: {error:#}"));
             progress.suspend_bar(|| print_line(format_args!("replica {replica}: {text}")))
         };
-        let expiry =
-            wait_for_time_limit(timeout, || estimate_stored_bytes(&administrator, &client))
-                .shared();
-        let start_scrub =
-            |replica| limit_scrub(scrub_replica(&client, replica, timeout), expiry.clone());
+        let expiry = wait_for_time_limit(timeout, || {
+            estimate_stored_bytes(&administrator, &client, query_timeout)
+        })
+        .shared();
+        let start_scrub = |replica| {
+            limit_scrub(scrub_replica(&client, replica, timeout, query_timeout), expiry.clone())
+        };
         run_scrubs(replicas, quorums.max_faults(), timeout, start_scrub, print_result).await?;
         ensure!(
             failed_count == 0,
             "{failed_count} of {} replicas are not verified",
             replicas.len()
         );
-        let latest = confirm_membership(&client, timeout).await?;
+        let latest = confirm_membership(&client, timeout, query_timeout).await?;
         let is_replaced =
             |&replica: &ReplicaId| latest.get_member(replica) != membership.get_member(replica);
         let replaced: ReplicaSet = replicas.iter().filter(is_replaced).collect();
@@ -81,10 +83,14 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
 }
 
 /// Returns the client's membership once f + 1 replicas have confirmed that it is current.
-async fn confirm_membership(client: &Client, timeout: Duration) -> anyhow::Result<Membership> {
+async fn confirm_membership(
+    client: &Client,
+    timeout: Duration,
+    query_timeout: Duration,
+) -> anyhow::Result<Membership> {
     let started_at = Instant::now();
     loop {
-        let confirmed_epoch = client.get_cluster_status(QUERY_TIMEOUT).await.epoch;
+        let confirmed_epoch = client.get_cluster_status(query_timeout).await.epoch;
         let membership = client.watch_membership().borrow().clone();
         if confirmed_epoch == Some(membership.epoch) {
             return Ok(membership);
@@ -167,13 +173,14 @@ async fn wait_for_time_limit<Estimate: Future<Output = anyhow::Result<u64>>>(
 async fn estimate_stored_bytes(
     administrator: &AdministratorArguments,
     client: &Client,
+    query_timeout: Duration,
 ) -> anyhow::Result<u64> {
     let checkpoint = administrator.connect()?.fetch_checkpoint(Sequence(0)).await?;
     let objects = checkpoint.snapshot.iter_objects();
     let object_sizes = objects.map(|entry| estimate_read_bytes(entry.object, entry.size_class));
     let quorums = client.watch_membership().borrow().quorums();
     let queries =
-        quorums.all().iter().map(|replica| client.get_replica_status(replica, QUERY_TIMEOUT));
+        quorums.all().iter().map(|replica| client.get_replica_status(replica, query_timeout));
     let statuses = futures::future::join_all(queries).await.into_iter().flatten();
     let mut history_sizes: Vec<_> = statuses.map(|status| status.history.byte_count).collect();
     history_sizes.sort_unstable();
@@ -194,9 +201,10 @@ async fn scrub_replica(
     client: &Client,
     replica: ReplicaId,
     timeout: Duration,
+    query_timeout: Duration,
 ) -> anyhow::Result<String> {
-    let initial = client.get_replica_status(replica, QUERY_TIMEOUT).await?;
-    let request_number = match client.query_replica(replica, Query::Scrub, QUERY_TIMEOUT).await? {
+    let initial = client.get_replica_status(replica, query_timeout).await?;
+    let request_number = match client.query_replica(replica, Query::Scrub, query_timeout).await? {
         QueryResponse::ScrubStarted { request_number } => request_number,
         QueryResponse::Unauthorized => bail!("the key is not an administrator's"),
         _ => bail!("the replica sent an unexpected response"),
@@ -205,7 +213,7 @@ async fn scrub_replica(
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status: ReplicaStatus =
-            client.get_replica_status(replica, QUERY_TIMEOUT).await.context("no status")?;
+            client.get_replica_status(replica, query_timeout).await.context("no status")?;
         ensure!(status.started_at == initial.started_at, "the replica restarted");
         ensure!(status.worker_count > 0, "the replica has no worker");
         ensure!(

@@ -10,7 +10,6 @@ use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::{print_line, print_table};
 use crate::runtime::block_on;
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The alert `SelexClockDifference` has the same threshold.
 const MAX_CLOCK_DIFFERENCE_S: u64 = 60;
 const PRINTED_EVENT_COUNT: usize = 10;
@@ -41,7 +40,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let connection = Connection::open(arguments.cluster.get_directory(), DEFAULT_TIMEOUT)?;
-        let status = connection.fetch_status(QUERY_TIMEOUT).await;
+        let status = connection.fetch_status().await;
         if arguments.json {
             print_line(serde_json::to_string_pretty(&status)?)?;
         } else {
@@ -192,7 +191,7 @@ mod tests {
     fn newer_epoch_of_the_only_reachable_member_is_reported() {
         let timeout = selex_client::QueryError::Timeout {
             replica: selex_types::ReplicaId(0),
-            timeout: QUERY_TIMEOUT,
+            timeout: DEFAULT_TIMEOUT,
         };
         let mut reports = vec![Err(timeout); 3];
         reports.push(Ok(ReplicaStatus { epoch: 3, ..Default::default() }));

@@ -11,10 +11,10 @@ use selex_replica::{
 
 use crate::Application;
 use crate::connection::ClusterArgument;
+use crate::connection::DEFAULT_TIMEOUT;
+use crate::connection::POLL_INTERVAL;
 use crate::logging::queue_warning;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The limit on consecutive crashes that leave the crash log unchanged. The other crashes are caused
 /// by requests from before the start, and end when those are aborted.
 const MAX_EARLY_CRASH_COUNT: u32 = 20;
@@ -74,7 +74,7 @@ pub fn run_command<A: Application>(
                 println!("  {} status --cluster {path}", A::NAME);
                 println!("  {} call --cluster {path} {}", A::NAME, A::SAMPLE_CALL);
             }
-            Some(Err(reason)) if warned_at.elapsed() > READINESS_WARNING_INTERVAL => {
+            Some(Err(reason)) if warned_at.elapsed() > DEFAULT_TIMEOUT => {
                 warned_at = Instant::now();
                 queue_warning(format_args!("{reason:#}"));
             }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use selex_client::ClusterStatus;
-use selex_types::{PROGRESS_TIMEOUT, SupportedVersions, VersionStatus};
+use selex_types::{SupportedVersions, VersionStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::{print_line, print_table};
@@ -36,7 +36,7 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
         match action {
             Action::Show(cluster) => {
                 let connection = Connection::open(cluster.get_directory(), DEFAULT_TIMEOUT)?;
-                let status = connection.fetch_status(PROGRESS_TIMEOUT).await;
+                let status = connection.fetch_status().await;
                 print_table(&COLUMN_NAMES, list_rows(&status))?;
                 let summary = describe_versions(&status);
                 ensure!(

@@ -8,13 +8,13 @@ use selex_client::{ChangeFeed, WatchError};
 use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{ChangeBatch, ClusterId, FeedPosition, ParsePositionError, Sequence};
 
+use crate::connection::DEFAULT_TIMEOUT;
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::pipe::{poll_writable, write_line};
 use crate::runtime::block_on_until_signal;
 
 /// How often the position advances while there are no changes.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Covers the handshakes and the barrier that gives the first position.
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -92,10 +92,10 @@ impl Printer {
         while self.position.after < self.last {
             let batch = match feed.fetch_changes_from(Some(self.position), timeout).await {
                 Err(error @ WatchError::Timeout(_)) => {
-                    if timeout == WARNING_INTERVAL {
+                    if timeout == DEFAULT_TIMEOUT {
                         write_line(stderr(), format!("warning: {error}; trying again")).await?;
                     }
-                    timeout = WARNING_INTERVAL;
+                    timeout = DEFAULT_TIMEOUT;
                     continue;
                 }
                 result => result?,

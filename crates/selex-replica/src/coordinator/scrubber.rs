@@ -10,9 +10,9 @@ use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use super::agreement::HandleSlot;
 use super::events::{ControlEvent, EventSender};
 
-/// A store notices its removal at its next sync. This bounds the delay for one that is idle.
-const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A store notices its removal at its next sync. This bounds the delay for one that is idle,
+/// and the time between the reports of a scrub's progress.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct StoreScrubber {
     pub checkpoint_store: Arc<CheckpointStore>,
@@ -28,7 +28,7 @@ impl StoreScrubber {
         // The request whose pass has ended, and waits for the replacement of a file of the log.
         let mut waiting_request = None;
         loop {
-            match self.requests.recv_timeout(DIRECTORY_CHECK_INTERVAL) {
+            match self.requests.recv_timeout(CHECK_INTERVAL) {
                 Err(RecvTimeoutError::Timeout) => {
                     self.checkpoint_store.verify_directory()?;
                     self.history_store.verify_directory()?;
@@ -67,7 +67,7 @@ impl StoreScrubber {
             if item.is_none_or(|item| item.summarize() != entry.summary) {
                 self.send_event(ScrubEvent::HistoryDamaged(entry));
             }
-            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+            if reported_at.elapsed() >= CHECK_INTERVAL {
                 reported_at = Instant::now();
                 self.send_event(ScrubEvent::Advanced);
             }

@@ -24,8 +24,7 @@ use spawner::Spawner;
 
 use crate::layout::CRASH_LOG_FILE;
 use crate::worker::FATAL_SIGNALS;
-
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
+use crate::worker_link::HEARTBEAT_INTERVAL;
 
 #[derive(Clone, Debug, Default)]
 pub struct LocalClusterOptions {
@@ -245,7 +244,7 @@ impl LocalCluster {
             if readiness.is_ok() || started_at.elapsed() > timeout {
                 return readiness.with_context(|| format!("timed out after {timeout:?}"));
             }
-            std::thread::sleep(READINESS_POLL_INTERVAL);
+            std::thread::sleep(HEARTBEAT_INTERVAL);
         }
     }
 

@@ -11,10 +11,8 @@ use selex_config::ClusterDirectory;
 use selex_operations::{Archive, Backup, OperationError};
 use selex_types::{Sequence, Timestamp};
 
+use crate::connection::{DEFAULT_TIMEOUT, measure_query_timeout};
 use crate::runtime::block_on;
-
-/// A replica that does not answer within this time counts as stopped.
-const SOURCE_QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct RollbackArguments {
@@ -117,7 +115,8 @@ impl RollbackArguments {
         block_on(async {
             let client =
                 Client::with_options(config.id, config.membership, ClientOptions::default());
-            let reports = client.get_cluster_status(SOURCE_QUERY_TIMEOUT).await.replicas;
+            let timeout = measure_query_timeout(&client, DEFAULT_TIMEOUT).await;
+            let reports = client.get_cluster_status(timeout).await.replicas;
             let running = reports.iter().filter(|report| report.status.is_some());
             let replicas: Vec<_> = running.map(|report| report.replica.to_string()).collect();
             ensure!(

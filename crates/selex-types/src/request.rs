@@ -298,6 +298,10 @@ pub enum AdminCommand {
     RemoveDataset {
         name: String,
     },
+    /// Puts the [`Revision`] with this number in force. Only replicas that implement it vote for it.
+    SetRevision {
+        revision: u8,
+    },
 }
 
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.

@@ -1,6 +1,6 @@
 //! `selex abort`: ends a request that hangs the service, when the replicas cannot decide that alone.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::ensure;
 use selex_client::ClusterStatus;

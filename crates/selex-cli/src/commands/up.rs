@@ -1,7 +1,7 @@
 //! `selex up`: runs all of a cluster's processes on this machine.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::ensure;
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};

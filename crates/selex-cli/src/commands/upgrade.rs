@@ -2,9 +2,12 @@
 
 use anyhow::ensure;
 use selex_client::ClusterStatus;
-use selex_types::{SupportedVersions, VersionStatus};
+use selex_config::ADMINISTRATOR_NAME;
+use selex_types::{AdminCommand, SupportedVersions, VersionStatus};
 
-use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
+use super::logic::check_support;
+use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
+use crate::outcome::convert_admin_error;
 use crate::output::{print_line, print_table};
 use crate::runtime::block_on;
 
@@ -29,6 +32,19 @@ pub struct Arguments {
 enum Action {
     /// Print the revision in force, and the versions that each coordinator and worker implements
     Show(ClusterArgument),
+    /// Put the rules and disk formats of a revision in force. Older builds then refuse to run
+    ///
+    /// This cannot be undone. Calls as `administrator` by default.
+    Activate {
+        revision: u8,
+        #[command(flatten)]
+        cluster: ClusterArgument,
+        #[command(flatten)]
+        caller: CallerArguments,
+        /// Also if that stops replicas whose builds lack the revision
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
@@ -44,6 +60,21 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                     "too few replicas agree on the revision; see `selex status`"
                 );
                 summary.into_iter().try_for_each(print_line)
+            }
+            Action::Activate { revision, cluster, caller, force } => {
+                let directory = cluster.get_directory();
+                let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
+                let status = connection.fetch_status().await;
+                check_support(&status, &format!("revision {revision}"), force, |status| {
+                    status.versions.common_revision >= revision
+                })?;
+                let command = AdminCommand::SetRevision { revision };
+                let call = connection.client.call_admin(&identity, command);
+                let sequence = call.await.map_err(convert_admin_error)?.sequence;
+                print_line(match find_revision(&status) == Some(revision) {
+                    true => format!("Revision {revision} was already in force."),
+                    false => format!("Revision {revision} is in force after sequence {sequence}."),
+                })
             }
         }
     })

@@ -171,3 +171,14 @@ fn false_revision_of_f_replicas_stops_no_other() {
 fn replica_stops_if_more_than_f_peers_have_a_later_revision() {
     run_with_later_revision(2);
 }
+
+#[test]
+fn revision_that_the_replicas_lack_is_never_ordered() {
+    let mut cluster = start_cluster(1);
+    let command = AdminCommand::SetRevision { revision: Revision::NEWEST as u8 + 1 };
+    assert!(run_command(&mut cluster, CLIENT, command.clone()).is_err());
+    let request = cluster.submit_admin(ADMINISTRATOR, command);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_submission(request).get_answer().is_none());
+    assert!(cluster.call_operation(CLIENT, Operation::write(OBJECT)).is_ok());
+}

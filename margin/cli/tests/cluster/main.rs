@@ -27,5 +27,6 @@ mod rollback;
 mod scrub;
 mod status;
 mod sweep;
+mod upgrade;
 mod watch;
 mod workers;

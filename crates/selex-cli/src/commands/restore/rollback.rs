@@ -3,8 +3,6 @@
 //! No backup or archive can prove that its cluster accepted nothing after its end, and a source
 //! cluster that still runs goes on accepting requests.
 
-use std::time::Duration;
-
 use anyhow::{bail, ensure};
 use selex_client::{Client, ClientOptions};
 use selex_config::ClusterDirectory;

@@ -1,4 +1,4 @@
-//! Keeps the order within what the replicas' builds of the service implement.
+//! Keeps the order within what the replicas' builds implement: logic versions and revisions.
 //!
 //! A new version comes into force only with the votes of 2f + 1 replicas that implement it, so a
 //! mistyped version stops no one. A payload waits for its version, so that during a rolling upgrade
@@ -18,10 +18,14 @@ impl Context {
             record.is_some_and(|record| record.profile.is_administrator)
         };
         // Another client's command fails without an effect, and must not split the voters.
-        if let Command::Admin(command) = &body.command
-            && let AdminCommand::SetLogicVersion { version } = **command
-        {
-            return version <= self.conditions.common_versions.logic || !is_administrator();
+        if let Command::Admin(command) = &body.command {
+            let common = self.conditions.common_versions;
+            let is_supported = match **command {
+                AdminCommand::SetLogicVersion { version } => version <= common.logic,
+                AdminCommand::SetRevision { revision } => revision <= common.revision,
+                _ => true,
+            };
+            return is_supported || !is_administrator();
         }
         let in_force = self.state.control.rules.logic_version.max(LogicVersion::INITIAL);
         !self.has_state || request.required_logic_version <= in_force

@@ -121,6 +121,7 @@ pub fn apply_admin_command(
         AdminCommand::RemoveDataset { ref name } => {
             control.rules.datasets.remove_dataset(name, sequence)?
         }
+        AdminCommand::SetRevision { revision } => control.rules.activate_revision(revision)?,
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

@@ -323,3 +323,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn activation_of_an_unknown_revision_stops_this_build() {
+    let (mut state, newest) = (State::new(), Revision::NEWEST as u8);
+    state.assert_refused(AdminCommand::SetRevision { revision: newest - 1 }, "cannot read");
+    for (revision, is_implemented) in [(newest, true), (newest + 1, false)] {
+        state.apply_command(ADMINISTRATOR, &AdminCommand::SetRevision { revision }).unwrap();
+        assert_eq!(state.control.rules.check_revision().is_ok(), is_implemented);
+    }
+}

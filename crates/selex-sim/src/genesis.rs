@@ -69,6 +69,8 @@ pub struct Options {
     pub agreement: AgreementKind,
     pub history_retention: HistoryRetention,
     pub hardware: Hardware,
+    /// The replicas of each site, and its round trip to clients and to other sites.
+    pub sites: Vec<(selex_types::ReplicaSet, std::time::Duration)>,
     pub tuning: Tuning,
 }
 
@@ -98,6 +100,7 @@ impl Options {
             agreement: AgreementKind::Model,
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,
+            sites: Vec::new(),
             tuning: Tuning::default(),
         }
     }

@@ -107,6 +107,7 @@ impl Cluster {
         delay: Duration,
         create_event: impl Fn() -> NodeEvent,
     ) {
+        let delay = delay + self.get_site_delay(self.nodes[node].replica, Some(recipient));
         for target in self.find_linked_nodes(node, recipient) {
             let delay = delay + self.transmit_peer_bytes(node, target, byte_count);
             for arrival in self.draw_arrivals() {
@@ -126,6 +127,7 @@ impl Cluster {
         });
         let Some(Delivery { message, delay }) = delivery else { return };
         let sender = self.nodes[node].replica;
+        let delay = delay + self.get_site_delay(sender, None);
         for arrival in self.draw_arrivals() {
             let event = ClientEvent::Message { sender, message: message.clone() };
             self.schedule_event(delay + arrival, Event::Client(event));
@@ -150,12 +152,23 @@ impl Cluster {
         };
         let Some(Delivery { message, delay }) = delivery else { return };
         let delay = delay + self.transmit_bytes(node, worker, get_message_bytes(&message));
+        let delay = delay + self.get_site_delay(sender.replica, Some(recipient.replica));
         for target in targets {
             for arrival in self.draw_arrivals() {
                 let (sender, message) = (Peer::Worker(sender), message.clone());
                 let step = WorkerStep::Arrival(sender, message);
                 self.schedule_on_worker(target, recipient.worker, delay + arrival, step);
             }
+        }
+    }
+
+    /// `recipient` is `None` for a client. Its replies get the whole round trip, as in `selex bench`.
+    fn get_site_delay(&self, sender: ReplicaId, recipient: Option<ReplicaId>) -> Duration {
+        let find_site = |replica| self.options.sites.iter().find(|site| site.0.contains(replica));
+        match (find_site(sender), recipient.map(find_site)) {
+            (Some(own), None) => own.1,
+            (Some(own), Some(Some(other))) if own != other => own.1.max(other.1) / 2,
+            _ => Duration::ZERO,
         }
     }
 

@@ -7,15 +7,14 @@ use serde::{Deserialize, Serialize};
 use super::validation::Section;
 use super::{Workload, WorkloadError};
 
-/// Half of the supported round trip.
-const MAX_DELAY_MS: f64 = 150.0;
+const MAX_ROUND_TRIP_MS: f64 = 10_000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub replicas: Vec<ReplicaId>,
-    /// The one-way delay to the clients and to other sites. Of two sites' delays, the larger applies.
-    pub delay_ms: f64,
+    /// The round trip to the clients and to other sites. Of two sites' values, the larger applies.
+    pub round_trip_ms: f64,
 }
 
 impl Workload {
@@ -30,20 +29,20 @@ impl Workload {
         let is_valid = self.sites.is_empty() || listed.iter().copied().eq(0..replica_count);
         let expected = format!("each of the cluster's {replica_count} replicas in one site");
         root.check_value(is_valid, "site", listed, expected)?;
-        let to_us = |delay_ms: f64| (delay_ms * 1e3) as u32;
+        let to_us = |time_ms: f64| (time_ms * 1e3) as u32;
         for (index, site) in self.sites.iter().enumerate() {
             Section(format!("site.{index}")).require_range(
-                "delay_ms",
-                site.delay_ms,
-                0.0..=MAX_DELAY_MS,
+                "round_trip_ms",
+                site.round_trip_ms,
+                0.0..=MAX_ROUND_TRIP_MS,
             )?;
             // Only a replica's own messages can be delayed, so its replies get the whole round trip.
             let mut switch =
-                Faults { client_delay_us: 2 * to_us(site.delay_ms), ..Faults::default() };
+                Faults { client_delay_us: to_us(site.round_trip_ms), ..Faults::default() };
             for (entry, other) in switch.site_delays_us.iter_mut().zip(&self.sites) {
                 if other != site {
                     let replicas: ReplicaSet = other.replicas.iter().copied().collect();
-                    *entry = (replicas, to_us(site.delay_ms.max(other.delay_ms)));
+                    *entry = (replicas, to_us(site.round_trip_ms.max(other.round_trip_ms)) / 2);
                 }
             }
             site.replicas.iter().for_each(|replica| switches[replica.index()] = switch);

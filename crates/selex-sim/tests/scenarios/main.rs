@@ -31,6 +31,7 @@ mod repeats;
 mod report_limits;
 mod selection;
 mod sessions;
+mod sites;
 mod slow_disks;
 mod slow_ordering;
 mod slow_replicas;

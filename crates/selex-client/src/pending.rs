@@ -59,6 +59,8 @@ pub(crate) struct Pending<S> {
     awaiting_archiver: ReplicaSet,
     /// Replicas that have refused it with [`Refusal::HistoryShareExceeded`].
     over_history_share: ReplicaSet,
+    /// Replicas that have refused it with [`Refusal::NoHolder`].
+    lacking_holder: ReplicaSet,
     /// Replicas that were sent the request again since the last retry, after `UnknownRequest`.
     resubmitted: ReplicaSet,
     /// When the first poll after an answer left.
@@ -120,6 +122,7 @@ impl<S: ResultSender> Pending<S> {
             unsupported: ReplicaSet::EMPTY,
             awaiting_archiver: ReplicaSet::EMPTY,
             over_history_share: ReplicaSet::EMPTY,
+            lacking_holder: ReplicaSet::EMPTY,
             resubmitted: ReplicaSet::EMPTY,
             polled_at: None,
             last_polled_at: now,
@@ -263,6 +266,7 @@ impl<S: ResultSender> Pending<S> {
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
             Refusal::ArchiverBehind => drop(self.awaiting_archiver.insert(replica)),
             Refusal::HistoryShareExceeded => drop(self.over_history_share.insert(replica)),
+            Refusal::NoHolder => drop(self.lacking_holder.insert(replica)),
             Refusal::NotReady => {}
         }
         if !matches!(reason, Refusal::UnknownRequest | Refusal::Unauthorized) {
@@ -306,6 +310,9 @@ impl<S: ResultSender> Pending<S> {
             "the archiver is behind, and the replicas' history has no space for more unarchived \
              requests of this client; the cluster's operator must start `selex archive`, or else run \
              `selex archive --detach`"
+        } else if self.lacking_holder.len() >= quorums.weak() {
+            "no running worker holds one of its objects; the cluster's operator must start the \
+             workers that are down"
         } else if self.over_history_share.len() >= quorums.weak() {
             "this client exceeds its share of the replicas' history, so its requests would displace \
              those of others; send fewer, or have the cluster's operator raise the client's weight \

@@ -102,7 +102,7 @@ pub enum Health {
 pub enum PartialOutage {
     /// Every maintainer of a bucket is down or lacks a worker, and no replica has a complete copy.
     #[error(
-        "no running worker holds some objects, so requests for them wait; start the workers and replicas that are down"
+        "no running worker holds some objects, so requests for them are refused; start the workers and replicas that are down"
     )]
     NoHolder,
     /// See [`selex_types::Progress::has_overdue_request`].

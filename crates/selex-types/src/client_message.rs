@@ -126,6 +126,8 @@ pub enum Refusal {
     Throttled,
     /// No archiver is attached, and the client's records would displace those of others.
     HistoryShareExceeded,
+    /// The request needs an object that no running worker holds.
+    NoHolder,
 }
 
 /// A question to one replica. Nothing is ordered, so the requester verifies or compares responses.

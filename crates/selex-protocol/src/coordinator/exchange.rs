@@ -151,10 +151,8 @@ pub(crate) struct Conditions {
     /// A stable checkpoint that the voters have too.
     pub common_checkpoint: Option<Arc<Snapshot>>,
     pub history: super::history::HistoryLimits,
-    #[expect(dead_code)]
     pub blocked: Arc<super::monitor::Blocked>,
     /// See [`super::Context::is_draining`].
-    #[expect(dead_code)]
     pub is_draining: bool,
     /// No block has had this process's start nonce, so it would not know a new request as new.
     pub is_starting: bool,

@@ -165,8 +165,8 @@ impl Admission {
         connection: ConnectionId,
         request_digest: Digest,
     ) {
-        let has_capacity =
-            self.pool.get_forwarded_bytes() < self.byte_window.get_forwarding_bytes(context.now);
+        let has_capacity = !context.conditions.is_draining
+            && self.pool.get_forwarded_bytes() < self.byte_window.get_forwarding_bytes(context.now);
         let Some(filter) = self.forwarder.filters.get(&connection).filter(|_| has_capacity) else {
             let message = ServerMessage::NotForwarded { request_digest };
             return outbox.send_to_client(connection, message);

@@ -120,6 +120,9 @@ impl Admission {
         if let Some(refusal) = find_history_refusal(context, request) {
             return Some(refusal);
         }
+        if context.conditions.blocked.blocks_plan(&context.state.placement, &request.plan) {
+            return Some(Refusal::NoHolder);
+        }
         if self.backlog.tables.needs_checkpoint(context, &request.plan) {
             return Some(Refusal::Throttled);
         }

@@ -5,7 +5,8 @@
 //! of all frames end the file, so a truncated or damaged history is never mistaken for a whole one.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -102,7 +103,9 @@ pub(crate) struct HistoryReader {
 
 impl HistoryReader {
     pub fn open(path: &Path) -> Result<(Self, Header), HistoryError> {
-        let mut reader = Self::open_at(path, 0)?;
+        let file = File::open(path).map_err(|cause| HistoryError::from_io(path, cause))?;
+        let (file, hasher) = (BufReader::with_capacity(BUFFER_BYTES, file), blake3::Hasher::new());
+        let mut reader = Self { path: path.into(), file, offset: 0, frame: Vec::new(), hasher };
         if reader.read_array()? != MAGIC {
             return Err(HistoryError::NotAHistory(path.into()));
         }
@@ -114,18 +117,17 @@ impl HistoryReader {
         Ok((reader, header))
     }
 
-    /// Opens the file to read again one record whose [`Self::offset`] is known.
-    pub fn open_at(path: &Path, offset: u64) -> Result<Self, HistoryError> {
-        let file = File::open(path)
-            .and_then(|mut file| file.seek(SeekFrom::Start(offset)).map(|_| file))
-            .map_err(|cause| HistoryError::from_io(path, cause))?;
-        let (file, hasher) = (BufReader::new(file), blake3::Hasher::new());
-        Ok(Self { path: path.into(), file, offset, frame: Vec::new(), hasher })
+    /// Returns the offset and the size of the last record that [`Self::read_record`] has returned.
+    pub fn get_frame_extent(&self) -> (u64, u32) {
+        (self.offset - self.frame.len() as u64, self.frame.len() as u32)
     }
 
-    /// Returns the offset of the next record.
-    pub fn offset(&self) -> u64 {
-        self.offset
+    /// Reads again the record with that extent. Several threads may do so at once.
+    pub fn read_record_at(&self, offset: u64, byte_count: u32) -> Result<Record, HistoryError> {
+        let mut frame = vec![0; byte_count as usize];
+        let result = self.file.get_ref().read_exact_at(&mut frame, offset);
+        result.map_err(|cause| HistoryError::from_io(&self.path, cause))?;
+        selex_types::decode(&frame).map_err(|error| self.describe_damage(error))
     }
 
     /// Returns the next record, or `None` once the file's digest has been verified.
@@ -144,6 +146,7 @@ impl HistoryReader {
     fn read_frame<T: BorshDeserialize>(&mut self) -> Result<Option<T>, HistoryError> {
         let length = u32::from_le_bytes(self.read_array()?);
         if length == 0 {
+            self.frame = Vec::new();
             return Ok(None);
         }
         // The buffer grows with the bytes that exist, not with a length that may be damaged.

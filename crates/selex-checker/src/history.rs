@@ -1,7 +1,7 @@
-//! Several history files, merged in memory. Initial objects stay on disk until they are needed.
+//! An index of several history files. Requests and initial objects stay on disk until they are needed.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,15 +15,18 @@ use crate::{
 };
 
 pub(crate) struct HistoryFile {
-    path: PathBuf,
+    reader: HistoryReader,
     /// An index into [`History::clocks`].
     pub clock_index: usize,
     pub logic_version: LogicVersion,
-    pub requests: Vec<RequestRecord>,
+    /// The identifier of each request record.
+    pub requests: Vec<(u64, RecordLocation)>,
 }
 
-struct RecordLocation {
-    file_index: usize,
+#[derive(Clone, Copy)]
+pub(crate) struct RecordLocation {
+    pub file_index: u32,
+    byte_count: u32,
     offset: u64,
 }
 
@@ -72,11 +75,11 @@ impl History {
             block_times: BTreeMap::new(),
             initial_objects: HashMap::new(),
         };
-        for ((reader, header), path) in readers.into_iter().zip(&headers).zip(paths) {
+        for (mut reader, header) in readers.into_iter().zip(&headers) {
             let clock_index = machines.range::<&String, _>(..&header.machine).count();
-            let requests = history.read_records(reader, header.start_sequence, clock_index)?;
+            let requests = history.read_records(&mut reader, header.start_sequence, clock_index)?;
             history.files.push(HistoryFile {
-                path: path.as_ref().into(),
+                reader,
                 clock_index,
                 logic_version: header.logic_version,
                 requests,
@@ -89,15 +92,18 @@ impl History {
     /// Returns the next file's requests, and stores its other records.
     fn read_records(
         &mut self,
-        mut reader: HistoryReader,
+        reader: &mut HistoryReader,
         start_sequence: Sequence,
         clock_index: usize,
-    ) -> Result<Vec<RequestRecord>, HistoryError> {
+    ) -> Result<Vec<(u64, RecordLocation)>, HistoryError> {
         let mut requests = Vec::new();
         loop {
-            let location = RecordLocation { file_index: self.files.len(), offset: reader.offset() };
-            match reader.read_record()? {
-                Some(Record::Request(request)) => requests.push(request),
+            let record = reader.read_record()?;
+            let (offset, byte_count) = reader.get_frame_extent();
+            let location =
+                RecordLocation { file_index: self.files.len() as u32, byte_count, offset };
+            match record {
+                Some(Record::Request(request)) => requests.push((request.request_id, location)),
                 Some(Record::FinalState(mut state)) => {
                     state.digests.par_sort_unstable_by_key(|&(object, _)| object);
                     self.final_states.push(state);
@@ -131,12 +137,25 @@ impl History {
         let Some(location) = self.initial_objects.get(&object) else {
             return Ok(self.model.generate_object(object));
         };
-        let path = &self.files[location.file_index].path;
-        let mut reader = HistoryReader::open_at(path, location.offset)?;
-        let Some(Record::InitialObject { bytes, .. }) = reader.read_record()? else {
-            return Err(reader.describe_damage("it changed during the check"));
-        };
-        Object::from_bytes(bytes).map(Some).map_err(|error| reader.describe_damage(error))
+        let reader = &self.get_file(*location).reader;
+        match reader.read_record_at(location.offset, location.byte_count)? {
+            Record::InitialObject { bytes, .. } => {
+                Object::from_bytes(bytes).map(Some).map_err(|error| reader.describe_damage(error))
+            }
+            _ => Err(reader.describe_damage("it changed during the check")),
+        }
+    }
+
+    pub fn load_request(&self, location: RecordLocation) -> Result<RequestRecord, HistoryError> {
+        let reader = &self.get_file(location).reader;
+        match reader.read_record_at(location.offset, location.byte_count)? {
+            Record::Request(request) => Ok(request),
+            _ => Err(reader.describe_damage("it changed during the check")),
+        }
+    }
+
+    pub fn get_file(&self, location: RecordLocation) -> &HistoryFile {
+        &self.files[location.file_index as usize]
     }
 
     /// Returns the block time of the request at `sequence`, if the histories have it.

@@ -97,7 +97,7 @@ pub fn check_histories(
     if options.require_final_state && history.final_states.is_empty() {
         report.add_violation(Violation::MissingFinalState);
     }
-    let order = order::build_order(&mut history, options.clock_skew, &mut report);
+    let order = order::build_order(&mut history, options.clock_skew, &mut report)?;
     replay::replay_order(&history, &order, options.shard, &mut report, report_progress)?;
     Ok(report)
 }

@@ -1,7 +1,6 @@
 //! Derives the total order from the accepted sequence numbers, and checks all that needs no
 //! execution: contradictions, exactly-once, deadlines and real-time order.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -11,14 +10,33 @@ use selex_types::{
 };
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
-use crate::history::{History, HistoryFile};
-use crate::{Action, CallFailure, LateRequest, Report, RequestRecord, TimeSource, Violation};
+use crate::history::{History, RecordLocation};
+use crate::{
+    Action, CallFailure, HistoryError, LateRequest, Report, RequestRecord, TimeSource, Violation,
+};
 
 /// How far a block's time may lag the time of its proposal: the 2 s that voters accept, and the
 /// errors of the replicas' and the client's estimates of that time.
 const MAX_BLOCK_TIME_LAG: Duration = Duration::from_millis(2500);
 
-/// A request that took effect, with its earliest transmission.
+/// Records are read again from their files, this many at a time.
+pub(crate) const LOAD_CHUNK_LENGTH: usize = 32_768;
+
+/// What stays in memory of a request that took effect.
+pub(crate) struct OrderEntry {
+    pub sequence: Sequence,
+    /// Of a record with its accepted result, or else with its failure.
+    location: RecordLocation,
+    /// What the cluster says about a failed request.
+    late: Option<Box<LateRequest>>,
+    acceptance_count: u32,
+    /// Its earliest transmission.
+    sent_at: WallTime,
+    /// A request that is sent after this must have a higher sequence number.
+    accepted_at: WallTime,
+}
+
+/// A request that took effect.
 pub(crate) struct OrderedRequest {
     pub sequence: Sequence,
     pub request: RequestRecord,
@@ -31,15 +49,36 @@ pub(crate) struct OrderedRequest {
     pub logic_version: LogicVersion,
     /// How often the caller accepted the result. It is 0 for a failed request.
     pub acceptance_count: u32,
-    /// A request that is sent after this must have a higher sequence number.
-    accepted_at: WallTime,
-    clock_index: usize,
+}
+
+impl OrderEntry {
+    pub fn load_request(&self, history: &History) -> Result<OrderedRequest, HistoryError> {
+        let mut request = history.load_request(self.location)?;
+        let (result, default_time) = match (&self.late, request.acceptance.take()) {
+            (Some(late), _) => (late.result.clone(), late.time),
+            (None, acceptance) => (acceptance.expect("it was accepted").result, Timestamp(0)),
+        };
+        let times = match history.model.get_time_source() {
+            TimeSource::ClusterHistory => history.find_block_time(self.sequence),
+            TimeSource::Reply(get_time) => result.as_deref().ok().and_then(get_time),
+        };
+        Ok(OrderedRequest {
+            sequence: self.sequence,
+            request,
+            result,
+            time: times.map_or(default_time, |times| times.block),
+            running_time: times.map_or(default_time, |times| times.running),
+            has_times: times.is_some(),
+            logic_version: history.get_file(self.location).logic_version,
+            acceptance_count: self.acceptance_count,
+        })
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Order {
     /// In strictly increasing sequence order.
-    pub accepted: Vec<OrderedRequest>,
+    pub accepted: Vec<OrderEntry>,
     /// Requests of which the histories do not say whether they took effect.
     pub unresolved: Vec<RequestRecord>,
     /// The first sequence number without an accepted request. An unresolved request may have it,
@@ -49,71 +88,72 @@ pub(crate) struct Order {
     key_repeat_count: u64,
 }
 
-/// Takes the requests out of `history`.
+type LocatedRecord = (RequestRecord, RecordLocation);
+
+/// Takes the index of the requests out of `history`.
 pub(crate) fn build_order(
     history: &mut History,
     clock_skew: Duration,
     report: &mut Report,
-) -> Order {
+) -> Result<Order, HistoryError> {
     let mut order = Order::default();
     let mut late_requests =
         history.late_requests.take().map(|late| index_late_requests(late, report));
-    for file in &mut history.files {
-        let mut requests = std::mem::take(&mut file.requests);
-        let is_repeat = |request: &RequestRecord| request.action == Action::KeyRepeat;
-        // From the last identifier to the first, so that the memory of finished records is released.
-        requests.par_sort_unstable_by_key(|request| {
-            (Reverse(request.request_id), is_repeat(request), request.sent_at)
-        });
-        order.accepted.reserve_exact(requests.len());
-        while let Some(records) = take_last_request(&mut requests) {
-            let (originals, repeats) = records.split_at(records.partition_point(|r| !is_repeat(r)));
-            if let Some(mut request) = merge_duplicates(originals, file, report) {
-                for repeat in repeats {
-                    check_key_repeat(&mut request, repeat, report);
-                    order.key_repeat_count +=
-                        u64::from(may_be_ordered(repeat, late_requests.as_ref()));
-                }
-                order.accepted.push(request);
-                continue;
-            }
-            let request = &records[0];
-            report.failed_count += u64::from(request.failure.is_some());
-            report.unanswered_count += u64::from(request.failure.is_none());
-            match (request.failure, &mut late_requests) {
-                (Some(failure), Some(late_requests)) => order.accepted.extend(resolve_failure(
-                    request,
-                    failure,
-                    late_requests,
-                    file,
-                    report,
-                )),
-                (Some(CallFailure { is_final: true, .. }), None) => {}
-                _ => order.unresolved.push(request.clone()),
+    order.accepted.reserve_exact(history.files.iter().map(|file| file.requests.len()).sum());
+    for file_index in 0..history.files.len() {
+        let mut locations = std::mem::take(&mut history.files[file_index].requests);
+        locations.par_sort_by_key(|&(request_id, _)| request_id);
+        let mut groups = locations.chunk_by(|left, right| left.0 == right.0).peekable();
+        while groups.peek().is_some() {
+            let chunk = Vec::from_iter(groups.by_ref().take(LOAD_CHUNK_LENGTH));
+            let load_record = |&(_, location): &(u64, RecordLocation)| {
+                Ok((history.load_request(location)?, location))
+            };
+            let chunk = chunk.into_par_iter().map(|group| group.iter().map(load_record).collect());
+            for records in chunk.collect::<Result<Vec<_>, HistoryError>>()? {
+                order.add_request(records, late_requests.as_mut(), report);
             }
         }
     }
-    order.accepted.par_iter_mut().for_each(|request| set_block_time(request, history));
-    order
-        .accepted
-        .par_sort_unstable_by_key(|ordered| (ordered.sequence, ordered.request.request_id));
+    order.accepted.par_sort_unstable_by_key(|entry| (entry.sequence, entry.sent_at));
     remove_invalid_sequences(&mut order.accepted, history, report);
     order.first_gap = check_gaps(&order, history, report);
     let leads = ClockLeads::compute(&history.clocks, clock_skew);
     report.clock_uncertainty_us = leads.get_uncertainty_us();
-    check_real_time_order(&order.accepted, &leads, report);
-    order
+    check_real_time_order(&order.accepted, history, &leads, report);
+    Ok(order)
 }
 
-/// Removes and returns the records at the end of `records` that have the same identifier.
-fn take_last_request(records: &mut Vec<RequestRecord>) -> Option<Vec<RequestRecord>> {
-    let count =
-        records.chunk_by(|left, right| left.request_id == right.request_id).next_back()?.len();
-    let taken = records.split_off(records.len() - count);
-    if records.len() <= records.capacity() / 2 {
-        records.shrink_to_fit();
+impl Order {
+    /// Adds the request that all `records` describe.
+    fn add_request(
+        &mut self,
+        mut records: Vec<LocatedRecord>,
+        late_requests: Option<&mut HashMap<RequestId, LateRequest>>,
+        report: &mut Report,
+    ) {
+        let is_repeat = |(request, _): &LocatedRecord| request.action == Action::KeyRepeat;
+        records.sort_by_key(|record| (is_repeat(record), record.0.sent_at));
+        let (originals, repeats) = records.split_at(records.partition_point(|r| !is_repeat(r)));
+        if let Some((mut entry, result)) = merge_duplicates(originals, report) {
+            for (repeat, _) in repeats {
+                check_key_repeat(&mut entry, result, repeat, report);
+                self.key_repeat_count +=
+                    u64::from(may_be_ordered(repeat, late_requests.as_deref()));
+            }
+            return self.accepted.push(entry);
+        }
+        let record = records.swap_remove(0);
+        report.failed_count += u64::from(record.0.failure.is_some());
+        report.unanswered_count += u64::from(record.0.failure.is_none());
+        match (record.0.failure, late_requests) {
+            (Some(failure), Some(late_requests)) => {
+                self.accepted.extend(resolve_failure(&record, failure, late_requests, report))
+            }
+            (Some(CallFailure { is_final: true, .. }), None) => {}
+            _ => self.unresolved.push(record.0),
+        }
     }
-    Some(taken)
 }
 
 fn index_late_requests(
@@ -133,14 +173,13 @@ fn index_late_requests(
 
 /// Applies the deadline rule to a failed request. Returns `None` if it never took effect.
 fn resolve_failure(
-    request: &RequestRecord,
+    (request, location): &LocatedRecord,
     failure: CallFailure,
     late_requests: &mut HashMap<RequestId, LateRequest>,
-    file: &HistoryFile,
     report: &mut Report,
-) -> Option<OrderedRequest> {
+) -> Option<OrderEntry> {
     let (id, deadline) = failure.attempt?;
-    let LateRequest { sequence, time, result, .. } = late_requests.remove(&id)?;
+    let late @ LateRequest { sequence, time, .. } = late_requests.remove(&id)?;
     let request_id = request.request_id;
     report.late_count += 1;
     if time > deadline {
@@ -151,44 +190,22 @@ fn resolve_failure(
     }
     // The deadline and the block time both come from the system under test. This bound does not.
     let accepted_at = failure.timeout_at + MAX_BLOCK_TIME_LAG;
-    Some(OrderedRequest {
-        sequence,
-        request: request.clone(),
-        result,
-        time,
-        running_time: time,
-        has_times: false,
-        acceptance_count: 0,
-        accepted_at,
-        clock_index: file.clock_index,
-        logic_version: file.logic_version,
-    })
+    let (location, late, sent_at) = (*location, Some(Box::new(late)), request.sent_at);
+    Some(OrderEntry { sequence, location, late, acceptance_count: 0, sent_at, accepted_at })
 }
 
-fn set_block_time(request: &mut OrderedRequest, history: &History) {
-    let times = match history.model.get_time_source() {
-        TimeSource::ClusterHistory => history.find_block_time(request.sequence),
-        TimeSource::Reply(get_time) => request.result.as_deref().ok().and_then(get_time),
-    };
-    if let Some(times) = times {
-        request.time = times.block;
-        request.running_time = times.running;
-        request.has_times = true;
-    }
-}
-
-/// Compares the records of one request. Returns `None` if none of them has an acceptance.
-fn merge_duplicates(
-    records: &[RequestRecord],
-    file: &HistoryFile,
+/// Compares the records of one request. Returns `None` if none of them has an acceptance, and else
+/// also the accepted result.
+fn merge_duplicates<'a>(
+    records: &'a [LocatedRecord],
     report: &mut Report,
-) -> Option<OrderedRequest> {
-    let mut accepted = records.iter().filter_map(|r| Some((r, r.acceptance.as_ref()?)));
-    let (request, first) = accepted.next()?;
+) -> Option<(OrderEntry, &'a RequestResult)> {
+    let mut accepted = records.iter().filter_map(|r| Some((r, r.0.acceptance.as_ref()?)));
+    let (&(ref request, location), first) = accepted.next()?;
     let (request_id, sequence) = (request.request_id, first.sequence);
     let mut accepted_at = first.accepted_at;
     let mut acceptance_count = 1;
-    for (duplicate, acceptance) in accepted {
+    for ((duplicate, _), acceptance) in accepted {
         acceptance_count += 1;
         report.duplicate_count += 1;
         accepted_at = accepted_at.min(acceptance.accepted_at);
@@ -201,27 +218,22 @@ fn merge_duplicates(
             report.add_violation(Violation::ContradictoryReplies { request_id, sequence });
         }
     }
-    if records.iter().any(|record| record.failure.is_some_and(|failure| failure.is_final)) {
+    if records.iter().any(|(record, _)| record.failure.is_some_and(|failure| failure.is_final)) {
         report.add_violation(Violation::FinalFailureTookEffect { request_id, sequence });
     }
-    let sent_at = records.iter().map(|record| record.sent_at).min()?;
-    let request = RequestRecord { sent_at, acceptance: None, ..request.clone() };
-    Some(OrderedRequest {
-        sequence,
-        request,
-        result: first.result.clone(),
-        time: Timestamp(0),
-        running_time: Timestamp(0),
-        has_times: false,
-        acceptance_count,
-        accepted_at,
-        clock_index: file.clock_index,
-        logic_version: file.logic_version,
-    })
+    let sent_at = records.iter().map(|(record, _)| record.sent_at).min()?;
+    let entry =
+        OrderEntry { sequence, location, late: None, acceptance_count, sent_at, accepted_at };
+    Some((entry, &first.result))
 }
 
-/// Compares the answer to `repeat` with that to the `first` use of its idempotency key.
-fn check_key_repeat(first: &mut OrderedRequest, repeat: &RequestRecord, report: &mut Report) {
+/// Compares the answer to `repeat` with `first_result`, that of the `first` use of its idempotency key.
+fn check_key_repeat(
+    first: &mut OrderEntry,
+    first_result: &RequestResult,
+    repeat: &RequestRecord,
+    report: &mut Report,
+) {
     let Some(acceptance) = &repeat.acceptance else { return };
     first.acceptance_count += 1;
     report.duplicate_count += 1;
@@ -230,7 +242,7 @@ fn check_key_repeat(first: &mut OrderedRequest, repeat: &RequestRecord, report: 
     if acceptance.result.is_ok() && acceptance.sequence != sequence {
         let (first, second) = (sequence, acceptance.sequence);
         report.add_violation(Violation::DoubleExecution { request_id, first, second });
-    } else if acceptance.result != first.result {
+    } else if acceptance.result != *first_result {
         report.add_violation(Violation::ContradictoryReplies { request_id, sequence });
     }
 }
@@ -246,13 +258,13 @@ fn may_be_ordered(
 }
 
 fn remove_invalid_sequences(
-    accepted: &mut Vec<OrderedRequest>,
+    accepted: &mut Vec<OrderEntry>,
     history: &History,
     report: &mut Report,
 ) {
     let start = history.start_sequence;
     let mut previous = start;
-    accepted.retain(|&OrderedRequest { sequence, .. }| {
+    accepted.retain(|&OrderEntry { sequence, .. }| {
         if sequence <= start {
             report.add_violation(Violation::SequenceBeforeStart { sequence, start });
         } else if sequence == previous {
@@ -299,12 +311,18 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
 
 /// Walks the order backwards with each clock's earliest acceptance so far. No request may have been
 /// sent after one of those.
-fn check_real_time_order(accepted: &[OrderedRequest], leads: &ClockLeads, report: &mut Report) {
-    let mut earliest_by_clock: Vec<Option<&OrderedRequest>> = vec![None; leads.count_clocks()];
+fn check_real_time_order(
+    accepted: &[OrderEntry],
+    history: &History,
+    leads: &ClockLeads,
+    report: &mut Report,
+) {
+    let get_clock = |entry: &OrderEntry| history.get_file(entry.location).clock_index;
+    let mut earliest_by_clock: Vec<Option<&OrderEntry>> = vec![None; leads.count_clocks()];
     for lower in accepted.iter().rev() {
         let violation = earliest_by_clock.iter().flatten().find_map(|higher| {
-            let delay_us = subtract_timestamps(lower.request.sent_at, higher.accepted_at)
-                .saturating_sub(leads.get_max_lead_us(lower.clock_index, higher.clock_index));
+            let delay_us = subtract_timestamps(lower.sent_at, higher.accepted_at)
+                .saturating_sub(leads.get_max_lead_us(get_clock(lower), get_clock(higher)));
             (delay_us > 0).then_some(Violation::RealTimeOrder {
                 lower: lower.sequence,
                 higher: higher.sequence,
@@ -314,7 +332,7 @@ fn check_real_time_order(accepted: &[OrderedRequest], leads: &ClockLeads, report
         if let Some(violation) = violation {
             report.add_violation(violation);
         }
-        let earliest = &mut earliest_by_clock[lower.clock_index];
+        let earliest = &mut earliest_by_clock[get_clock(lower)];
         if earliest.is_none_or(|higher| lower.accepted_at < higher.accepted_at) {
             *earliest = Some(lower);
         }
@@ -324,7 +342,10 @@ fn check_real_time_order(accepted: &[OrderedRequest], leads: &ClockLeads, report
 /// Counts the requests that may have taken a further sequence number to reserve their keys.
 fn count_keyed_creations(order: &Order, history: &History) -> u64 {
     let Ok(service) = history.model.create_service(&history.settings) else { return 0 };
-    let requests = order.accepted.iter().map(|ordered| &ordered.request).chain(&order.unresolved);
+    // The replay reports a record that cannot be read again.
+    let accepted =
+        order.accepted.par_iter().filter_map(|it| history.load_request(it.location).ok());
+    let requests = accepted.chain(order.unresolved.par_iter().cloned());
     let keyed = requests.filter(|request| request.action.get_idempotency_key().is_some());
     let plans = keyed.filter_map(|request| request.plan_request(&*service)?.ok());
     plans

@@ -19,13 +19,12 @@ use selex_types::{
 use crate::dependencies::{Dependencies, Source};
 use crate::history::History;
 use crate::object_table::ObjectTable;
-use crate::order::{Order, OrderedRequest};
+use crate::order::{LOAD_CHUNK_LENGTH, Order, OrderedRequest};
 use crate::selection::Selection;
 use crate::table_roots::{NodeWrite, TableRoots};
 use crate::{FinalState, GeneratedDatasets, HistoryError, Model, Report, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
-const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
 /// The number of requests per entry of [`Report::state_growth`].
 const GROWTH_SAMPLE_INTERVAL: u64 = 256;
 /// Fewer writes take less time than waking another thread.
@@ -43,7 +42,8 @@ pub(crate) fn replay_order(
 ) -> Result<(), HistoryError> {
     let History { model, settings, .. } = history;
     let service = model.create_service(settings).map_err(HistoryError::InvalidHeader)?;
-    let Selection { requests, last_uses } = Selection::compute(&order.accepted, &*service, shard);
+    let Selection { requests, last_uses } =
+        Selection::compute(&order.accepted, history, &*service, shard)?;
     let datasets = &GeneratedDatasets::generate(&**model);
     let mut replay = Replay {
         datasets,
@@ -65,9 +65,13 @@ pub(crate) fn replay_order(
     for state in history.final_states.iter().map(Some).chain([None]) {
         let last = state.map_or(Sequence(u64::MAX), |state| state.sequence);
         let end_index = requests.partition_point(|request| request.sequence <= last);
-        while next_index < end_index {
-            next_index += replay.check_batch(&requests[next_index..end_index])?;
-            report_progress(next_index as u64, requests.len() as u64);
+        for chunk in requests[next_index..end_index].chunks(LOAD_CHUNK_LENGTH) {
+            let loaded = chunk.par_iter().map(|entry| entry.load_request(history));
+            let (loaded, start_index) = (loaded.collect::<Result<Vec<_>, _>>()?, next_index);
+            while next_index < start_index + loaded.len() {
+                next_index += replay.check_batch(&loaded[next_index - start_index..])?;
+                report_progress(next_index as u64, requests.len() as u64);
+            }
         }
         if let Some(state) = state {
             replay.check_final_state(state)?;
@@ -305,7 +309,7 @@ struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     /// Checks a prefix of `requests`, which is not empty, and returns the prefix's length.
-    fn check_batch(&mut self, requests: &[&'a OrderedRequest]) -> Result<usize, HistoryError> {
+    fn check_batch(&mut self, requests: &[OrderedRequest]) -> Result<usize, HistoryError> {
         let (mut steps, request_count) = self.plan_batch(requests);
         steps.retain(|step| self.check_inputs_are_known(step));
         let mut dependencies = Dependencies::default();
@@ -356,7 +360,10 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the steps of a prefix of `requests`, and its length.
-    fn plan_batch(&mut self, requests: &[&'a OrderedRequest]) -> (Vec<Step<'a>>, usize) {
+    fn plan_batch<'b>(&mut self, requests: &'b [OrderedRequest]) -> (Vec<Step<'b>>, usize)
+    where
+        'a: 'b,
+    {
         let (mut steps, mut byte_count, mut request_count) = (Vec::new(), 0, 0);
         let (model, service) = (&*self.history.model, &*self.service);
         let estimate_bytes = |step: &Step| -> u64 {
@@ -366,15 +373,13 @@ impl<'a> Replay<'a> {
                 .sum()
         };
         let datasets = self.datasets;
-        let plan_step = |&ordered: &&'a OrderedRequest| {
+        let plan_step = |ordered: &'b OrderedRequest| {
             Step::plan(ordered, service, datasets)
                 .map(|step| step.map(|step| (estimate_bytes(&step), step)))
         };
-        for chunk in
-            requests[..requests.len().min(MAX_BATCH_REQUEST_COUNT)].chunks(PLANNING_CHUNK_LENGTH)
-        {
+        for chunk in requests.chunks(PLANNING_CHUNK_LENGTH) {
             let results: Vec<_> = chunk.par_iter().map(plan_step).collect();
-            for (result, &&OrderedRequest { sequence, .. }) in results.into_iter().zip(chunk) {
+            for (result, &OrderedRequest { sequence, .. }) in results.into_iter().zip(chunk) {
                 match result {
                     Some(Ok((step_bytes, step))) => {
                         byte_count += step_bytes;
@@ -428,7 +433,7 @@ impl<'a> Replay<'a> {
         ids.dedup();
         let unknown = ids.extract_if(.., |id| self.unknown_objects.contains(id));
         self.report.unverified_count += unknown.count() as u64;
-        for chunk in ids.chunks(MAX_BATCH_REQUEST_COUNT) {
+        for chunk in ids.chunks(LOAD_CHUNK_LENGTH) {
             let comparisons = chunk.par_iter().map(|&id| {
                 let index = state.digests.binary_search_by_key(&id, |&(id, _)| id).ok();
                 Ok((

@@ -8,27 +8,32 @@ use rayon::prelude::*;
 use selex_service::Service;
 use selex_types::{ObjectId, Plan, Sequence};
 
-use crate::Shard;
-use crate::order::OrderedRequest;
-
-/// Bounds the memory for plans, which are computed in parallel.
-const PLANNING_CHUNK_LENGTH: usize = 65_536;
+use crate::history::History;
+use crate::order::{LOAD_CHUNK_LENGTH, OrderEntry};
+use crate::{HistoryError, Shard};
 
 pub(crate) struct Selection<'a> {
     /// In sequence order. It includes every invalid request.
-    pub requests: Vec<&'a OrderedRequest>,
+    pub requests: Vec<&'a OrderEntry>,
     /// The last of `requests` that names each object.
     pub last_uses: HashMap<ObjectId, Sequence>,
 }
 
 impl<'a> Selection<'a> {
-    pub fn compute(accepted: &'a [OrderedRequest], service: &dyn Service, shard: Shard) -> Self {
+    pub fn compute(
+        accepted: &'a [OrderEntry],
+        history: &History,
+        service: &dyn Service,
+        shard: Shard,
+    ) -> Result<Self, HistoryError> {
         let mut selection = Self { requests: Vec::new(), last_uses: HashMap::default() };
-        for chunk in accepted.rchunks(PLANNING_CHUNK_LENGTH) {
-            let plans = chunk
-                .par_iter()
-                .filter_map(|ordered| Some((ordered, ordered.request.plan_request(service)?.ok())));
-            for (ordered, plan) in plans.collect::<Vec<_>>().into_iter().rev() {
+        for chunk in accepted.rchunks(LOAD_CHUNK_LENGTH) {
+            let plans = chunk.par_iter().map(|entry| {
+                let plan = entry.load_request(history)?.request.plan_request(service);
+                Ok(plan.map(|plan| (entry, plan.ok())))
+            });
+            let plans = plans.collect::<Result<Vec<_>, HistoryError>>()?;
+            for (ordered, plan) in plans.into_iter().flatten().rev() {
                 if plan.as_ref().is_none_or(|plan| selection.is_needed(plan, shard)) {
                     selection.requests.push(ordered);
                     for access in plan.iter().flat_map(|plan| &plan.accesses) {
@@ -38,7 +43,7 @@ impl<'a> Selection<'a> {
             }
         }
         selection.requests.reverse();
-        selection
+        Ok(selection)
     }
 
     /// `plan` is that of a request before all that are selected so far.

@@ -1,5 +1,6 @@
 //! A connection to a running cluster, for blocking callers.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -12,6 +13,7 @@ use tokio::runtime::Runtime;
 use crate::cluster::Cluster;
 use crate::cores::pin_thread;
 use crate::interrupt::{check_interrupt, wait_for_interrupt};
+use crate::sender::BATCH_WINDOW_US;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,8 +33,19 @@ pub(crate) fn create_runtime(cores: &[usize]) -> std::io::Result<Runtime> {
         .worker_threads(1)
         .thread_name("generator")
         .on_thread_start(move || pin_thread(&cores))
+        .on_thread_park(delay_next_wake)
         .enable_all()
         .build()
+}
+
+/// Makes a busy thread handle the packets of a whole batch window per wake-up, which costs more than a
+/// packet. The delay counts as part of the waits. A thread that was idle for that long is not delayed.
+fn delay_next_wake() {
+    thread_local!(static LAST_WAKE_AT: Cell<Instant> = Cell::new(Instant::now()));
+    let (now, window) = (Instant::now(), Duration::from_micros(BATCH_WINDOW_US));
+    let wake_at = now.max(LAST_WAKE_AT.get() + window);
+    std::thread::sleep(wake_at - now);
+    LAST_WAKE_AT.set(wake_at);
 }
 
 impl Connection {

@@ -26,7 +26,7 @@ use crate::traffic::ScheduledRequest;
 
 /// Requests that are scheduled this close together are sent at the time of the last one, which
 /// bounds the system calls at high rates. The delay counts as part of their waits.
-const BATCH_WINDOW_US: u64 = 400;
+pub(crate) const BATCH_WINDOW_US: u64 = 400;
 const MAX_BATCH_SIZE: usize = 64;
 const MAX_SLEEP: Duration = Duration::from_millis(20);
 
@@ -116,12 +116,21 @@ impl RequestSender {
 
     /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.
     pub async fn send_call(&self, call: &Call, timeout_at: Option<WallTime>) -> Completion {
+        self.send_call_until(call, timeout_at, &self.abandonment).await
+    }
+
+    async fn send_call_until(
+        &self,
+        call: &Call,
+        timeout_at: Option<WallTime>,
+        abandonment: &CancellationToken,
+    ) -> Completion {
         let sent_at = self.clock.get_timestamp();
         let timeout = self.get_timeout(timeout_at);
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
         let sending =
             self.pool.get_client(call.caller.client).send_request(&call.prepared, timeout);
-        let result = self.abandonment.run_until_cancelled(sending).await;
+        let result = abandonment.run_until_cancelled(sending).await;
         let accepted_at = self.clock.get_timestamp();
         self.outstanding_count.fetch_sub(1, Ordering::Relaxed);
         let was_refused = matches!(&result, Some(Ok(accepted)) if accepted.was_refused);
@@ -187,8 +196,11 @@ impl RequestSender {
             for request in due.take(MAX_BATCH_SIZE) {
                 let action = self.create_action(request.payload.clone(), request.idempotency_key);
                 let call = self.prepare_call(request.client, action);
-                let timeout = self.get_timeout(self.get_timeout_at(&request));
-                self.pool.get_client(request.client).sign_request(&call.prepared, timeout);
+                // Several threads sign their own requests. A single one has no time for that.
+                if queues.len() == 1 {
+                    let timeout = self.get_timeout(self.get_timeout_at(&request));
+                    self.pool.get_client(request.client).sign_request(&call.prepared, timeout);
+                }
                 send_time_us = request.scheduled_us;
                 batches[self.pool.get_thread_index(request.client)].push((request, call));
             }
@@ -212,7 +224,10 @@ impl RequestSender {
         let (sender, (batches, receiver)) = (self.clone(), unbounded());
         thread.spawn(async move {
             let calls = receiver.flat_map(stream::iter);
-            let send = |(request, call)| sender.send_scheduled(request, call, &results);
+            // Each call locks its token three times, so threads do not share one.
+            let abandonment = sender.abandonment.child_token();
+            let send =
+                |(request, call)| sender.send_scheduled(request, call, &abandonment, &results);
             // Under Tokio's budget, each 128 completions would poll all other ready calls in vain.
             tokio::task::coop::unconstrained(calls.for_each_concurrent(None, send)).await;
         });
@@ -234,10 +249,12 @@ impl RequestSender {
         &self,
         mut request: ScheduledRequest,
         mut call: Call,
+        abandonment: &CancellationToken,
         results: &Sender<(RequestSample, Completion)>,
     ) {
         loop {
-            let completion = self.send_call(&call, self.get_timeout_at(&request)).await;
+            let completion =
+                self.send_call_until(&call, self.get_timeout_at(&request), abandonment).await;
             let sample = self.create_sample(&request, &completion);
             let is_reported = results.send((sample, completion)).is_ok();
             let delay_us = request.duplicate_delay_us.take();

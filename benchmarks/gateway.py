@@ -27,8 +27,7 @@ PORTFOLIO_COUNT = 50_000
 WARM_UP_S = 3
 READ = '{"request":{"operation":"get_margin","portfolio":%d}}'
 DEPOSIT = (
-    '{"request":{"operation":"adjust_collateral","portfolio":%d,"amount":1},'
-    '"idempotency_key":"%x"}'
+    '{"request":{"operation":"adjust_collateral","portfolio":%d,"amount":1},"idempotency_key":"%x"}'
 )
 
 
@@ -48,7 +47,7 @@ def start_process(stack: ExitStack, *command: object) -> subprocess.Popen[str]:
 
 
 def start_gateway(stack: ExitStack, options: argparse.Namespace) -> tuple[int, str, str]:
-    """Starts a cluster and its gateway. Returns the gateway's process identifier, address and token."""
+    """Starts a cluster. Returns the process identifier, address and token of its gateway."""
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     workload, cluster = directory / "workload.toml", directory / "cluster"
     text = (ROOT / "workloads/many_firms.toml").read_text()
@@ -58,7 +57,9 @@ def start_gateway(stack: ExitStack, options: argparse.Namespace) -> tuple[int, s
     subprocess.check_output([selex, "init", flag, "--replicas=4", f"--workload={workload}"])
     start_process(stack, selex, "up", flag, "--log=error")
     key = cluster / "clients/clearing-house-1.key"
-    gateway = start_process(stack, selex, "gateway", flag, "--key-file", key, "--listen=127.0.0.1:0")
+    gateway = start_process(
+        stack, selex, "gateway", flag, "--key-file", key, "--listen=127.0.0.1:0"
+    )
     match = re.search("http://([^/]+)", gateway.stdout.readline() if gateway.stdout else "")
     if not match:
         raise SystemExit("the gateway did not start")
@@ -76,7 +77,10 @@ def send_batches(
     while time.monotonic() < end_time:
         # The square makes low portfolio numbers more popular.
         calls = [
-            (int(generator.random() ** 2 * PORTFOLIO_COUNT), generator.random() < options.write_share)
+            (
+                int(generator.random() ** 2 * PORTFOLIO_COUNT),
+                generator.random() < options.write_share,
+            )
             for _ in range(options.batch_size)
         ]
         texts = [
@@ -102,7 +106,9 @@ def check_replies(batches: list[Batch]) -> int:
             histories[portfolio].append((body["sequence"], is_deposit, collateral))
     for portfolio, history in histories.items():
         history.sort()
-        for (_, _, before), (sequence, is_deposit, actual) in zip(history, history[1:], strict=False):
+        for (_, _, before), (sequence, is_deposit, actual) in zip(
+            history, history[1:], strict=False
+        ):
             if actual != before + is_deposit:
                 raise SystemExit(
                     f"request {sequence} shows a collateral of {actual} for portfolio {portfolio}; "

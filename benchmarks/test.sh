@@ -14,12 +14,15 @@ run_on_all_hosts() {
 trap 'run_on_all_hosts reset; rm -r "$directory"' EXIT
 
 printf '%s\n' "${hosts[*]}"{,,,} "generators: ${hosts[*]}" >"$directory/hosts"
-sed -E 's/^(firm|portfolio|instrument)_count.*/\1_count = 200/' "$script_directory/../workloads/rig.toml" >"$directory/rig.toml"
+sed -E -e 's/^(firm|portfolio|instrument)_count.*/\1_count = 200/' \
+  -e 's/^min_ms.*/min_ms = 2.0/' -e 's/^max_ms.*/max_ms = 6.0\nsleep = true/' \
+  "$script_directory/../workloads/rig.toml" >"$directory/rig.toml"
 run_on_host "${hosts[0]}" init "$directory/hosts" "$directory/rig.toml" --selex "${SELEX:-selex}" \
   --data-directory "$directory/data" --first-port $((10000 + RANDOM % 100 * 50)) --execution-thread-count 2
 
 # Each host listens on its own address, and has its own data directory.
-find "$directory/${hosts[0]}" -name '*.toml' -exec sed -i '/listen_address/d' {} +
+find "$directory/${hosts[0]}" -name '*.toml' -exec sed -i -E \
+  -e '/listen_address/d' -e 's/^metrics_address(.*)/&\nmetrics_listen_address\1/' {} +
 cp -a "$directory/${hosts[0]}" "$directory/${hosts[1]}"
 sed -i "s|$directory/data|&-2|" "$directory/${hosts[1]}"/{machine.json,replica-*/*.toml}
 
@@ -31,7 +34,14 @@ grep -q '^replica-0-worker-1 .* cores' "$directory/summary"
 [[ $(grep -c 'fault injection is enabled' "$directory/data-2/replica-3-worker-1.log") == 2 ]]
 run_on_all_hosts stop
 run_on_all_hosts start
-run_on_all_hosts run second --phases 100x2 --observe-for 1 --seconds 1 --all-machines
+run_on_all_hosts run second --phases 100x4 --faults wrong_result:1@1+2 --observe-for 1 --seconds 1 --all-machines
+python3 - "$directory/data/runs/second/report.json" <<'END'
+import json, sys
+report = json.load(open(sys.argv[1]))
+assert report["connected_client_count"] > 200, "the firms share connections"
+assert report["wrong_answer_count"] > 0, "the remote replica did not lie"
+assert report["phases"][0]["cpu_us_per_request"]["workers"] > 0, "no remote metrics were read"
+END
 run_on_all_hosts check second --machine-count 2 | tee "$directory/check"
 grep -qE ' [1-9][0-9]* replies and .* 0 violations' "$directory/check"
 grep -qE '^shard 1/2 .* [1-9][0-9]* replies, .* 0 violations' "$directory/check"

@@ -86,6 +86,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [write-pacing](write-pacing.md) | Pacing the writes of busy connections, and rare heartbeats on idle ones |
 | [containers-and-service-users](containers-and-service-users.md) | Read-only configuration, PID 1, file owners, idle HTTP connections and the shared cache |
 | [slow-links](slow-links.md) | Why a restart behind slow links queued repeated responses |
+| [reply-credit](reply-credit.md) | One `Client` and one gateway at high rates, and one timeout for connections |
 | [connection-shards](connection-shards.md) | Serving 10,000 client connections, and what a connection costs a client |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |

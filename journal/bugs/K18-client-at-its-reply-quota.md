@@ -114,3 +114,7 @@ Neither was kept, since the slow periods became longer. The other clients had ab
 second 260 to 350, when the unchanged client still had over 10,000 of them. E seems to shorten the periods with almost no answer, but has one run, and changes the order in every overload.
 
 Not tried: admitting fewer attempts that will expire. The estimate of the cluster's speed has a floor of 1/16, which may be too high for such replicas.
+
+## The reply credit
+
+The slow recovery at the quota is fixed by a [reply credit](../reply-credit.md), and `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` now passes. The two causes within the quota remain.

@@ -15,3 +15,5 @@ A single round of queries was not enough on real processes: the first handshake 
 
 **Not changed.** `scrub` and `client list` succeeded over the same link; for `backup`, see [commands-13](commands-13-lease-of-an-outdated-offer.md). Each query of `scrub` still has 5 s, and each of the dashboard its documented 0.8 s.
 `status` and `logic show` have no `--timeout`, so 10 s limits them to a round trip of about 2 s. A replica that is far slower than the fastest f + 1 still counts as unreachable.
+
+**Later.** Each round trip of a handshake now has its own timeout of 3 s, so the first attempt connects at a round trip of 2 s. `first_attempt_connects_over_a_long_round_trip` checks that.

@@ -58,3 +58,5 @@ The record that proves its other requests unordered then expires as much earlier
 
 **Open.** If the quota is full of replies that must stay, a new session is throttled like a short-lived one until it has outlived them. `short_lived_writers_starve_no_new_session` is the expected failure.
 Whether the 978 overloaded calls above had that cause, or the machine's load, is unknown.
+
+**Later.** A client now [acknowledges when it closes](../reply-credit.md), so only programs that end without closing leave their replies.

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
 
+use crate::tracker::MAX_SILENCE_DELAY;
 use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time, and its membership.
@@ -25,8 +26,6 @@ pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// From this round trip on, waiting for new reports would take too much of a short call's time.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
-/// The least interval of requests that a distant link alone causes.
-const MIN_DISTANT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How far a recent time can be ahead of the block clocks. They slew back by up to 100 ms between
 /// two refreshes, and a leader may date its block 100 ms ahead.
 const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
@@ -89,7 +88,7 @@ impl TimeSample {
     fn get_refresh_interval(self) -> Duration {
         match self.round_trip < MIN_DISTANT_ROUND_TRIP {
             true => REFRESH_INTERVAL,
-            false => get_max_report_age(self.round_trip).max(MIN_DISTANT_REFRESH_INTERVAL),
+            false => get_max_report_age(self.round_trip).max(MAX_SILENCE_DELAY),
         }
     }
 

@@ -13,11 +13,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::client::send_query;
 use crate::clock::REFRESH_INTERVAL;
 use crate::driver::{Command, Shared};
+use crate::tracker::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY};
 
-/// The shortest time between two checks while a connection keeps failing.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time that a check waits for the replicas beyond the first 2f + 1.
-const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Recovers from dropped queries.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -34,7 +31,7 @@ pub(crate) async fn follow_membership(
             let _ = commands.send(Command::SetMembership(newer));
         }
         drop(commands);
-        tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
+        tokio::time::sleep(MAX_RETRY_DELAY).await;
         let _ = tokio::time::timeout(REFRESH_INTERVAL, shared.connection_failed.notified()).await;
     }
 }
@@ -50,7 +47,7 @@ async fn find_newer_membership(
     let mut deadline = started_at + QUERY_TIMEOUT;
     while let Ok(Some(response)) = timeout_at(deadline, responses.next()).await {
         if responses.len() == current.quorums().max_faults() {
-            deadline = Instant::now() + started_at.elapsed().max(MIN_STRAGGLER_TIMEOUT);
+            deadline = Instant::now() + started_at.elapsed().max(MAX_SILENCE_DELAY);
         }
         if let Ok(QueryResponse::Membership(report)) = response
             && report.epoch > current.epoch

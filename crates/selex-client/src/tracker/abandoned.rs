@@ -4,13 +4,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use super::attempts::MAX_OVERLOAD_BACKOFF;
 use crate::identity::{CallGuard, ReuseGuard};
 use crate::pending::Pending;
 
-/// A later repeat is a new request. The session's acknowledgement lags by up to this time.
-const RETENTION: Duration = Duration::from_secs(2);
 const MAX_REQUEST_COUNT: usize = 8192;
 
 /// Oldest first.
@@ -32,7 +31,8 @@ impl AbandonedRequests {
             self.0.pop_front();
         }
         self.0.push_back(AbandonedRequest {
-            release_at: now + RETENTION,
+            // A later repeat is a new request. The session's acknowledgement lags by up to this time.
+            release_at: now + MAX_OVERLOAD_BACKOFF,
             _reuse_guard: reuse_guard,
             _call_guard: pending.request.start_call(),
         });

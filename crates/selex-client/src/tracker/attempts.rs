@@ -10,7 +10,7 @@ use selex_types::{Digest, ReplicaId, Timestamp};
 
 use super::congestion::refuse_call;
 use super::outbox::MAX_FAST_ROUND_TRIP;
-use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
+use super::{MIN_RETRY_DELAY, MIN_SILENCE_DELAY, Tracker, add_jitter, schedule_retry};
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
@@ -19,8 +19,6 @@ use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 /// left ends at that refusal.
 pub(super) const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
-/// A replica counts as shedding load for this long after a refusal.
-const SHEDDING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
 pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
@@ -244,7 +242,7 @@ impl<S: ResultSender> Tracker<S> {
         self.overloaded_at[replica.index()] = Some(now);
         let pending = &self.pending[&digest];
         let is_shedding = |replica: ReplicaId| {
-            self.overloaded_at[replica.index()].is_some_and(|time| now < time + SHEDDING_TIMEOUT)
+            self.overloaded_at[replica.index()].is_some_and(|time| now < time + MIN_SILENCE_DELAY)
         };
         if pending.overloaded.len() >= self.quorums.strong()
             && pending.first_answer_at.is_none()

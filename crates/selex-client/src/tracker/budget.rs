@@ -6,10 +6,14 @@ use selex_types::RateLimiter;
 
 /// A cluster that answers no repeated message gets 4,000 of them per second.
 const TOKEN_INTERVAL: Duration = Duration::from_micros(250);
-const BURST: Duration = Duration::from_millis(250);
-/// After 1,000 repeats without any answer, the rate is 500 per second until the next answer.
-const UNANSWERED_TOKEN_INTERVAL: Duration = Duration::from_millis(2);
-const UNANSWERED_BURST: Duration = Duration::from_secs(2);
+/// The tokens of a full bucket.
+const BURST_COUNT: u32 = 1000;
+/// After a burst without any answer, the rate is this many times lower until the next answer.
+const UNANSWERED_SLOWDOWN: u32 = 8;
+
+fn create_limiter(slowdown: u32) -> RateLimiter<Instant> {
+    RateLimiter::new(TOKEN_INTERVAL * slowdown * BURST_COUNT)
+}
 
 pub(super) struct RetryBudget {
     limiter: RateLimiter<Instant>,
@@ -19,8 +23,8 @@ pub(super) struct RetryBudget {
 
 impl RetryBudget {
     pub fn new(now: Instant) -> Self {
-        let unanswered_limiter = RateLimiter::new(UNANSWERED_BURST);
-        Self { limiter: RateLimiter::new(BURST), unanswered_limiter, created_at: now }
+        let unanswered_limiter = create_limiter(UNANSWERED_SLOWDOWN);
+        Self { limiter: create_limiter(1), unanswered_limiter, created_at: now }
     }
 
     /// Returns when [`Self::try_take_token`] succeeds.
@@ -30,13 +34,13 @@ impl RetryBudget {
 
     pub fn try_take_token(&mut self, now: Instant) -> bool {
         self.limiter.has_capacity(now)
-            && self.unanswered_limiter.try_charge(now, UNANSWERED_TOKEN_INTERVAL)
+            && self.unanswered_limiter.try_charge(now, TOKEN_INTERVAL * UNANSWERED_SLOWDOWN)
             && self.limiter.try_charge(now, TOKEN_INTERVAL)
     }
 
     /// Records that f + 1 replicas have answered any request.
     pub fn record_answer(&mut self) {
-        self.unanswered_limiter = RateLimiter::new(UNANSWERED_BURST);
+        self.unanswered_limiter = create_limiter(UNANSWERED_SLOWDOWN);
     }
 
     /// Adds two tokens, so that the rate grows to whatever the cluster can answer.

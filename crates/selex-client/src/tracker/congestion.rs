@@ -19,7 +19,7 @@ pub(crate) type FlowId = (ClientId, RequestPriority);
 
 pub(super) struct Congestion<S> {
     /// The flows that have an open request or a queued call.
-    windows: HashMap<FlowId, Window, foldhash::fast::RandomState>,
+    windows: HashMap<FlowId, Flow, foldhash::fast::RandomState>,
     queues: BTreeMap<FlowId, VecDeque<(PreparedRequest, Waiter<S>)>>,
     pub queue_timeout: Option<Instant>,
 }
@@ -31,7 +31,7 @@ impl<S> Default for Congestion<S> {
 }
 
 #[derive(Default)]
-struct Window {
+struct Flow {
     /// The requests that are neither answered nor refused.
     open_count: usize,
     limit: usize,
@@ -123,7 +123,7 @@ impl<S: ResultSender> Tracker<S> {
         &mut self,
         flow: Option<FlowId>,
         now: Instant,
-        update_limit: impl FnOnce(&mut Window),
+        update_limit: impl FnOnce(&mut Flow),
     ) {
         let Some(flow) = flow else { return };
         let window = self.congestion.windows.get_mut(&flow).expect("an open request has a window");

@@ -13,7 +13,7 @@ use selex_types::{
 };
 
 use super::outbox::Outbox;
-use super::{Tracker, update_timer};
+use super::{MAX_SILENCE_DELAY, Tracker, update_timer};
 use crate::ResultSender;
 use crate::pending::Pending;
 
@@ -21,8 +21,6 @@ use crate::pending::Pending;
 /// the link's round trip. The second limits what a slow entry replica can add without being replaced.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
 const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(150);
-/// Fallbacks that did not help show that the cluster itself is slow, and raise the delay up to this.
-const MAX_FALLBACK_BACKOFF: Duration = Duration::from_secs(1);
 /// In a slower cluster, a further hop makes calls miss their timeouts, so requests go to all replicas.
 const MAX_ORDERING_DELAY: Duration = Duration::from_millis(400);
 
@@ -40,7 +38,8 @@ pub(super) struct EntrySelector {
     first_slot: ReplicaId,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
-    /// The least fallback delay. One entry replica cannot raise it.
+    /// The least fallback delay. Fallbacks that did not help show that the cluster itself is slow, and
+    /// raise it. One entry replica cannot.
     backoff: Duration,
 }
 
@@ -84,7 +83,7 @@ impl EntrySelector {
     pub fn record_acceptance(&mut self, forwarding: Forwarding, latency: Duration) {
         self.backoff = match forwarding.first_fallback_delay {
             Some(delay) => {
-                self.backoff.max(2 * latency.saturating_sub(delay)).min(MAX_FALLBACK_BACKOFF)
+                self.backoff.max(2 * latency.saturating_sub(delay)).min(MAX_SILENCE_DELAY)
             }
             None => self.backoff.min((7 * self.backoff + 2 * latency) / 8),
         };
@@ -149,7 +148,7 @@ impl EntrySelector {
     }
 
     /// Returns the subscribed replicas, without those that were silent while f + 1 others were not.
-    fn list_active(&self) -> ReplicaSet {
+    pub fn list_active(&self) -> ReplicaSet {
         let mut times = self.heard_at.clone();
         times.sort_unstable();
         let quorum_heard_at = times[times.len() - self.quorums.weak()];

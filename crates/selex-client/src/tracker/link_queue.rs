@@ -1,16 +1,13 @@
 //! The calls that wait while the window of the [outbox](super::outbox) is full.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use selex_types::PROGRESS_TIMEOUT;
 
 use super::Tracker;
 use super::congestion::refuse_call;
 use crate::driver::BATCH_SIZE;
 use crate::{PreparedRequest, ResultSender, Waiter};
-
-/// Calls with less time than this are sent last, the newest first. In a lasting overload, each call
-/// would otherwise leave just before its deadline. It would then expire on its way, or be ordered and
-/// repeated because its answer is late.
-const MIN_PREFERRED_LIFETIME: Duration = Duration::from_secs(3);
 
 impl<S: ResultSender> Tracker<S> {
     /// Sends `request` once the cluster's time is known, and the link's window and its identity's
@@ -54,7 +51,9 @@ impl<S: ResultSender> Tracker<S> {
             refuse_call(entry.remove().1);
         }
         for _ in 0..BATCH_SIZE {
-            let preferred = self.link_queue.range((now + MIN_PREFERRED_LIFETIME, 0)..).next();
+            // Calls with little time are sent last, the newest first. In a lasting overload, each call would
+            // otherwise leave just before its deadline, and expire on its way or be answered too late.
+            let preferred = self.link_queue.range((now + PROGRESS_TIMEOUT, 0)..).next();
             let next = preferred.or(self.link_queue.last_key_value()).map(|(&key, _)| key);
             let Some(key) = next.filter(|key| key.0 > now && !self.is_link_blocked()) else {
                 break;

@@ -59,11 +59,10 @@ use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
 /// The least time until a submission, or a poll for an expiry, is repeated.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The least time between the requests of one call that get [`Failure::TableNodeFull`]. Each is ordered,
-/// and stays in memory until the call ends, so a faulty leader must not set their rate.
-const TABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Bound the time after which a message without a response is repeated.
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from a request's first answer to its poll for the missing ones.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(15);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
@@ -348,8 +347,10 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
+        // Each such request is ordered, and stays in memory until the call ends. So a faulty leader
+        // must not set their rate.
         if matches!(answer, Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. })
-            && self.measure_request_age(digest, now).is_some_and(|age| age < TABLE_RETRY_INTERVAL)
+            && self.measure_request_age(digest, now).is_some_and(|age| age < MAX_SILENCE_DELAY)
         {
             // The retry gets this answer again.
             return self.handle_refusal(replica, digest, Refusal::NotReady, now);

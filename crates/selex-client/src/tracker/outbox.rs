@@ -16,6 +16,7 @@ use selex_types::{
 };
 
 use super::bandwidth::{Baseline, Burst};
+use super::{MAX_RETRY_DELAY, MIN_SILENCE_DELAY};
 use crate::identity::SHORT_ATTEMPT_LIFETIME;
 
 /// The initial and the least window. It takes a quarter of a second at 1 Mbit/s.
@@ -24,10 +25,6 @@ const MIN_WINDOW_BYTES: u64 = 32 << 10;
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// The window grows by at most this factor per round trip.
 const MAX_GROWTH_FACTOR: u64 = 16;
-/// A full window sends another marker after this time, in case that the earlier ones were lost.
-const MARKER_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// An entry replica must answer a marker within this time and two round trips.
-const ENTRY_MARKER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A longer round trip can lengthen attempts.
 pub(super) const MAX_FAST_ROUND_TRIP: Duration = SHORT_ATTEMPT_LIFETIME.checked_div(2).unwrap();
 /// Beyond this many unanswered markers, the newest is repeated.
@@ -121,15 +118,14 @@ impl Outbox {
         self.frames.push((recipients, frame));
     }
 
-    /// Measures the round trip with a new marker, at most [`MARKER_RETRY_DELAY`] from now.
+    /// Measures the round trip with a new marker, at most [`MIN_SILENCE_DELAY`] from now.
     pub fn request_measurement(&mut self) {
         self.is_measurement_due = true;
     }
 
-    /// Returns when to call [`Self::repeat_marker`].
+    /// Returns when to call [`Self::repeat_marker`]. A full window's earlier markers may be lost.
     pub fn get_marker_retry_time(&self) -> Option<Instant> {
-        (self.is_full() || self.is_measurement_due)
-            .then(|| self.marker_sent_at + MARKER_RETRY_DELAY)
+        (self.is_full() || self.is_measurement_due).then(|| self.marker_sent_at + MIN_SILENCE_DELAY)
     }
 
     pub fn repeat_marker(&mut self, now: Instant) {
@@ -163,7 +159,7 @@ impl Outbox {
 
     /// Returns whether a marker has timed out, and lacks only the response of `entry`.
     pub fn is_entry_overdue(&self, entry: ReplicaId, now: Instant) -> bool {
-        let timeout = self.round_trip.get_timeout(ENTRY_MARKER_TIMEOUT);
+        let timeout = self.round_trip.get_timeout(MAX_RETRY_DELAY);
         self.markers.iter().any(|Marker { responders, sent_at, .. }| {
             responders.len() >= self.quorums.weak()
                 && !responders.contains(entry)

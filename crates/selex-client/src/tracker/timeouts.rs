@@ -5,12 +5,10 @@ use std::time::{Duration, Instant};
 use selex_types::{ClientMessage, ReplicaSet, encode};
 
 use super::outbox::MAX_FAST_ROUND_TRIP;
-use super::{MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
+use super::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
-
-const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 
 impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
@@ -170,6 +168,15 @@ impl<S: ResultSender> Tracker<S> {
         pending.first_answer_at.is_some() || !(is_probably_pooled || is_refused)
     }
 
+    /// Returns as many of `candidates` as the missing answers need, if f of them are faulty.
+    fn select_poll_recipients(&self, candidates: ReplicaSet, pending: &Pending<S>) -> ReplicaSet {
+        let count = self.quorums.strong().saturating_sub(pending.get_answered().len());
+        let (active, offset) = (self.entries.list_active(), pending.attempt.digest.0[1]);
+        let mut replicas = Vec::from_iter(candidates.iter());
+        replicas.sort_by_key(|&replica| (!active.contains(replica), replica.0 ^ offset));
+        replicas.into_iter().take(count).collect()
+    }
+
     fn send_poll(&mut self, pending: &mut Pending<S>, now: Instant) {
         // Later polls include the replicas that have answered, since their answers can change.
         let is_first = pending.polled_at.is_none();
@@ -177,7 +184,10 @@ impl<S: ResultSender> Tracker<S> {
         // A replica that refused the request still learns it from its block.
         let is_ordered = pending.first_answer_at.is_some();
         let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
-        let recipients = self.connected.difference(skipped);
+        let mut recipients = self.connected.difference(skipped);
+        if is_first && is_ordered && !pending.has_mismatch() {
+            recipients = self.select_poll_recipients(recipients, pending);
+        }
         self.outbox.push_frame(recipients, pending.attempt.encode_poll(), now);
         pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));

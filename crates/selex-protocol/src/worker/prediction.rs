@@ -93,10 +93,21 @@ impl Predictor {
         is_chained
     }
 
-    /// Adds a request that is executed elsewhere.
-    pub fn add_foreign_request(&mut self, context: &Context, task: Task) {
-        if !self.requests.contains_key(&task.sequence) {
-            self.insert_request(context, task, false, EarlyState::Unneeded);
+    /// Adds a request that is executed elsewhere. It replaces another of a block that was not final.
+    pub fn add_foreign_request(&mut self, context: &mut Context, task: Task) {
+        match self.requests.get(&task.sequence) {
+            Some(known) if known.is_own => {}
+            Some(known) if known.is_active && is_same_request(&known.task, &task) => {
+                for (key, location) in iter_object_inputs(&task) {
+                    if let Some(location) = location.filter(|_| !self.versions[&key].is_trusted) {
+                        self.resolve_version(context, key, location);
+                    }
+                }
+            }
+            _ => {
+                self.remove_request(context, task.sequence);
+                self.insert_request(context, task, false, EarlyState::Unneeded);
+            }
         }
     }
 
@@ -464,6 +475,13 @@ impl Predictor {
     fn list_readers(&self, key: ObjectVersion) -> Vec<Sequence> {
         self.iter_readers(key).collect()
     }
+}
+
+/// Compares what a prediction mostly depends on. A wrong answer only makes the prediction wrong.
+fn is_same_request(left: &Task, right: &Task) -> bool {
+    let iter_keys = |task| iter_object_inputs(task).map(|(key, _)| key);
+    (left.time, &left.payload) == (right.time, &right.payload)
+        && iter_keys(left).eq(iter_keys(right))
 }
 
 fn iter_output_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {

@@ -36,7 +36,9 @@ pub(super) struct Chains {
 
 struct LatestWrite {
     link: Link,
-    /// The cost of the object's earlier writes, since it last had no unfinished one.
+    /// The cost of the object's earlier writes, since it last had no unfinished one. That of a chain
+    /// that is faster than [`MAX_SEGMENT_THREAD_COUNT`] is scaled down to this speed, so that its
+    /// segments still last for [`SEGMENT_TIME`].
     earlier_cost_us: u64,
 }
 
@@ -78,9 +80,11 @@ impl Chains {
             chain.end_us += cost_us;
             chain.unfinished_count += 1;
             let link = Link { chain_index, finish_us: chain.end_us };
+            let added_us = compute_duration_us(cost_us, speed / MAX_SEGMENT_THREAD_COUNT as f64);
             for object in plan.iter_writes().map(get_chain_object) {
                 let extend_run = |write: &mut LatestWrite| {
-                    *write = LatestWrite { link, earlier_cost_us: write.earlier_cost_us + cost_us };
+                    *write =
+                        LatestWrite { link, earlier_cost_us: write.earlier_cost_us + added_us };
                 };
                 let first = LatestWrite { link, earlier_cost_us: 0 };
                 self.writes.entry(object).and_modify(extend_run).or_insert(first);
@@ -224,6 +228,22 @@ mod tests {
             assert!(expected_wait_ms.contains(&(chains.get_wait_us(&plan) / 1000)));
             assert_eq!(chains.compute_segment(&plan, 3) > 0, is_spread);
         }
+    }
+
+    #[test]
+    fn segments_of_a_fast_chain_last_for_the_segment_time() {
+        let (mut chains, plan, interval_us) = (Chains::default(), create_write(&[1]), 100);
+        let (mut links, mut segments) = (std::collections::VecDeque::new(), Vec::new());
+        for index in 0..20_000 {
+            chains.update_speeds(LocalTime(index * interval_us));
+            links.extend(chains.add_request(&plan, 4000).1);
+            segments.push(chains.compute_segment(&plan, 16));
+            if links.len() > 200 {
+                chains.finish_write(&plan, 4000, links.pop_front().unwrap());
+            }
+        }
+        let segment_count = segments[10_000..].chunk_by(u8::eq).count();
+        assert!((95..105).contains(&segment_count), "{segment_count} segments in a second");
     }
 
     #[test]

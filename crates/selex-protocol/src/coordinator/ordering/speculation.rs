@@ -85,7 +85,8 @@ impl Speculator {
         self.blocks.clear();
     }
 
-    /// Adds the unapplied blocks through `proposal`, and returns this replica's tasks of that one.
+    /// Adds the unapplied blocks through `proposal`, and returns this replica's tasks of that one, and
+    /// the requests of spread chains, which those may depend on.
     fn extend_forecast(
         &mut self,
         context: &Context,
@@ -116,7 +117,8 @@ impl Speculator {
                 admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
                 for mut request in group.iter().cloned() {
                     if let Some(prediction) = forecast.predict_request(state, &mut request)
-                        && prediction.assignment.executors.contains(context.config.replica)
+                        && (prediction.assignment.executors.contains(context.config.replica)
+                            || prediction.assignment.is_spread)
                         && Arc::ptr_eq(block, proposal)
                         && is_costly(&request)
                     {

@@ -17,6 +17,7 @@ use selex_types::{
 use super::RequestTracker;
 use super::execution::count_execution;
 use super::log::Purpose;
+use super::prediction::ProposedRequests;
 use super::task::{TaskDefinition, TaskParameters};
 use crate::HashMap;
 use crate::coordinator::admission::PlannedRequest;
@@ -57,14 +58,22 @@ enum SpeculationState {
 
 pub(super) struct Speculations {
     by_sequence: HashMap<Sequence, Speculation>,
+    pub proposed: ProposedRequests,
     started_count: u64,
     waste: RateLimiter,
+}
+
+impl Speculations {
+    pub fn find_worker(&self, sequence: Sequence) -> Option<WorkerId> {
+        self.by_sequence.get(&sequence).map(|speculation| speculation.worker)
+    }
 }
 
 impl Default for Speculations {
     fn default() -> Self {
         Self {
             by_sequence: HashMap::default(),
+            proposed: ProposedRequests::default(),
             started_count: 0,
             waste: RateLimiter::new(WASTE_BURST),
         }
@@ -83,8 +92,7 @@ impl RequestTracker {
     ) {
         let Prediction { sequence, time, running_time, caller, assignment } = prediction;
         let logic_version = context.state.control.rules.logic_version;
-        if !assignment.executors.contains(context.config.replica)
-            || assignment.is_shared_write
+        if assignment.is_shared_write
             || !self.is_start_ordered()
             || context.config.parameters.execution == ExecutionMode::Replay
             || !self.speculations.waste.has_capacity(context.now)
@@ -96,6 +104,12 @@ impl RequestTracker {
         let parameters =
             TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
         let definition = TaskDefinition { request, parameters };
+        if assignment.is_spread {
+            self.speculations.proposed.insert(context, definition.clone());
+        }
+        if !assignment.executors.contains(context.config.replica) {
+            return;
+        }
         let Some(task) = definition.create_task(TaskMode::Execute) else { return };
         self.discard_speculation(context, outbox, sequence);
         let worker = self.loads.choose_worker(context, anchor);
@@ -116,6 +130,9 @@ impl RequestTracker {
         let located = self.locate_inputs(context, Task { yield_count, ..task }, worker);
         outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
         outbox.counters.speculated_request_count += 1;
+        if assignment.is_spread {
+            self.send_predecessors_of(context, outbox, &definition, worker);
+        }
         let speculation = Speculation {
             id,
             worker,

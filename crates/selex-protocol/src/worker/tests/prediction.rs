@@ -98,6 +98,26 @@ fn wrong_prediction_is_replaced_together_with_all_that_follows_it() {
 }
 
 #[test]
+fn request_of_a_proposed_block_is_predicted_again_only_if_the_final_one_differs() {
+    for is_replaced in [false, true] {
+        let mut harness = start_chain(3..=4);
+        harness.run_tentative_jobs(2 * u64::from(is_replaced));
+        let input = TaskInput::Version { version: Sequence(1), location: None };
+        let mut task = create_increment_task(2, OBJECT, input, 4000);
+        task.time.0 += u64::from(is_replaced);
+        harness.send_command(WorkerCommand::Predict(task));
+        assert_eq!(harness.tentative_jobs.len(), usize::from(is_replaced));
+        harness.run_tentative_jobs(0);
+        let (key, location) = (create_key(OBJECT.0, 2), create_location(2, &[1]));
+        harness.send_command(WorkerCommand::Resolve { key, location });
+        assert!(harness.requests.is_empty());
+        harness.run_tentative_jobs(0);
+        harness.run_executions();
+        harness.assert_reported(3..=4);
+    }
+}
+
+#[test]
 fn prediction_of_other_executors_output_is_used_only_with_the_trusted_digest() {
     for (wrong_sequence, fetch_count) in [(0, 0), (1, 1)] {
         let mut harness = start_chain(3..=4);

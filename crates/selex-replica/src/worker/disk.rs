@@ -13,7 +13,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY};
 use selex_protocol::worker::{
-    Input, LoadId, LoadPurpose, LoadResult, Presence, StoreOperation, StoreResult, VersionWrite,
+    Input, LoadId, LoadPurpose, LoadResult, Presence, StoreOperation, StoreResult,
 };
 use selex_store::{JournalScrub, Loaded, ObjectStore, StoreError};
 use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, Sequence, WorkerEvent};
@@ -323,16 +323,11 @@ fn run_operation(
             return Ok(StoreResult::Presence(presence.collect()));
         }
         StoreOperation::Write(writes) => {
-            for VersionWrite { key, object, verifies_stored_pages } in writes {
-                match verifies_stored_pages {
-                    true => store.write_and_verify_version(key, &object)?,
-                    false => store.write_version(key, &object)?,
-                }
-            }
+            let versions = writes.iter().map(|it| (it.key, &it.object, it.verifies_stored_pages));
+            store.write_versions(versions)?;
         }
         StoreOperation::Patch(patches) => {
-            let results = patches.iter().map(|(key, patch)| store.write_patch(*key, patch));
-            return Ok(StoreResult::Patched(results.collect::<Result<_, _>>()?));
+            return store.write_patches(&patches).map(StoreResult::Patched);
         }
         StoreOperation::Sync => store.sync()?,
         StoreOperation::Prune(sequence) => store.prune_superseded_versions(sequence)?,
@@ -346,6 +341,7 @@ mod tests {
     use std::fs::{File, read_dir};
     use std::os::unix::fs::FileExt;
 
+    use selex_protocol::worker::VersionWrite;
     use selex_types::Object;
 
     use super::*;

@@ -199,22 +199,29 @@ impl ObjectStore {
     /// nothing if the version is stored, and replaces one that is stored with another digest.
     /// It sleeps to spread a burst of writes over time.
     pub fn write_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
-        self.apply_change(|writer| writer.write_version(describe_version(key, object))).map(drop)
+        self.write_versions([(key, object, false)])
     }
 
-    /// Like [`Self::write_version`], but reads each stored page that the version uses, and writes a
-    /// damaged one again.
-    pub fn write_and_verify_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
-        let new = NewVersion { verifies_stored_pages: true, ..describe_version(key, object) };
-        self.apply_change(|writer| writer.write_version(new)).map(drop)
+    /// Calls [`Self::write_version`] for each of `versions`, in less time. For one whose flag is set, it
+    /// reads each stored page that the version uses, and writes a damaged one again.
+    pub fn write_versions<'a>(
+        &self,
+        versions: impl IntoIterator<Item = (ObjectVersion, &'a Object, bool)>,
+    ) -> Result<()> {
+        let versions = versions.into_iter().map(|(key, object, verifies_stored_pages)| {
+            NewVersion { verifies_stored_pages, ..describe_version(key, object) }
+        });
+        self.apply_change(|writer| writer.write_versions(versions)).map(drop)
     }
 
-    /// Like [`Self::write_version`], without the bytes of the unchanged pages. Returns false, and
-    /// stores nothing, if no stored version has one of those.
-    pub fn write_patch(&self, key: ObjectVersion, patch: &ObjectPatch) -> Result<bool> {
-        let pages = patch.pages().iter().map(|page| (page.digest(), page.as_changed()));
-        let new = NewVersion { key, digest: patch.digest(), pages, verifies_stored_pages: false };
-        self.apply_change(|writer| writer.write_version(new))
+    /// Like [`Self::write_versions`], without the bytes of the unchanged pages. Returns false for a
+    /// patch, and does not store it, if no stored version has one of those.
+    pub fn write_patches(&self, patches: &[(ObjectVersion, ObjectPatch)]) -> Result<Vec<bool>> {
+        let versions = patches.iter().map(|(key, patch)| {
+            let pages = patch.pages().iter().map(|page| (page.digest(), page.as_changed()));
+            NewVersion { key: *key, digest: patch.digest(), pages, verifies_stored_pages: false }
+        });
+        self.apply_change(|writer| writer.write_versions(versions))
     }
 
     /// Makes all changes so far durable, and returns unused segments to the file system.

@@ -27,6 +27,9 @@ const DIFF_SIZE_DIVISOR: usize = 4;
 /// A diff from a smaller base is not worth the base's read.
 const MIN_DIFF_BASE_BYTES: u16 = 256;
 
+/// The most versions whose pages are written with one system call.
+const MAX_BATCH_LENGTH: usize = 64;
+
 /// A page's digest, and the page unless a stored version is expected to have it.
 pub(super) type NewPage<'a> = (Digest, Option<&'a Page>);
 
@@ -102,20 +105,38 @@ impl Writer {
         self.segments.evicts_full_segments = true;
     }
 
-    /// Adds a version that concurrent readers may load at once. Returns false if it lacks a page.
-    pub fn write_version<'a>(
+    /// Adds versions that concurrent readers may load on return. Their pages share system calls.
+    /// Returns false for each one that lacks a page.
+    pub fn write_versions<'a>(
         &mut self,
-        new: NewVersion<impl Iterator<Item = NewPage<'a>>>,
-    ) -> Result<bool> {
-        let key @ ObjectVersion { object, .. } = new.key;
-        let Some(version) = self.append_pages(new)? else { return Ok(false) };
-        if !self.shared.index.read().get_versions(object).contains(&version) {
-            self.segments.flush()?;
-            self.insert_version(object, version);
+        versions: impl IntoIterator<Item = NewVersion<impl Iterator<Item = NewPage<'a>>>>,
+    ) -> Result<Vec<bool>> {
+        let (mut results, mut batch) = (Vec::new(), Vec::<(ObjectId, StoredVersion)>::new());
+        for new in versions {
+            let object = new.key.object;
+            // A version shares pages with the earlier ones of its object, which the index must have.
+            if batch.len() >= MAX_BATCH_LENGTH || batch.iter().any(|&(other, _)| other == object) {
+                self.publish_versions(&mut batch)?;
+            }
+            let version = self.append_pages(new)?;
+            results.push(version.is_some());
+            batch.extend(version.map(|version| (object, version)));
+            self.segments.pace_writes()?;
         }
-        self.shared.index.write().confirm_version(key);
-        self.segments.pace_writes()?;
-        Ok(true)
+        self.publish_versions(&mut batch)?;
+        Ok(results)
+    }
+
+    fn publish_versions(&mut self, batch: &mut Vec<(ObjectId, StoredVersion)>) -> Result<()> {
+        self.segments.flush()?;
+        for (object, version) in batch.drain(..) {
+            let key = ObjectVersion { object, version: version.sequence };
+            if !self.shared.index.read().get_versions(object).contains(&version) {
+                self.insert_version(object, version);
+            }
+            self.shared.index.write().confirm_version(key);
+        }
+        Ok(())
     }
 
     /// Writes a version again that was removed for damage, without confirming it.

@@ -98,7 +98,7 @@ fn version_survives_although_the_journal_has_a_newer_one_than_its_predecessor() 
 fn verifying_write_depends_on_no_unverified_base() {
     let directory = tempdir().unwrap();
     let store = write_leaves(&directory, 0);
-    store.write_and_verify_version(create_key(7, 1), &create_leaf(1)).unwrap();
+    store.write_versions([(create_key(7, 1), &create_leaf(1), true)]).unwrap();
     disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 100);
     assert!(has_leaf(&store, 1));
 }

@@ -87,7 +87,7 @@ fn verifying_write_replaces_only_the_damaged_pages_that_it_would_share() {
         let (directory, store) = create_three_versions();
         disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 100);
         let (key, object) = (create_key(7, version), create_object(&[1, 3]));
-        store.write_and_verify_version(key, &object).unwrap();
+        store.write_versions([(key, &object, true)]).unwrap();
         assert_eq!(disk::sum_lengths(directory.path(), "pages"), 5 * PAGE);
         assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), [key.object]);
         assert_eq!(
@@ -105,11 +105,11 @@ fn patch_is_stored_only_if_its_unchanged_pages_are() {
     let pages = selex_types::BasePage::from_digests(&base);
     let patch = ObjectPatch::verify(&base, object.compute_delta(&pages), object.digest()).unwrap();
     assert_eq!(patch.count_changed_bytes(), 2 * PAGE_BYTES);
-    assert!(store.write_patch(key, &patch).unwrap());
+    assert_eq!(store.write_patches(&[(key, patch.clone())]).unwrap(), [true]);
     store.prune_superseded_versions(key.version).unwrap();
     assert_eq!(store.load_version(key).unwrap(), Loaded::Found { version: key.version, object });
     store.release_bucket(get_bucket(key.object, BUCKET_COUNT), key.version).unwrap();
-    assert!(!store.write_patch(key, &patch).unwrap());
+    assert_eq!(store.write_patches(&[(key, patch)]).unwrap(), [false]);
     assert_eq!(store.load_version(key).unwrap(), Loaded::Absent);
 }
 

@@ -1,5 +1,6 @@
 //! Which peer to ask next, and how long to wait for it.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,6 +20,12 @@ struct PeerRecord {
     penalized_until: LocalTime,
 }
 
+impl PeerRecord {
+    fn get_timeout(&self) -> Option<Duration> {
+        self.estimate.map(|(mean, deviation)| mean + 4 * deviation)
+    }
+}
+
 impl Default for PeerRecord {
     fn default() -> Self {
         Self { estimate: None, penalty: PENALTY, penalized_until: LocalTime(0) }
@@ -34,13 +41,22 @@ pub struct PeerRanking<K> {
     min_timeout: Duration,
     max_timeout: Duration,
     timeout: Duration,
+    /// `timeout` may include the estimates of peers that were removed.
+    has_removed_peers: bool,
 }
 
 impl<K: Copy + Ord> PeerRanking<K> {
     /// Creates a ranking whose timeout starts at `min_timeout`, and stays within both limits.
     pub fn new(min_timeout: Duration, max_timeout: Duration) -> Self {
         let (records, timeout) = (BTreeMap::new(), min_timeout);
-        Self { records, is_same_group: K::eq, min_timeout, max_timeout, timeout }
+        Self {
+            records,
+            is_same_group: K::eq,
+            min_timeout,
+            max_timeout,
+            timeout,
+            has_removed_peers: false,
+        }
     }
 
     /// Makes the peers for which `is_same_group` holds count as one. They must be adjacent in the order of `K`.
@@ -74,15 +90,25 @@ impl<K: Copy + Ord> PeerRanking<K> {
             record.penalty.reset();
         }
         let sample = latency.min(self.timeout * MAX_SAMPLE_FACTOR);
+        let old_timeout = record.get_timeout();
         if let Some((mean, deviation)) = &mut record.estimate {
             update_average(deviation, mean.abs_diff(sample), 4);
             update_average(mean, sample, 8);
         } else {
             record.estimate = Some((sample, sample / 2));
         }
-        let estimates = self.records.iter().filter_map(|(&peer, record)| {
-            record.estimate.map(|(mean, deviation)| (peer, mean + 4 * deviation))
-        });
+        // A value that stays on one side of a median does not change it.
+        let [old_side, new_side] =
+            [old_timeout, record.get_timeout()].map(|it| Some(it?.cmp(&self.timeout)));
+        if self.has_removed_peers || old_side != new_side || new_side == Some(Ordering::Equal) {
+            self.update_timeout();
+        }
+    }
+
+    fn update_timeout(&mut self) {
+        self.has_removed_peers = false;
+        let estimates =
+            self.records.iter().filter_map(|(&peer, record)| Some((peer, record.get_timeout()?)));
         let mut timeouts: Vec<_> = estimates.collect();
         let groups = timeouts.chunk_by_mut(|left, right| (self.is_same_group)(&left.0, &right.0));
         let mut medians: Vec<_> = groups.map(select_median).collect();
@@ -105,6 +131,7 @@ impl<K: Copy + Ord> PeerRanking<K> {
     /// Forgets the peers that `is_kept` rejects.
     pub fn retain_peers(&mut self, is_kept: impl Fn(K) -> bool) {
         self.records.retain(|&peer, _| is_kept(peer));
+        self.has_removed_peers = true;
     }
 }
 

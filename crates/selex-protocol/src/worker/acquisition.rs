@@ -5,6 +5,7 @@
 //! the next one at once after a miss or a mismatch, and otherwise after a timeout. A late response
 //! still counts. After a failed round and a backoff, the worker retries or cancels. A new round
 //! skips the sources that are still sending responses to earlier requests.
+//! The first round for a recent version needs no load if memory has a base.
 //!
 //! A request without a base asks for a *copy*, which has all pages. On a slow link, an object can be
 //! written faster than a copy or a large delta arrives. So those are verified also after their
@@ -229,7 +230,13 @@ impl ObjectFetcher {
             has_skipped_broadcast: false,
             waits_for_queued_copies: false,
         });
-        start_load(context, key, &mut acquisition);
+        // The disk rarely has a version that other workers have just produced.
+        let is_recent = !producers.is_empty() && !producers.contains(&self.sources.own_address);
+        if is_recent && !is_repair && acquisition.base.is_some() {
+            self.request_from_next_source(context, key, &mut acquisition);
+        } else {
+            start_load(context, key, &mut acquisition);
+        }
         self.insert_acquisition(key, acquisition);
     }
 

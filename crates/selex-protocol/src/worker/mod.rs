@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
+//! | `missing_inputs` | the versions that those tasks wait for |
 //! | `speculation` | keeps the outputs of tasks whose block is not final |
 //! | `prediction` | executes chained tasks early, on predicted inputs |
 //! | `prediction_depth` | bounds the executions that wrong predictions waste |
@@ -26,6 +27,7 @@ mod copy_window;
 mod fetch_window;
 mod interface;
 mod memory;
+mod missing_inputs;
 mod outbox;
 mod outputs;
 mod patching;

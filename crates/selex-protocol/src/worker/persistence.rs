@@ -13,9 +13,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use selex_types::limits::PAGE_BYTES;
 use selex_types::{
     BucketId, Digest, DiskSpace, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch,
-    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, VersionSearch,
+    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, SizeClass, VersionSearch,
     WorkerAddress, WorkerEvent, get_bucket,
 };
 
@@ -441,6 +442,13 @@ impl Persister {
             }
             (Presence::Outdated(base), PersistPriority::Maintainer) => {
                 entry.patch_base = Some(base)
+            }
+            // A copy of one page is no larger than a patch, so it needs no window for copies.
+            (Presence::Absent, PersistPriority::Maintainer)
+                if entry.row.size_class.get_byte_count() < PAGE_BYTES as u64
+                    && entry.row.size_class != SizeClass::UNKNOWN =>
+            {
+                entry.patch_base = Some(Vec::new())
             }
             _ => {}
         }

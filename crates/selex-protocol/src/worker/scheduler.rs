@@ -16,8 +16,10 @@ use selex_types::{
     Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
     TaskInput, create_absent_input,
 };
+use smallvec::SmallVec;
 
 use super::acquisition::ObjectFetcher;
+use super::missing_inputs::MissingInputs;
 use super::prediction::{EarlyState, Predictor};
 use super::{Action, Context, Execution};
 use crate::HashMap;
@@ -157,8 +159,7 @@ pub struct Scheduler {
     /// The chained tasks that have all inputs. They need a thread only without a valid early execution.
     ready_chained: BTreeSet<Sequence>,
     prefetch_bytes: usize,
-    /// Each missing input, with the task that needs it.
-    missing_inputs: BTreeSet<(ObjectVersion, Sequence)>,
+    missing_inputs: MissingInputs,
     /// Missing inputs that may have to be acquired now.
     inputs_to_request: Vec<(ObjectVersion, Sequence)>,
     /// The executions that the driver has.
@@ -197,7 +198,7 @@ impl Scheduler {
         if self.backlog.is_empty() && self.prefetch_bytes < PREFETCH_BYTES {
             return self.admit_task(context, fetcher, pending);
         }
-        self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, sequence)));
+        self.missing_inputs.insert_all(iter_input_keys(&pending.task), sequence);
         self.backlog.insert(rank);
         self.tasks.insert(sequence, pending);
     }
@@ -214,8 +215,7 @@ impl Scheduler {
 
     /// Makes the tasks that wait for a version of `object` look for it again.
     pub fn request_inputs_again(&mut self, object: ObjectId) {
-        self.inputs_to_request
-            .extend(self.missing_inputs.iter().filter(|(key, _)| key.object == object));
+        self.inputs_to_request.extend(self.missing_inputs.iter_object(object));
     }
 
     /// Makes the tasks that wait for a dataset look for it again.
@@ -226,7 +226,7 @@ impl Scheduler {
     pub fn cancel_task(&mut self, sequence: Sequence) {
         let Some(pending) = self.remove_task(sequence) else { return };
         for key in iter_input_keys(&pending.task) {
-            self.missing_inputs.remove(&(key, sequence));
+            self.missing_inputs.remove(key, sequence);
         }
         // Tasks that waited for its outputs must get them from elsewhere.
         for object in pending.task.plan.iter_writes() {
@@ -304,14 +304,14 @@ impl Scheduler {
     }
 
     pub fn is_waiting_for(&self, key: ObjectVersion) -> bool {
-        self.iter_waiting_tasks(key).next().is_some()
+        self.missing_inputs.iter_tasks(key).next().is_some()
     }
 
     /// Admits tasks, and requests their inputs.
     pub fn collect_inputs(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         loop {
             for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
-                if self.missing_inputs.contains(&(key, sequence))
+                if self.missing_inputs.contains(key, sequence)
                     && self.tasks[&sequence].is_admitted()
                 {
                     self.request_input(context, fetcher, sequence, key);
@@ -320,7 +320,7 @@ impl Scheduler {
             let Some(Rank { sequence, .. }) = self.pop_admissible_task() else { return };
             let pending = self.tasks.remove(&sequence).expect("a backlog task is pending");
             for key in iter_input_keys(&pending.task) {
-                self.missing_inputs.remove(&(key, sequence));
+                self.missing_inputs.remove(key, sequence);
             }
             self.admit_task(context, fetcher, pending);
         }
@@ -395,7 +395,7 @@ impl Scheduler {
                 });
             }
         }
-        self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, rank.sequence)));
+        self.missing_inputs.insert_all(iter_input_keys(&pending.task), rank.sequence);
         self.admitted.remove(&rank);
         self.ready.remove(&Rank::of_task(&pending.task));
         self.ready_chained.remove(&rank.sequence);
@@ -412,7 +412,7 @@ impl Scheduler {
         let task = &pending.task;
         let mut datasets = task.plan.accesses.iter().filter(|access| access.object.is_dataset());
         if datasets.any(|access| create_absent_input(access.object, &context.datasets).is_none()) {
-            self.missing_inputs.extend(iter_input_keys(task).map(|key| (key, task.sequence)));
+            self.missing_inputs.insert_all(iter_input_keys(task), task.sequence);
             self.waiting_for_dataset.insert(pending.rank);
             self.tasks.insert(task.sequence, pending);
             return;
@@ -426,7 +426,7 @@ impl Scheduler {
             let is_lost = digest.is_some() && is_input_lost(context, task, key);
             let object = if is_lost { None } else { context.memory.get_version(key, digest) };
             if object.is_none() {
-                self.missing_inputs.insert((key, task.sequence));
+                self.missing_inputs.insert_all([key], task.sequence);
                 self.inputs_to_request.push((key, task.sequence));
             }
             context.outbox.counters.cache_hit_count += u64::from(object.is_some());
@@ -476,7 +476,7 @@ impl Scheduler {
         key: ObjectVersion,
         object: Object,
     ) {
-        self.missing_inputs.remove(&(key, sequence));
+        self.missing_inputs.remove(key, sequence);
         let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
         let index = pending.find_input_index(key);
         self.prefetch_bytes -= pending.count_prefetch_bytes();
@@ -538,12 +538,7 @@ impl Scheduler {
             || self.running.get(&sequence).is_some_and(|running| !running.is_abandoned)
     }
 
-    fn iter_waiting_tasks(&self, key: ObjectVersion) -> impl Iterator<Item = Sequence> {
-        let range = (key, Sequence(0))..=(key, Sequence(u64::MAX));
-        self.missing_inputs.range(range).map(|&(_, sequence)| sequence)
-    }
-
-    fn list_waiting_tasks(&self, key: ObjectVersion) -> Vec<Sequence> {
-        self.iter_waiting_tasks(key).collect()
+    fn list_waiting_tasks(&self, key: ObjectVersion) -> SmallVec<[Sequence; 4]> {
+        self.missing_inputs.iter_tasks(key).collect()
     }
 }

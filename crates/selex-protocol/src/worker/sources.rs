@@ -12,6 +12,7 @@ use selex_types::{
     BucketId, BucketSet, Directory, LocalTime, ObjectVersion, OwnerTable, PeerRanking, Placement,
     ReplicaId, ReplicaSet, WorkerAddress,
 };
+use smallvec::SmallVec;
 
 const MIN_FOREGROUND_TIMEOUT: Duration = Duration::from_millis(8);
 /// Repair keeps many large responses in flight, and nothing waits for a single one.
@@ -37,7 +38,7 @@ struct FormerOwner {
 }
 
 pub struct Sources {
-    own_address: WorkerAddress,
+    pub own_address: WorkerAddress,
     cluster: Option<(Directory, Placement)>,
     /// One per replica.
     owners: Vec<OwnerTable>,
@@ -128,7 +129,7 @@ impl Sources {
                     self.rankings.iter().any(|ranking| ranking.is_penalized(*source, now));
                 (self.is_avoided(*source), is_penalized) == tier && is_usable(source)
             };
-            let choose = |candidates: Vec<WorkerAddress>| {
+            let choose = |candidates: SmallVec<[WorkerAddress; 8]>| {
                 let local = candidates.iter().find(|source| source.replica == own.replica);
                 let index = spread.checked_rem(candidates.len() as u64)? as usize;
                 Some(*local.unwrap_or(&candidates[index]))

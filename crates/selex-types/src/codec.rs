@@ -34,6 +34,15 @@ pub(crate) fn with_encoding<T: BorshSerialize + ?Sized, R>(
     }
 }
 
+/// The encoding of a value, which takes that value's place in a larger encoding.
+pub struct EncodedValue<'a>(pub &'a [u8]);
+
+impl BorshSerialize for EncodedValue<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
 pub fn append_encoded<T: BorshSerialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
     value.serialize(bytes).expect("encoding to memory cannot fail");
 }

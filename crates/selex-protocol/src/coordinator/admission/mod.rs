@@ -4,12 +4,13 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Answer, refuse or queue a request | `verification`, `stored_inputs`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
+//! | Answer, refuse or queue a request | `verification`, `signatures`, `stored_inputs`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
 //! | Pass requests between replicas | `forwarding` |
 //! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
-//! | Propose and vote | `planning`, `proposing`, `voting` |
+//! | Propose and vote | `planning`, `proposing`, `block_builder`, `voting` |
 
 mod backlog;
+mod block_builder;
 mod byte_window;
 mod chains;
 mod cost;
@@ -24,6 +25,7 @@ mod proposing;
 mod recent_reads;
 mod requests;
 mod shedding;
+mod signatures;
 mod stored_inputs;
 mod table_space;
 mod timers;

@@ -82,6 +82,10 @@ impl Admission {
 }
 
 impl PlannedRequest {
+    pub(super) fn prefetch_payload(&self) {
+        self.get_executed_payload().inspect(|payload| prefetch(&payload[..]));
+    }
+
     pub(super) fn prefetch_accesses(&self) {
         self.stored_inputs.prefetch_entries();
         prefetch(&self.plan.accesses[..]);

@@ -12,18 +12,17 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    AbortVote, Block, BlockPayload, LocalTime, ObjectId, Report, SelectionHints, Signed,
-    StartNonce, Timestamp,
+    AbortVote, Block, BlockPayload, LocalTime, ObjectId, Report, Signed, StartNonce, Timestamp,
 };
 
-use super::chains::{Chains, SEGMENT_TIME, get_chain_object};
+use super::Admission;
+use super::block_builder::BlockBuilder;
+use super::chains::{SEGMENT_TIME, get_chain_object};
 use super::fairness::Class;
 use super::fairness::is_reply_late;
 use super::planning::PlannedBlock;
 use super::pool::Visit;
 use super::requests::find_new_request_client;
-use super::voting::MAX_BLOCK_CHAIN_US;
-use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::state::demotion::is_report_effective;
 
@@ -85,29 +84,12 @@ impl Admission {
             return None;
         }
         self.follow_ancestors(context, ancestors);
-        let mut chain_segments = Vec::new();
-        let (requests, cost_us) = self.select_requests(context, time, &mut chain_segments);
-        while chain_segments.pop_if(|segment| *segment == 0).is_some() {}
+        let mut builder = self.select_requests(context, time);
+        let (requests, hints) = builder.finish_block(context, &contents.load_corrections_us);
         let entries = BlockPayload {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
-            requests: requests.iter().map(|planned| &planned.request).collect(),
-            hints: match requests.is_empty() {
-                true => SelectionHints {
-                    thread_count: context.state.needs_running_time().into(),
-                    ..SelectionHints::default()
-                },
-                false => SelectionHints {
-                    load_corrections_us: contents.load_corrections_us.clone(),
-                    thread_count: context.conditions.median_thread_count.min(u16::MAX.into())
-                        as u16,
-                    size_classes: context.state.list_size_classes(&requests),
-                    full_nodes: context.state.list_full_nodes(
-                        &requests,
-                        context.conditions.common_checkpoint.as_deref(),
-                    ),
-                    chain_segments: chain_segments.into(),
-                },
-            },
+            requests,
+            hints,
             start_nonces: std::mem::take(&mut contents.start_nonces),
             abort_votes: std::mem::take(&mut contents.abort_votes),
         };
@@ -119,8 +101,8 @@ impl Admission {
             payload,
             proposed_at,
             reports,
-            requests,
-            cost_us,
+            requests: builder.requests,
+            cost_us: builder.cost_us,
             hints,
             start_nonces,
             abort_votes,
@@ -129,17 +111,11 @@ impl Admission {
         self.unapplied_blocks.back().cloned()
     }
 
-    /// Adds the requests that it returns to the backlog, and their segments to `chain_segments`. Also
-    /// returns their cost.
-    fn select_requests(
-        &mut self,
-        context: &Context,
-        block_time: Timestamp,
-        chain_segments: &mut Vec<u8>,
-    ) -> (Vec<Arc<PlannedRequest>>, u64) {
-        let (mut requests, mut block_cost_us) = (Vec::<Arc<PlannedRequest>>::new(), 0);
+    /// Adds the requests that it returns to the backlog.
+    fn select_requests(&mut self, context: &Context, block_time: Timestamp) -> BlockBuilder {
+        let mut builder = BlockBuilder::default();
         if self.pool.len() == 0 || context.conditions.is_starting {
-            return (requests, block_cost_us);
+            return builder;
         }
         let (tuning, scale) =
             (&context.config.tuning, self.window.get_scale() * get_open_share(context));
@@ -164,7 +140,6 @@ impl Admission {
             self.byte_window.get_open_bytes(unapplied_bytes, unacknowledged_bytes, context.now);
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
-        let (mut block_chains, mut chained_count) = (Chains::default(), 0);
         let thread_count = context.conditions.median_thread_count;
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
@@ -194,7 +169,7 @@ impl Admission {
                 request.byte_count + request.plan.accesses.len() * size_of::<ObjectId>();
             if backlog.get_time_ns() >= class_time_ns
                 || (demand.class != Class::Administration && backlog.get_cost_us() > max_cost_us)
-                || requests.len() == MAX_PROPOSED_REQUEST_COUNT
+                || builder.requests.len() == MAX_PROPOSED_REQUEST_COUNT
                 || byte_count >= open_bytes
                 || byte_count + block_bytes > MAX_BLOCK_BYTES - REPORT_BYTES_RESERVE
             {
@@ -265,26 +240,15 @@ impl Admission {
                 }
                 ineffective_bytes += request.byte_count;
             }
-            // This limit does not follow a chain's speed, since all voters must agree on it.
-            let cost_us = request.get_charged_cost_us();
-            // No chain costs more than the whole block, so a cheap block needs none.
-            if block_cost_us + cost_us > MAX_BLOCK_CHAIN_US {
-                for earlier in &requests[chained_count..] {
-                    block_chains.add_request(&earlier.plan, earlier.get_charged_cost_us());
-                }
-                chained_count = requests.len() + 1;
-                if block_chains.add_request(&request.plan, cost_us).0 > MAX_BLOCK_CHAIN_US {
-                    return Visit::Stop;
-                }
+            if !builder.try_push_request(context, request) {
+                return Visit::Stop;
             }
-            block_cost_us += cost_us;
             backlog.push_proposed(request, self.costs.estimate_time_ns(request));
-            chain_segments.push(backlog.get_chains().compute_segment(&request.plan, thread_count));
+            builder.push_segment(backlog.get_chains().compute_segment(&request.plan, thread_count));
             byte_count += block_bytes;
-            requests.push(request.clone());
             Visit::Withdraw
         });
-        (requests, block_cost_us)
+        builder
     }
 
     /// Records how long a quorum took to acknowledge this replica's frames.

@@ -6,8 +6,10 @@ use selex_service::{Service, add_key_tables, call_service, plan_request_for_revi
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, CallProgress, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId,
-    Plan, Request, ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
+    Plan, Request, ServerMessage, Timestamp, compute_cost_us, get_encoded_length,
 };
+
+use super::signatures::are_all_signed;
 
 /// What a request is charged at least, for the work of ordering it.
 const MIN_COST_US: u32 = 50;
@@ -219,13 +221,16 @@ pub fn verify_requests(
     cluster: ClusterId,
     requests: Vec<UnverifiedRequest>,
 ) -> Vec<Result<VerifiedRequest, InvalidRequest>> {
-    let are_all_signed = are_requests_signed(cluster, &requests);
-    if !are_all_signed && requests.len() > RECHECK_BATCH_LENGTH {
+    let is_batch_signed = are_requests_signed(cluster, &requests);
+    if !is_batch_signed && requests.len() > RECHECK_BATCH_LENGTH {
         let batches = requests.chunks(RECHECK_BATCH_LENGTH);
         return batches.flat_map(|batch| verify_requests(cluster, batch.to_vec())).collect();
     }
-    let verify_request = |UnverifiedRequest(planned)| {
-        if !are_all_signed && !planned.request.is_signed_by(cluster, planned.request.body.key) {
+    let verify_request = |request: UnverifiedRequest| {
+        let is_signed =
+            is_batch_signed || are_requests_signed(cluster, std::slice::from_ref(&request));
+        let planned = request.0;
+        if !is_signed {
             let reason = format!("the signature is not valid for its key in cluster {cluster}");
             return Err(InvalidRequest { digest: planned.digest, reason });
         }
@@ -236,6 +241,5 @@ pub fn verify_requests(
 
 /// Returns whether every request is signed by the key that it names.
 pub fn are_requests_signed(cluster: ClusterId, requests: &[UnverifiedRequest]) -> bool {
-    let signed = requests.iter().map(UnverifiedRequest::request);
-    requests.is_empty() || verify_batch(cluster, signed.map(|request| (request, request.body.key)))
+    are_all_signed(cluster, requests.iter().map(|request| (request.request(), request.0.digest)))
 }

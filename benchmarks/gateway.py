@@ -19,6 +19,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from decimal import Decimal
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -106,9 +107,7 @@ def check_replies(batches: list[Batch]) -> int:
             histories[portfolio].append((body["sequence"], is_deposit, collateral))
     for portfolio, history in histories.items():
         history.sort()
-        for (_, _, before), (sequence, is_deposit, actual) in zip(
-            history, history[1:], strict=False
-        ):
+        for (_, _, before), (sequence, is_deposit, actual) in pairwise(history):
             if actual != before + is_deposit:
                 raise SystemExit(
                     f"request {sequence} shows a collateral of {actual} for portfolio {portfolio}; "

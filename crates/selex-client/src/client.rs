@@ -88,7 +88,7 @@ impl Client {
             membership: watch::Sender::new(membership),
             statistics: Default::default(),
             time_sample: Default::default(),
-            connection_failed: Notify::new(),
+            membership_check: Notify::new(),
         });
         let (commands, receiver) = mpsc::unbounded_channel();
         let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref())
@@ -344,8 +344,7 @@ impl Client {
             if status.epoch <= Some(epoch) {
                 return status;
             }
-            // It starts the next check of the membership.
-            self.shared.connection_failed.notify_one();
+            self.shared.membership_check.notify_one();
             if !matches!(tokio::time::timeout(timeout, memberships.changed()).await, Ok(Ok(()))) {
                 return status;
             }

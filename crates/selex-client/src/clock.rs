@@ -20,7 +20,7 @@ use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
 use crate::tracker::MAX_SILENCE_DELAY;
 use crate::waiter::get_answer_margin;
 
-/// How often a client requests the cluster's time, and its membership.
+/// How often a client requests the cluster's time.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval of requests while the time is unknown or doubtful.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);

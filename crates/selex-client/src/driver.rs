@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use selex_transport::{Endpoint, Limits, LinkEvent, LinkSet, TransportError};
 use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
-use selex_types::{DecodeError, Membership, Query, ReplicaId, ServerMessage, decode};
+use selex_types::{DecodeError, Membership, Query, ReplicaId, ReplicaSet, ServerMessage, decode};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::clock::REFRESH_INTERVAL;
@@ -37,7 +37,8 @@ pub(crate) struct Shared {
     pub membership: watch::Sender<Membership>,
     pub statistics: Mutex<Statistics>,
     pub time_sample: Mutex<Option<TimeSample>>,
-    pub connection_failed: Notify,
+    /// Starts the next check of the membership.
+    pub membership_check: Notify,
 }
 
 pub(crate) struct Driver {
@@ -46,6 +47,8 @@ pub(crate) struct Driver {
     links: LinkSet,
     /// The failed attempts of each link since it was last connected.
     failure_counts: Vec<u64>,
+    /// The replicas that have reported a newer epoch since the last check of the membership.
+    newer_replicas: ReplicaSet,
     tracker: Tracker<oneshot::Sender<CallResult>>,
     queries: Queries,
 }
@@ -60,6 +63,7 @@ impl Driver {
             shared,
             links: LinkSet::new(endpoint, &membership.members, LIMITS),
             failure_counts: vec![0; membership.members.len()],
+            newer_replicas: ReplicaSet::EMPTY,
             tracker: Tracker::new(membership.quorums(), Instant::now()),
             queries: Queries::default(),
         }
@@ -158,7 +162,12 @@ impl Driver {
             LinkEvent::Frame(Ok(ServerMessage::QueryResponse { query_id, response })) => {
                 self.queries.handle_response(replica, query_id, response);
             }
-            LinkEvent::Frame(Ok(message)) => self.tracker.handle_message(replica, message, now),
+            LinkEvent::Frame(Ok(message)) => {
+                if let ServerMessage::Time { epoch, .. } = message {
+                    self.handle_epoch(replica, epoch);
+                }
+                self.tracker.handle_message(replica, message, now)
+            }
             LinkEvent::Frame(Err(error)) => tracing::debug!(%replica, %error, "ignored a frame"),
             LinkEvent::Connected => {
                 // Frames for a disconnected replica are discarded, and must not be sent twice.
@@ -178,9 +187,21 @@ impl Driver {
                 if failure_count.is_power_of_two()
                     || matches!(error, TransportError::KeyMismatch { .. })
                 {
-                    self.shared.connection_failed.notify_one();
+                    self.shared.membership_check.notify_one();
                 }
             }
+        }
+    }
+
+    /// Starts a check of the membership once f + 1 replicas have reported a newer one.
+    fn handle_epoch(&mut self, replica: ReplicaId, epoch: u64) {
+        let membership = self.shared.membership.borrow();
+        if epoch > membership.epoch
+            && self.newer_replicas.insert(replica)
+            && self.newer_replicas.len() >= membership.quorums().weak()
+        {
+            self.newer_replicas = ReplicaSet::EMPTY;
+            self.shared.membership_check.notify_one();
         }
     }
 
@@ -204,12 +225,12 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn time_report_that_arrives_during_a_batch_does_not_put_the_clock_ahead() {
+    fn create_driver(replica_count: usize) -> Driver {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let key = SecretKey::generate().public_key();
-        let members = vec![Member { key, peer_address: address.clone(), client_address: address }];
+        let member = Member { key, peer_address: address.clone(), client_address: address };
+        let members = vec![member; replica_count];
         let shared = Shared {
             membership: watch::Sender::new(Membership {
                 epoch: 0,
@@ -218,15 +239,31 @@ mod tests {
             }),
             statistics: Default::default(),
             time_sample: Default::default(),
-            connection_failed: Notify::new(),
+            membership_check: Notify::new(),
         };
-        let mut driver = Driver::new(Endpoint::new(ClusterId([0; 16]), None), Arc::new(shared));
+        Driver::new(Endpoint::new(ClusterId([0; 16]), None), Arc::new(shared))
+    }
+
+    #[tokio::test]
+    async fn only_a_weak_quorum_with_a_newer_epoch_starts_a_check_of_the_membership() {
+        let mut driver = create_driver(4);
+        let checks = [(0, 0), (1, 1), (1, 2), (2, 1)].map(|(replica, epoch)| {
+            driver.handle_epoch(ReplicaId(replica), epoch);
+            futures::FutureExt::now_or_never(driver.shared.membership_check.notified()).is_some()
+        });
+        assert_eq!(checks, [false, false, false, true]);
+    }
+
+    #[tokio::test]
+    async fn time_report_that_arrives_during_a_batch_does_not_put_the_clock_ahead() {
+        let mut driver = create_driver(1);
         let started_at = Instant::now();
         driver.handle_events(&mut Vec::new(), |_, events| {
             // The driver's thread is descheduled before it receives the report.
             std::thread::sleep(Duration::from_millis(50));
             let time = Timestamp(0) + started_at.elapsed();
-            let message = ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 };
+            let message =
+                ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0, epoch: 0 };
             events.push((ReplicaId(0), LinkEvent::Frame(Ok(message))));
         });
         let now = Instant::now();

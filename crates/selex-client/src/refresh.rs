@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use selex_types::{Membership, Query, QueryResponse};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::send_query;
 use crate::clock::REFRESH_INTERVAL;
@@ -18,21 +18,25 @@ use crate::tracker::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY};
 /// Recovers from dropped queries.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Checks at the start, periodically and after connection failures, until the client is dropped.
+/// Checks at the start, after connection failures and reports of a newer epoch, and periodically while
+/// too few replicas report, until the client is dropped.
 pub(crate) async fn follow_membership(
     commands: mpsc::WeakUnboundedSender<Command>,
     shared: Arc<Shared>,
 ) {
-    while let Some(commands) = commands.upgrade() {
+    while let Some(sender) = commands.upgrade() {
         let current = shared.membership.borrow().clone();
-        if let Some(newer) = find_newer_membership(&commands, &current).await {
+        if let Some(newer) = find_newer_membership(&sender, &current).await {
             tracing::info!(epoch = newer.epoch, "adopted a new membership");
             // The driver outlives every strong sender, unless the runtime is shutting down.
-            let _ = commands.send(Command::SetMembership(newer));
+            let _ = sender.send(Command::SetMembership(newer));
         }
-        drop(commands);
+        drop(sender);
         tokio::time::sleep(MAX_RETRY_DELAY).await;
-        let _ = tokio::time::timeout(REFRESH_INTERVAL, shared.connection_failed.notified()).await;
+        while timeout(REFRESH_INTERVAL, shared.membership_check.notified()).await.is_err()
+            && shared.time_sample.lock().is_some()
+            && commands.strong_count() > 0
+        {}
     }
 }
 

@@ -73,6 +73,8 @@ pub enum ServerMessage {
         block_clock: Timestamp,
         /// Its estimate of how long that block would take to become final.
         ordering_delay_ms: u32,
+        /// That of its membership, so that clients need not poll for a newer one.
+        epoch: u64,
     },
     /// Confirms [`ClientMessage::Subscribe`].
     Subscribed {

@@ -337,7 +337,7 @@ impl<S: ResultSender> Tracker<S> {
             ServerMessage::Refusal { request_digest, reason } => {
                 self.handle_refusal(replica, request_digest, reason, now);
             }
-            ServerMessage::Time { time, block_clock, ordering_delay_ms } => {
+            ServerMessage::Time { time, block_clock, ordering_delay_ms, .. } => {
                 let delay = Duration::from_millis(ordering_delay_ms.into());
                 self.clock.record_ordering_delay(replica, delay);
                 self.handle_time(replica, time, block_clock, now)

@@ -505,7 +505,8 @@ fn long_ordering_delay_lengthens_no_attempt() {
         let mut fixture = Fixture::new();
         for replica in (0..reporter_count).map(ReplicaId) {
             let time = Timestamp(0);
-            let message = ServerMessage::Time { time, block_clock: time, ordering_delay_ms };
+            let message =
+                ServerMessage::Time { time, block_clock: time, ordering_delay_ms, epoch: 0 };
             fixture.tracker.handle_message(replica, message, fixture.now);
         }
         measure_attempt_lifetime_with(fixture, SECOND / 100)

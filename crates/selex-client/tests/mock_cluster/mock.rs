@@ -117,7 +117,12 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
             ClientMessage::Subscribe(_) => continue,
             ClientMessage::GetTime => {
                 let time = get_cluster_time();
-                send(ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0 });
+                send(ServerMessage::Time {
+                    time,
+                    block_clock: time,
+                    ordering_delay_ms: 0,
+                    epoch: 0,
+                });
                 continue;
             }
         };

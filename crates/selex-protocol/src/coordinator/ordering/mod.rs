@@ -91,7 +91,8 @@ impl OrderingHalf {
                 let block_clock = context.block_clock;
                 let time = block_clock.max(context.state.position.time);
                 let ordering_delay_ms = context.ordering_delay.as_millis() as u32;
-                let message = ServerMessage::Time { time, block_clock, ordering_delay_ms };
+                let epoch = context.state.control.membership.epoch;
+                let message = ServerMessage::Time { time, block_clock, ordering_delay_ms, epoch };
                 outbox.send_to_client(connection, message);
             }
             OrderingInput::GetTime(_) => {}

@@ -28,7 +28,8 @@ pub fn create_cluster(
     let _guard = InterruptGuard::acquire();
     let settings = generator.create_settings(cost)?;
     let parameters = Parameters::new(execution, generator.get_object_count(), settings);
-    let mut builder = ClusterBuilder::create(path, topology, parameters)?;
+    let mut builder =
+        ClusterBuilder::create(path, topology, topology.adjust_parameters(parameters))?;
     std::fs::write(builder.directory().path().join(STATE_FILE_NAME), toml::to_string(state)?)?;
     for client in generator.list_clients() {
         let (id, key) = (client.id, SecretKey::generate());

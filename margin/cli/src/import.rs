@@ -63,7 +63,8 @@ impl selex_cli::Import for ImportArguments {
         let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
         let settings = import.create_settings();
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
-        let mut builder = ClusterBuilder::create(path, topology, parameters)?;
+        let mut builder =
+            ClusterBuilder::create(path, topology, topology.adjust_parameters(parameters))?;
         builder.loader_mut().set_rules(import.get_rules());
         builder.loader().set_source_digest(compute_source_digest(&import));
         let clients = std::mem::take(&mut import.clients);

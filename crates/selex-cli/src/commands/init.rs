@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use selex_bench::{Workload, create_cluster};
 use selex_types::ExecutionMode;
+use selex_types::limits::MAX_BUCKET_COUNT;
 
 use crate::connection::ClusterArgument;
 use crate::topology::{TopologyArguments, print_next_steps};
@@ -23,10 +24,15 @@ pub struct Arguments<A: Application> {
     /// `selective`, or one of the reference modes `full` and `replay`
     #[arg(long, default_value = "selective", value_name = "MODE")]
     execution: ExecutionMode,
+    /// The units in which objects are placed on workers, for the cluster's lifetime [default: one
+    /// per 256 objects, from 64 to 4,096, and at least 32 per worker]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(2..=i64::from(MAX_BUCKET_COUNT)))]
+    buckets: Option<u16>,
 }
 
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
-    let topology = arguments.topology.create_topology()?;
+    let mut topology = arguments.topology.create_topology()?;
+    topology.bucket_count = arguments.buckets;
     let directory = arguments.cluster.get_directory();
     let (description, load_command) = if let Some(import) = arguments.import {
         let description =

@@ -9,9 +9,11 @@ use selex_config::{
     AuthorizedWorker, ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, ReplicaSettings,
     WorkerSettings, check_host, read_toml,
 };
+use selex_types::limits::MAX_BUCKET_COUNT;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
-    Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId, check_replica_count,
+    Height, Member, Membership, Parameters, PublicKey, ReplicaId, SecretKey, WorkerId,
+    check_replica_count,
 };
 use serde::Deserialize;
 
@@ -19,6 +21,8 @@ use super::allocate_ports;
 
 /// The ports of one process: peer, client, fetch and metrics, from its first port on.
 const PORT_COUNT_PER_PROCESS: u16 = 4;
+/// A replica stores 70% of the buckets, so each worker gets over 20 of them.
+const MIN_BUCKETS_PER_WORKER: usize = 32;
 const DEFAULT_FIRST_PORT: u16 = 7400;
 
 #[derive(Clone, Debug)]
@@ -28,6 +32,21 @@ pub struct Topology {
     pub is_local: bool,
     /// The replicas that store outdated copies of each object. `None` is f, the limit.
     pub standby_count: Option<u8>,
+    /// Replaces the bucket count that [`Self::adjust_parameters`] chooses.
+    pub bucket_count: Option<u16>,
+}
+
+impl Topology {
+    /// Gives a new state enough buckets to be divided evenly among the workers, however small it is.
+    pub fn adjust_parameters(&self, parameters: Parameters) -> Parameters {
+        let worker_counts =
+            self.replicas.iter().map(|replica| replica.list_initial_workers().len());
+        let min_count =
+            (worker_counts.max().unwrap_or(1) * MIN_BUCKETS_PER_WORKER).next_power_of_two();
+        let default_count =
+            parameters.bucket_count.max(min_count.min(MAX_BUCKET_COUNT.into()) as u16);
+        Parameters { bucket_count: self.bucket_count.unwrap_or(default_count), ..parameters }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -125,6 +144,7 @@ impl Topology {
             replicas: replicas.collect::<anyhow::Result<_>>()?,
             is_local: false,
             standby_count: None,
+            bucket_count: None,
         })
     }
 

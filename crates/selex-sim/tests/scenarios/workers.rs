@@ -129,6 +129,66 @@ fn drained_coordinator_gets_no_requests_and_is_not_demoted() {
 }
 
 #[test]
+fn bucket_without_a_holder_stops_only_its_own_requests() {
+    let mut options =
+        Options { worker_count: 4, object_count: 1000, max_standby_count: 0, ..Options::new(1) };
+    // The requests of the outage exceed this limit.
+    options.tuning.max_replay_time = 4 * SECOND;
+    let mut cluster = Cluster::start(options);
+    cluster.wait_until_healthy();
+    let submit_writes = |cluster: &mut Cluster, duration_s: u64| {
+        let submit_write = |index: u64| {
+            cluster.run_for(100 * MILLISECOND);
+            let operation =
+                Operation { cost_us: 50_000, ..Operation::write(ObjectId(index % 500)) };
+            (
+                ObjectId(index % 500),
+                cluster.submit_operation(ClientId(1 + index as u32 % 3), operation),
+            )
+        };
+        Vec::from_iter((0..10 * duration_s).map(submit_write))
+    };
+    submit_writes(&mut cluster, 2);
+    // The result of this write is accepted, and its version is only in the memory of the holders.
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    for replica in maintainers.iter() {
+        cluster.crash_worker(replica, cluster.find_storing_worker(replica, OBJECT).unwrap());
+    }
+    let ordered = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    submit_writes(&mut cluster, 3);
+    let buckets = cluster.get_cluster_status().buckets_without_holder;
+    let bucket_count = cluster.get_stable_snapshot().bucket_count();
+    let get_bucket = |object| selex_types::get_bucket(object, bucket_count);
+    assert!(buckets.contains(&get_bucket(OBJECT)), "{buckets:?}");
+    let count_uncertified =
+        |cluster: &Cluster| cluster.get_status(ReplicaId(0)).uncertified_request_count;
+    let blocked_count = count_uncertified(&cluster);
+
+    let requests = submit_writes(&mut cluster, 300);
+    cluster.run_for(SECOND);
+    assert!(count_uncertified(&cluster) <= blocked_count);
+    for (object, request) in requests {
+        let submission = cluster.get_submission(request);
+        match buckets.contains(&get_bucket(object)) {
+            true => {
+                assert!(submission.result.is_none() && !submission.refusals.is_empty(), "{object}")
+            }
+            false => assert!(
+                submission.get_latency().is_some_and(|latency| latency < SECOND),
+                "{object}"
+            ),
+        }
+    }
+    cluster.resume_replica(maintainers.iter().next().unwrap());
+    cluster.wait_for_answer(ordered);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    cut_power(&mut cluster);
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn first_worker_to_start_does_not_fill_its_disk_with_the_buckets_of_the_others() {
     let mut cluster =
         Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(1) });

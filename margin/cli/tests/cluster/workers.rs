@@ -65,6 +65,35 @@ fn one_worker_of_every_replica_is_lost_as_repair_allows() {
 }
 
 #[test]
+fn only_requests_for_buckets_without_a_holder_are_refused() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2 --standbys 0");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    workspace.wait_until_healthy();
+    (0..4).for_each(|replica| cluster.pause(get_worker(replica, 1)).unwrap());
+    (0..4).for_each(|replica| cluster.kill(get_worker(replica, 1)).unwrap());
+    wait_for_worker_counts(&workspace, [1; 4]);
+    workspace.wait_for_status("the outage", |status| status["health"]["cause"] == "no_holder");
+    let bucket_count = workspace.get_directory().load_cluster().unwrap().parameters.bucket_count;
+    let buckets = workspace.get_status()["buckets_without_holder"].clone();
+    // The depositors use none of these portfolios.
+    let (refused, served): (Vec<u64>, Vec<u64>) = (40..60).partition(|&portfolio| {
+        let bucket = selex_types::get_bucket(selex_types::ObjectId(portfolio), bucket_count);
+        buckets.as_array().unwrap().contains(&json!(bucket))
+    });
+    let deposit = |portfolio| format!("adjust_collateral {portfolio} --amount 1");
+    served.iter().for_each(|portfolio| _ = workspace.call_operation(&deposit(portfolio)));
+    let call = format!("call --timeout 2 {}", deposit(&refused[0]));
+    workspace.assert_error(&call, "no running worker holds");
+
+    (0..4).for_each(|replica| cluster.restart(get_worker(replica, 1)).unwrap());
+    workspace.call_operation(&deposit(&refused[0]));
+    deposits.finish();
+    workspace.wait_until_healthy();
+}
+
+#[test]
 fn drained_workers_of_all_replicas_are_replaced_without_losing_a_holder() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
     let mut cluster = workspace.start_cluster();
@@ -131,6 +160,15 @@ fn workers_rejoin_a_restarted_coordinator_and_can_be_added() {
     workspace.wait_until_healthy();
     deposits.finish();
     cluster.check_processes().unwrap();
+}
+
+#[test]
+fn small_state_gets_enough_buckets_for_its_workers() {
+    for (arguments, expected_count) in [("--workers 5", 256), ("--buckets 1000", 1000)] {
+        let workspace = Workspace::with_cluster(&format!("--replicas 4 {arguments}"));
+        let parameters = workspace.get_directory().load_cluster().unwrap().parameters;
+        assert_eq!(parameters.bucket_count, expected_count);
+    }
 }
 
 #[test]

@@ -35,22 +35,30 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// `files` has each segment's length. The pages of `buckets` lie within them.
-    pub fn new(files: BTreeMap<SegmentId, u64>, buckets: Vec<Bucket>) -> Self {
-        let create_usage = |(id, file_bytes)| (id, SegmentUsage { file_bytes, live_bytes: 0 });
+    /// `files` has each segment's length. `filter_bucket` must leave only pages within them. It runs in
+    /// the same pass as the sums, while the bucket is in the processor's cache.
+    pub fn new(
+        files: &BTreeMap<SegmentId, u64>,
+        mut buckets: Vec<Bucket>,
+        filter_bucket: impl Fn(&mut Bucket) + Sync,
+    ) -> Self {
+        let create_usage = |(&id, &file_bytes)| (id, SegmentUsage { file_bytes, live_bytes: 0 });
         let mut index = Self {
             buckets: Vec::new(),
-            object_count: buckets.iter().map(Bucket::len).sum(),
+            object_count: 0,
             multi_version_objects: BTreeSet::new(),
-            segments: files.into_iter().map(create_usage).collect(),
+            segments: files.iter().map(create_usage).collect(),
             record_bytes: 0,
             newest_sequence: Sequence(0),
             adopted_sequence: Sequence(0),
             confirmed_keys: BTreeSet::new(),
             unreadable_pages: UnreadablePages::default(),
         };
-        let chunks = buckets.par_chunks(buckets.len().div_ceil(rayon::current_num_threads()));
-        for totals in chunks.map(Totals::sum_buckets).collect::<Vec<_>>() {
+        let add_bucket = |totals: Totals, bucket: &mut Bucket| {
+            filter_bucket(bucket);
+            totals.add_bucket(bucket)
+        };
+        for totals in buckets.par_iter_mut().fold(Totals::default, add_bucket).collect::<Vec<_>>() {
             for (id, usage) in totals.segments {
                 index.segments.entry(id).or_default().live_bytes += usage.live_bytes;
             }
@@ -58,7 +66,7 @@ impl Index {
             index.newest_sequence = index.newest_sequence.max(totals.newest_sequence);
             index.multi_version_objects.extend(totals.multi_version_objects);
         }
-        Self { buckets, ..index }
+        Self { object_count: buckets.iter().map(Bucket::len).sum(), buckets, ..index }
     }
 
     pub fn segments(&self) -> &BTreeMap<SegmentId, SegmentUsage> {
@@ -205,9 +213,9 @@ struct Totals {
 }
 
 impl Totals {
-    fn sum_buckets(buckets: &[Bucket]) -> Self {
-        let mut totals = Self::default();
-        for (&object, versions) in buckets.iter().flatten() {
+    fn add_bucket(self, bucket: &Bucket) -> Self {
+        let mut totals = self;
+        for (&object, versions) in bucket {
             for (position, version) in versions.iter().enumerate() {
                 add_usage(&mut totals.segments, version, &versions[..position]);
                 totals.record_bytes += version.estimate_record_bytes();

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use selex_types::{ObjectId, get_bucket};
 
@@ -38,9 +39,13 @@ pub(super) fn recover_index(
         };
         frames.split_inclusive(is_batch_end).for_each(|batch| apply_frames(&mut buckets, batch));
         drop(frames);
-        let results = buckets.par_iter_mut().map(|bucket| remove_incomplete(bucket, &files));
-        let (incomplete_count, last_segment) = results
-            .reduce(|| (0, None), |left, right| (left.0 + right.0, left.1.max(right.1)));
+        let summary = Mutex::new((0, files.keys().copied().max()));
+        let index = Index::new(&files, buckets, |bucket| {
+            let (incomplete_count, last_segment) = remove_incomplete(bucket, &files);
+            let summary = &mut *summary.lock();
+            *summary = (summary.0 + incomplete_count, summary.1.max(last_segment));
+        });
+        let (incomplete_count, last_segment) = summary.into_inner();
         if skipped_count + incomplete_count > 0 {
             tracing::warn!(
                 "{}: skipped {skipped_count} torn or damaged journal frames, and {incomplete_count} \
@@ -48,9 +53,8 @@ pub(super) fn recover_index(
                 directory.path().display()
             );
         }
-        let last_segment = last_segment.max(files.keys().copied().max());
         let next_segment = last_segment.map_or(0, |segment| segment.saturating_add(1));
-        (Index::new(files, buckets), next_segment)
+        (index, next_segment)
     })
 }
 

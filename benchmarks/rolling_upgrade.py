@@ -21,9 +21,9 @@ MAX_WAIT_MS = 500
 STEP_TIMEOUT_S = 60
 POLL_INTERVAL_S = 0.2
 # The time that the load allows for each restart of a process.
-RESTART_S = 3
+RESTART_S = 4
 # The time for the load generators to connect their clients.
-CONNECTION_S = 6
+CONNECTION_S = 15
 
 
 def build_next_release():

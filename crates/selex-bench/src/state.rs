@@ -67,13 +67,14 @@ pub async fn record_initial_state(
 }
 
 /// Records the digest of every object in a stable checkpoint that covers `min_sequence`, and reads
-/// a sample of objects in full. Returns the last sequence number that the history now has.
+/// a sample of objects in full. Returns the last sequence number that the history now has, and the
+/// number of those reads.
 pub async fn record_final_state(
     cluster: &Cluster,
     min_sequence: Sequence,
     sender: &RequestSender,
     history: &mut HistoryWriter,
-) -> anyhow::Result<Sequence> {
+) -> anyhow::Result<(Sequence, u64)> {
     let snapshot = connect_administrator(cluster)?.fetch_checkpoint(min_sequence).await?.snapshot;
     let digests = snapshot.iter_objects().map(|entry| (entry.object, entry.digest)).collect();
     let sequence = snapshot.position().sequence;
@@ -87,12 +88,13 @@ pub async fn record_final_state(
     let sample =
         last_written.iter().chain(others.choose_multiple(&mut rand::rng(), READ_BACK_COUNT));
     let reads = sample.map(|entry| read_object(sender, &*cluster.generator, entry.object));
-    let mut last_sequence = sequence;
+    let (mut last_sequence, mut read_count) = (sequence, 0);
     for record in try_join_all(reads).await?.into_iter().flatten() {
         last_sequence = record.acceptance.iter().map(|a| a.sequence).fold(last_sequence, Ord::max);
+        read_count += 1;
         history.write_record(&Record::Request(record))?;
     }
-    Ok(last_sequence)
+    Ok((last_sequence, read_count))
 }
 
 /// Records what only the cluster's history knows about the requests after `start` up to `end`:
@@ -101,12 +103,14 @@ pub async fn record_final_state(
 pub async fn record_order(
     cluster: &Cluster,
     (start, end): (Sequence, Sequence),
+    read_back_count: u64,
     recording: &Recording,
     history: &mut HistoryWriter,
 ) -> anyhow::Result<()> {
     let needs_times = matches!(cluster.generator.get_time_source(), TimeSource::ClusterHistory);
-    let Recording { failed_ids, last_sequence, ordered_count, .. } = recording;
-    let has_gaps = last_sequence.0 > start.0 + ordered_count;
+    let Recording { failed_ids, ordered_count, .. } = recording;
+    // A repeat of a key reports its original's sequence number, so only `end` shows the last one used.
+    let has_gaps = end.0 > start.0 + ordered_count + read_back_count;
     if failed_ids.is_empty() && !needs_times && !has_gaps {
         return Ok(());
     }

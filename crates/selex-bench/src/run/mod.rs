@@ -270,15 +270,21 @@ impl<'a> Bench<'a> {
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
             let reading = async {
-                let end = record_final_state(
+                let (end, read_count) = record_final_state(
                     &self.cluster,
                     recording.last_sequence,
                     sender,
                     &mut history,
                 )
                 .await?;
-                record_order(&self.cluster, (self.start_sequence, end), &recording, &mut history)
-                    .await
+                record_order(
+                    &self.cluster,
+                    (self.start_sequence, end),
+                    read_count,
+                    &recording,
+                    &mut history,
+                )
+                .await
             };
             match self.connection.block_on(reading) {
                 Ok(()) => has_final_state = true,

@@ -17,3 +17,5 @@ A single round of queries was not enough on real processes: the first handshake 
 `status` and `logic show` have no `--timeout`, so 10 s limits them to a round trip of about 2 s. A replica that is far slower than the fastest f + 1 still counts as unreachable.
 
 **Later.** Each round trip of a handshake now has its own timeout of 3 s, so the first attempt connects at a round trip of 2 s. `first_attempt_connects_over_a_long_round_trip` checks that.
+
+**Later.** `scrub`, `drain` and the check of a restore's source use the same measured timeout, which is at least `PROGRESS_TIMEOUT`. Through a proxy with a round trip of 2 s, `status`, `logic show` and `upgrade show` succeeded in 8 s, and `scrub` in 16 s. That was one run by hand.

@@ -83,7 +83,7 @@ An audit matched every outcome, and after a restore each accepted key had its fi
 
 If a restore omits the index node with such a reply, a repeat now gets an unknown outcome. The fetches were not measured.
 
-## What remains
+## The space of expired trade identifiers
 
 A service's own entries, such as trade identifiers, have no such bound. They cannot move to a table of the client, and a limit on an object's table would let one firm fail another's trades:
 
@@ -113,7 +113,19 @@ It was not kept:
 - It limits an honest source to at most 524,288 trades a day per portfolio, a quarter of the documented figure. Each further level multiplies the bound by 16.
 - A table's growth can hide a source's records in other children, so a refusal would depend on the proposers' hints.
 
-Any limit that admits each portfolio's busiest day has the first flaw. A useful bound has to reclaim space: by an operation of its own in the order, which sweeps any table and removes empty nodes.
-No checkpoint, store, state sync or backup can remove an object yet. It was not built.
+Any limit that admits each portfolio's busiest day has the first flaw. A useful bound has to reclaim space.
 
-**Expected to fail:** `space_of_expired_records_is_reused_by_records_of_other_tables` and `space_of_expired_trades_is_reused_by_trades_of_other_nodes`.
+| Way to reclaim | Verdict |
+|---|---|
+| The order treats a node that was not written for a day as empty | A service chooses its retention, and a restore's marks never expire, so the order cannot know. Stores would also need a deletion that no request has caused |
+| Replicas order compactions by themselves | Every request has a client's signature, a session and a history record that an audit verifies. A request of the replicas would need a second kind of each |
+| **An administrator's command with executors** | Chosen. It is a write of one node, so receipts, checkpoints, losses and replays need nothing new. A lost node fails only that command |
+
+**Fix.** `selex compact` lists the nodes of a stable checkpoint and sends `CompactTableNode` for each that has several pages, or that no request has written for a day. Executors pack the
+unexpired entries, and keep the result if it has at most half the size. The operator has to run it, like a backup.
+
+**What remains.** No node is removed. An emptied one keeps about 300 bytes in rows and indexes, and a source needs 1 MiB of trades for 16 new nodes, so such growth is 200 times slower.
+Objects' quotas bound the roots.
+
+**Tests.** `space_of_expired_records_is_reused_by_records_of_other_tables` and `space_of_expired_trades_is_reused_by_trades_of_other_nodes` were expected to fail, and now compact after each round.
+`compacted_node_keeps_its_unexpired_entries_and_takes_new_ones` covers the packing. `compaction_keeps_every_key_and_passes_an_audit` runs the command on real processes, where no entry has expired yet.

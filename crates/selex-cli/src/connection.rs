@@ -92,11 +92,16 @@ impl AdministratorArguments {
     /// Returns a sequence above that of every request accepted so far, by ordering a barrier.
     /// Replicas' reports give no such bound, since f + 1 of them can be outdated.
     pub async fn get_latest_sequence(&self) -> anyhow::Result<Sequence> {
+        let (connection, identity) = self.connect_as_caller()?;
+        let result = connection.client.order_barrier(&identity, self.get_timeout()).await;
+        result.context("the cluster did not confirm its latest request")
+    }
+
+    pub fn connect_as_caller(&self) -> anyhow::Result<(Connection, Identity)> {
         let connection = Connection::open(self.cluster.get_directory(), self.get_timeout())?;
         let ClientKey { client, key } = self.load_key()?;
         let identity = Identity::new(connection.cluster.id, client, key);
-        let result = connection.client.order_barrier(&identity, self.get_timeout()).await;
-        result.context("the cluster did not confirm its latest request")
+        Ok((connection, identity))
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {

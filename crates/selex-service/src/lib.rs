@@ -3,6 +3,7 @@
 #![warn(missing_docs)]
 
 mod clients;
+mod compaction;
 mod early_execution;
 mod growing_table;
 mod idempotency;
@@ -17,6 +18,7 @@ mod view;
 use std::sync::Arc;
 
 pub use clients::{FindClient, resolve_clients};
+pub use compaction::plan_compaction;
 pub use early_execution::{EarlyExecution, predict_outputs};
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{insert_unresolved_key, rebuild_key_index};

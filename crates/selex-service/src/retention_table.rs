@@ -201,6 +201,41 @@ pub fn copy_new_entries(
     Ok(node.into_object())
 }
 
+/// Rewrites `node` without the entries that have expired by `now`, if that at least halves its size.
+pub(crate) fn compact_node(node: &mut ObjectView, now: Timestamp) {
+    let mut entries = Vec::from_iter(iter_leaves(node, now));
+    entries.sort_by_key(|entry| get_key(entry));
+    let mut leaves = vec![Vec::new()];
+    for group in entries.chunk_by(|left, right| get_prefix(left) == get_prefix(right)) {
+        let (bytes, last) = (group.concat(), leaves.last_mut().expect("there is a leaf"));
+        match last.len() + bytes.len() <= PAGE_BYTES {
+            true => last.extend(bytes),
+            false => leaves.push(bytes),
+        }
+    }
+    let byte_count = match &mut leaves[..] {
+        [leaf] => {
+            // An outcome cannot state the size 0, so an empty node has the header that ends a leaf.
+            leaf.resize(leaf.len().max(HEADER_BYTES), 0);
+            leaf.len()
+        }
+        _ => (1 + leaves.len()) * PAGE_BYTES,
+    };
+    if 2 * byte_count > node.len() {
+        return;
+    }
+    node.set_length(0);
+    node.set_length(byte_count);
+    if let [leaf] = &leaves[..] {
+        return node.overwrite_bytes(0, leaf);
+    }
+    for (index, leaf) in leaves.iter().enumerate() {
+        let root_entry = if index == 0 { 0 } else { get_prefix(leaf) } | (index as u64 + 1);
+        node.overwrite_bytes(index * size_of_val(&root_entry), &root_entry.to_be_bytes());
+        node.overwrite_bytes((index + 1) * PAGE_BYTES, leaf);
+    }
+}
+
 /// Another key's entry would be missed once the table has grown.
 fn assert_planned_key(object: &ObjectView, key: Digest) {
     let table = object.id();

@@ -12,9 +12,10 @@ use selex_types::{
     RequestResult, Revision, SizeClass, SizeClasses,
 };
 
+use crate::compaction::is_compaction;
 use crate::idempotency::execute_once;
 use crate::inputs::Inputs;
-use crate::retention_table::merge_view;
+use crate::retention_table::{compact_node, merge_view};
 use crate::{Context, ObjectView, Service, TableFull};
 
 /// Returns the service's plan for `payload` if it is within the limits, or why it is invalid.
@@ -99,6 +100,11 @@ pub(crate) fn run_request_with(
         assert_eq!(number, access.object.get_dataset_number(), "dataset of {}", access.object);
     }
     let inputs = Inputs::new(context, plan, inputs);
+    if is_compaction(context, plan) {
+        let mut node = inputs.create_output(0);
+        compact_node(&mut node, context.running_time);
+        return create_outcome(context, Ok(Default::default()), inputs, vec![node]);
+    }
     let service_plan = recover_service_plan(service, context, payload, plan);
     let execute = || {
         let accesses = &service_plan.accesses;
@@ -219,6 +225,9 @@ pub(crate) fn recover_service_plan<'a>(
     payload: &[u8],
     plan: &'a Plan,
 ) -> Cow<'a, Plan> {
+    if is_compaction(context, plan) {
+        return Cow::Borrowed(plan);
+    }
     let is_resolved = |object: ObjectId| object.is_key_table() || object.is_dataset();
     if !plan.accesses.iter().any(|access| is_resolved(access.object)) {
         return Cow::Borrowed(plan);

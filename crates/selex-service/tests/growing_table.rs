@@ -228,9 +228,46 @@ fn table_refuses_a_key_that_the_plan_does_not_name() {
     RetentionTable::find_value(&create_table_view(), Digest([1; 32]), Timestamp(0));
 }
 
-/// Shows the open part of journal/bugs/K28-keys-in-another-firms-table.md.
+fn compact_node(node: ObjectId, object: &Object, now: Timestamp) -> Object {
+    let caller = Caller { client: ClientId(1), roles: 0 };
+    let context = Context { running_time: now, ..Context::new(Sequence(1), now, caller) };
+    let (plan, inputs) = (plan_compaction(node).unwrap(), [object.clone()]);
+    let (outcome, mut outputs) = run_request(&TableService, &context, &[], &plan, &inputs);
+    let stated_sizes = Vec::from_iter(outcome.iter_sizes(&plan));
+    assert_eq!(stated_sizes.is_empty(), outputs[0] == *object);
+    let aborted = abort_request(&TableService, &context, &[], &plan, &inputs, Failure::Aborted);
+    assert_eq!(aborted.1, inputs);
+    outputs.remove(0)
+}
+
 #[test]
-#[should_panic(expected = "expired records keep their space")]
+fn compacted_node_keeps_its_unexpired_entries_and_takes_new_ones() {
+    let object = ObjectId::table(PARENTS[2], Digest::ZERO).get_root_node();
+    let create_view = |node| ObjectView::new(Access { object, mode: AccessMode::Write }, node);
+    let create_key = |number: u32| Digest::of_value("entry", &number);
+    for live_count in [0, 1, 100, 1500, 5000] {
+        let (mut view, now) = (create_view(Object::default()), Timestamp(0) + RETENTION * 2);
+        let insert = |view: &mut ObjectView, number: u32, now, retention| {
+            RetentionTable::insert_value(view, create_key(number), &encode(&number), now, retention)
+        };
+        for number in 0..5000 {
+            let retention = RETENTION * if number < live_count { 3 } else { 1 };
+            insert(&mut view, number, Timestamp(0), retention).unwrap();
+        }
+        let node = view.into_object();
+        let compacted = compact_node(object, &node, now);
+        assert_eq!(compacted.len() <= node.len() / 2, live_count < 5000);
+        assert_eq!(compact_node(object, &compacted, now), compacted);
+        let mut view = create_view(compacted);
+        (5000..6000).for_each(|number| insert(&mut view, number, now, RETENTION).unwrap());
+        for number in 0..6000 {
+            let expected = (!(live_count..5000).contains(&number)).then(|| encode(&number).into());
+            assert_eq!(RetentionTable::find_value(&view, create_key(number), now), expected);
+        }
+    }
+}
+
+#[test]
 fn space_of_expired_records_is_reused_by_records_of_other_tables() {
     // Each of 16 rounds writes 200 records to one table, after all earlier records have expired.
     let measure_state_bytes = |table_count| {
@@ -240,6 +277,7 @@ fn space_of_expired_records_is_reused_by_records_of_other_tables() {
                 ObjectId::table(parent, Digest::ZERO).get_root_node(),
                 Timestamp(0) + RETENTION * 2 * round,
             );
+            roots.iter_mut().for_each(|(&id, root)| *root = compact_node(id, root, now));
             let root = roots.remove(&object).unwrap_or_default();
             let mut view = ObjectView::new(Access { object, mode: AccessMode::Write }, root);
             for key in (0..200).map(|number| create_entry_key((0, number))) {

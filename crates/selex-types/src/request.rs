@@ -302,6 +302,11 @@ pub enum AdminCommand {
     SetRevision {
         revision: u8,
     },
+    /// Frees the space of the expired entries in a node of an object's growing table. It changes no
+    /// later result. Unlike the other commands, it has executors.
+    CompactTableNode {
+        node: crate::ObjectId,
+    },
 }
 
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.

@@ -10,6 +10,7 @@ mod call;
 mod check;
 mod client;
 mod codec;
+mod compact;
 mod dashboard;
 mod dataset;
 mod demo;
@@ -87,6 +88,8 @@ pub enum Command<A: Application> {
     Drain(drain::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired
     Scrub(scrub::Arguments),
+    /// Free the space of expired trade identifiers and other table entries. Run it daily
+    Compact(compact::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory, or keep it up to date
     Backup(backup::Arguments),
     /// Create a new cluster from a backup, and from the archived requests after it
@@ -139,6 +142,7 @@ impl<A: Application> Command<A> {
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Dataset(arguments) => dataset::run_command(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),
+            Self::Compact(arguments) => compact::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),
             Self::Restore(arguments) => restore::run_command::<A>(arguments),
             Self::Archive(arguments) => archive::run_command(arguments),

@@ -119,6 +119,8 @@ define_predicates! {
     has_exact_keys: R4,
     /// A table appends an entry to its leaf, instead of keeping the leaf in key order.
     appends_table_entries: R4,
+    /// [`crate::AdminCommand::CompactTableNode`] exists.
+    compacts_tables: R4,
     /// An object's owner must be a registered client.
     checks_owners: R4,
     /// A revoked client or a former member gets access again only by an explicit command.

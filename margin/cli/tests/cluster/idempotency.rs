@@ -73,6 +73,32 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
 }
 
 #[test]
+fn compaction_keeps_every_key_and_passes_an_audit() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    drop(start_archiver(&workspace));
+    workspace.run_command("backup --output backup");
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    let send_trades = || {
+        let post = |number: u32| {
+            let trade = json!({
+                "operation": "book_trade", "portfolio": 50, "trade_id": format!("trade-{number}"),
+                "instrument": 0, "quantity": 1, "price": 100, "confirm": true,
+            });
+            gateway.post_operation(&trade, &[("Idempotency-Key", &number.to_string())])
+        };
+        Vec::from_iter((0..250).map(post))
+    };
+    let replies = send_trades();
+    assert!(replies.iter().all(|(status, _)| *status == 200), "{:?}", replies[0]);
+    let output = workspace.run_command("compact");
+    assert!(output.starts_with("Examined 1 table nodes"), "{output}");
+    assert_eq!(send_trades(), replies);
+    complete_archive(&workspace);
+    workspace.run_command("audit --archive archive --backup backup");
+}
+
+#[test]
 fn key_keeps_a_rejection_for_an_absent_portfolio_and_passes_an_audit() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();

@@ -2,7 +2,9 @@
 
 use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
 use selex_margin::*;
-use selex_service::{Caller, Digest, ObjectId, Revision, Sequence, TableLoss};
+use selex_service::{
+    Caller, Digest, ObjectId, Revision, Sequence, TableLoss, plan_compaction, run_request,
+};
 use selex_types::Failure;
 use serde_json::{Value, json};
 
@@ -202,14 +204,23 @@ fn count_table_bytes(fixture: &Fixture) -> usize {
     fixture.list_trade_tables().iter().map(|id| fixture.objects[id].len()).sum()
 }
 
-/// Shows the open part of journal/bugs/K28-keys-in-another-firms-table.md.
+fn compact_tables(fixture: &mut Fixture) {
+    let caller = Caller { client: selex_service::ClientId(1), roles: 0 };
+    let context = selex_service::Context::new(Sequence(1), fixture.time, caller);
+    let context = selex_service::Context { running_time: fixture.running_time, ..context };
+    for node in fixture.list_trade_tables() {
+        let (plan, input) = (plan_compaction(node).unwrap(), fixture.objects[&node].clone());
+        let (_, mut outputs) = run_request(&fixture.service, &context, &[], &plan, &[input]);
+        fixture.objects.insert(node, outputs.remove(0));
+    }
+}
+
 #[test]
-#[should_panic(expected = "expired trades keep their space")]
 fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
     let measure_table_bytes = |node_count| {
         let mut fixture = create_traded(Revision::CURRENT, 0);
         fixture.table_node_bytes = 1_000;
-        let mut trade_ids = 0..;
+        let (mut trade_ids, mut largest_bytes) = (0.., 0);
         for node in (0..node_count).cycle().take(16) {
             for id in trade_ids
                 .by_ref()
@@ -218,9 +229,11 @@ fn space_of_expired_trades_is_reused_by_trades_of_other_nodes() {
             {
                 assert_eq!(fixture.book_with_id(id, 1, 100), "applied");
             }
+            largest_bytes = largest_bytes.max(count_table_bytes(&fixture));
             fixture.advance_time(2 * TRADE_RETENTION);
+            compact_tables(&mut fixture);
         }
-        count_table_bytes(&fixture)
+        largest_bytes
     };
     let [expected, actual] = [1, 16].map(measure_table_bytes);
     assert!(

@@ -49,11 +49,16 @@ pub(crate) struct Charge {
     pub byte_count: u32,
 }
 
+const EMPTY_PLAN: Plan = Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 };
+
 impl PlannedRequest {
-    /// Returns the payload that executors get, unless the request is not for the service.
+    /// Returns the payload that executors get, unless the order alone applies the request.
     pub fn get_executed_payload(&self) -> Option<&bytes::Bytes> {
-        let Command::Service(payload) = &self.request.body.command else { return None };
-        Some(self.resolved_payload.as_ref().unwrap_or(payload))
+        static EMPTY: bytes::Bytes = bytes::Bytes::new();
+        match &self.request.body.command {
+            Command::Service(payload) => Some(self.resolved_payload.as_ref().unwrap_or(payload)),
+            _ => (!self.plan.accesses.is_empty()).then_some(&EMPTY),
+        }
     }
 
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
@@ -95,9 +100,16 @@ impl PlannedRequest {
             Command::Barrier if request.body.get_idempotency_key().is_some() => {
                 Err("a barrier cannot have an idempotency key".into())
             }
-            Command::Admin(_) | Command::Acknowledge | Command::Barrier => {
-                Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 })
-            }
+            Command::Admin(command) => match **command {
+                selex_types::AdminCommand::CompactTableNode { node } => {
+                    match revision.compacts_tables() {
+                        true => selex_service::plan_compaction(node),
+                        false => Err(format!("revision {revision:?} cannot compact tables")),
+                    }
+                }
+                _ => Ok(EMPTY_PLAN),
+            },
+            Command::Acknowledge | Command::Barrier => Ok(EMPTY_PLAN),
         };
         match plan {
             Ok(plan) => Ok(Self {

@@ -111,6 +111,7 @@ pub fn apply_admin_command(
                 ));
             }
         }
+        AdminCommand::CompactTableNode { .. } => {}
         AdminCommand::ResolveEarlierCalls => control.rules.are_earlier_calls_resolved = true,
         AdminCommand::StageDataset { ref name, content } => {
             control.rules.datasets.stage_version(name, content)?

@@ -234,7 +234,14 @@ impl ReplicatedState {
                     caller.client,
                     command,
                 );
-                Err(result.map(|()| Bytes::new()).map_err(Failure::Admin))
+                result.map_err(|cause| Err(Failure::Admin(cause)))?;
+                match request.plan.iter_writes().next() {
+                    None => Err(Ok(Bytes::new())),
+                    Some(node) if self.find_version(node).is_none() => {
+                        Err(Err(Failure::UnknownObject(node)))
+                    }
+                    Some(_) => self.assign_request(service, caller, request).map_err(Err),
+                }
             }
         }
     }

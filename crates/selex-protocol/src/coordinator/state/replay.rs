@@ -69,7 +69,7 @@ impl RecordReplayer {
             ));
         }
         match (decision, &body.command) {
-            (Ok(assignment), Command::Service(payload)) => {
+            (Ok(assignment), _) => {
                 let context = Context {
                     logic_version,
                     running_time: record.running_time,
@@ -77,7 +77,7 @@ impl RecordReplayer {
                     idempotency_key: body.get_idempotency_key().map(|key| key.0),
                     ..Context::new(record.sequence, record.time, record.caller)
                 };
-                let payload = planned.get_executed_payload().unwrap_or(payload).clone();
+                let payload = planned.get_executed_payload().cloned().expect("it has executors");
                 let inputs = assignment.inputs.to_vec();
                 let PlannedRequest { plan, rejection, .. } = Arc::unwrap_or_clone(planned);
                 Ok(Some(ReplayTask { context, payload, plan, rejection, inputs }))

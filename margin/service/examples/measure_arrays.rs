@@ -1,9 +1,10 @@
 //! Times `get_margin` on the state of `workloads/risk_arrays.toml`, beside a plain read of as many
-//! bytes of the same dataset. The argument is the number of threads.
+//! bytes of memory. The argument is the number of threads.
 
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use selex_margin::*;
@@ -32,7 +33,7 @@ fn main() {
         firm_count: 1,
         portfolio_count: PORTFOLIO_COUNT,
         instrument_count: 50_000,
-        portfolio_bytes_mean: 120_000,
+        portfolio_bytes_mean: 40_000,
         portfolio_bytes_sigma: 0.25,
         scenario_count: SCENARIO_COUNT,
     });
@@ -65,9 +66,12 @@ fn main() {
             Vec::from_iter(accesses.map(|(access, input)| ObjectView::new(access, input)));
         black_box(service.execute(&context, &payload, &mut views).unwrap());
     });
-    let read_s = time_calls(thread_count, |index| {
-        let ranges = dataset.bytes.chunks_exact(byte_count);
-        let range = ranges.clone().nth(index as usize % ranges.len()).unwrap();
+    let (memory, read_count) = (dataset.bytes.repeat(2), AtomicUsize::new(0));
+    let read_s = time_calls(thread_count, |_| {
+        // Threads that read the same range at once would share it in the processor's cache.
+        let start =
+            read_count.fetch_add(1, Ordering::Relaxed) * byte_count % (memory.len() - byte_count);
+        let range = &memory[start..][..byte_count];
         // One byte of each cache line, so that only the memory limits the rate.
         black_box(range.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
     });

@@ -20,8 +20,8 @@ const QUOTE_PAGE_COST_NS: u64 = 4_000;
 const QUOTES_PER_PAGE: u64 = 512;
 /// An instrument when the whole market-data object is rewritten.
 const INSTRUMENT_COST_NS: u64 = 80;
-/// What one core reads from memory while all others do too, as `examples/measure_arrays.rs` measures it.
-const ARRAY_BYTES_PER_US: f64 = 10_000.0;
+/// What one core reads from memory while all others do too, as `workloads/risk_arrays.toml` measures it.
+const ARRAY_BYTES_PER_US: f64 = 3_600.0;
 /// A leg, or one of the trades of `check_trades`.
 const LEG_COST_NS: u64 = 2_000;
 /// A payload does not tell a portfolio's size, so a plan assumes the usual 200 KB.

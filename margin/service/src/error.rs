@@ -122,6 +122,8 @@ pub enum MarginError {
     MissingRiskArray(Name),
     #[error("the file has no valid risk arrays; create it with `selex convert-arrays`")]
     UnconvertedArrays,
+    #[error("there are no risk arrays; the file needs a row below its header")]
+    NoArrays,
     #[error(
         "the file of risk arrays has {actual} bytes, and its header says {expected}; convert it again"
     )]

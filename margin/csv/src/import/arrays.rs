@@ -72,7 +72,6 @@ pub(super) fn encode_table<E: From<CsvError>>(
         }
         Ok(())
     };
-    let had_errors = !source.errors.is_empty();
     table.read_in_parallel(
         &mut source.errors,
         parse_row,
@@ -80,8 +79,7 @@ pub(super) fn encode_table<E: From<CsvError>>(
         add_rows,
         report_progress,
     )?;
-    let has_invalid_rows = !had_errors && !source.errors.is_empty();
-    let result = encoder.and_then(|it| (!has_invalid_rows).then(|| it.finish()).transpose());
+    let result = encoder.and_then(|it| source.errors.is_empty().then(|| it.finish()).transpose());
     Ok(result.map_err(|error| source.errors.add_file_error(&path, &error, &error)).ok().flatten())
 }
 

@@ -194,7 +194,9 @@ impl RiskArrayEncoder {
 
     pub fn finish(self) -> Result<Vec<u8>, MarginError> {
         let Self { header, mut bytes, names } = self;
-        check_range("the number of risk arrays", names.len(), 1..=u32::MAX as usize)?;
+        if names.is_empty() {
+            return Err(MarginError::NoArrays);
+        }
         crate::market::check_unique("the risk array of", names.iter())?;
         let prefix = [MAGIC, &selex_types::encode(&header)].concat();
         bytes[..prefix.len()].copy_from_slice(&prefix);

@@ -1,0 +1,56 @@
+"""Options, risk arrays, expiry and legs, on the example book."""
+
+import subprocess
+from datetime import date
+from decimal import Decimal
+from pathlib import Path
+
+from harness import SELEX, start_cluster
+
+import selex
+
+BOOK_DIRECTORY = Path(__file__).parents[2] / "examples" / "options"
+
+
+def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
+    source, dataset = tmp_path / "arrays.csv", tmp_path / "arrays.bin"
+    source.write_text(
+        (BOOK_DIRECTORY / "risk_arrays.csv").read_text() + "NEW,USD" + ",-1" * 80 + "\n"
+    )
+    subprocess.run([SELEX, "convert-arrays", source, "--output", dataset], check=True)
+    with start_cluster(tmp_path, 4, "--import", BOOK_DIRECTORY) as cluster:
+        house = selex.Client(cluster.directory, cluster.get_key_path())
+        administrator = selex.Client(cluster.directory, cluster.get_key_path("administrator"))
+        administrator.upload_dataset("risk_arrays", dataset)
+        expiry = date(2035, 12, 21)
+        house.call(
+            selex.ListInstrument(
+                instrument="NEW",
+                type="call",
+                currency="USD",
+                price=2,
+                multiplier=50,
+                risk_class="OPTIONS",
+                expiry=expiry,
+            )
+        )
+
+        legs = [
+            selex.Leg(instrument="NEW", quantity=7, price=2),
+            selex.Leg(instrument="NEW", quantity=-2, price=2),
+        ]
+        check = house.call(selex.CheckTrades(portfolio="GSI-HOUSE-01", trades=legs))
+        assert (check.risk_array_version, check.margin.requirement) == (2, Decimal("205881.50"))
+        trade = selex.ClearLegs(buyer="GSI-HOUSE-01", seller="NTC-HOUSE-01", trade_id=1, legs=legs)
+        assert house.call(trade).buyer_margin == check.margin
+        booked = house.call(selex.GetTrade(portfolio="NTC-HOUSE-01", trade_id=1)).trade
+        assert booked and booked.legs[1] == selex.TradeLeg("NEW", 2, Decimal(2))
+
+        house.call(selex.ExpireInstruments(prices=[selex.PriceUpdate(instrument="NEW", price=3)]))
+        instrument = house.call(selex.GetInstrument(instrument="NEW"))
+        assert (instrument.is_option, instrument.is_expired, instrument.expiry) == (
+            True,
+            True,
+            expiry,
+        )
+        assert house.call(selex.SettlePortfolio(portfolio="GSI-HOUSE-01")).amount == 5 * 50

@@ -44,6 +44,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 | File | Subject |
 |---|---|
+| [risk-arrays](risk-arrays.md) | Risk arrays and their kernel, options, expiry, and trades of several legs |
 | [datasets](datasets.md) | Large files outside the order, and which version a request reads |
 | [load-balancing](load-balancing.md) | Moving single requests, steered by the proposer |
 | [placement-rules](placement-rules.md) | Running a request where its bytes are stored |

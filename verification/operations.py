@@ -167,7 +167,7 @@ class OperationGenerator:
         confirm, allowance = self._choose_option("confirm", True), {"allow_deficit": True}
         trade = {"trade_id": f"L{sides['trade_id']}", "legs": legs}
         unpriced = [{key: it[key] for key in ("instrument", "quantity")} for it in legs]
-        listing = {"instrument": option, "type": "call", "currency": "USD", "price": "60.25"}
+        listing: Json = {"instrument": option, "type": "call", "currency": "USD", "price": "60.25"}
         listing |= {"multiplier": 5, "price_floor": "30", "risk_class": "EQUITY"}
         expiring = generator.choice(["ZFH7", *OPTIONS[:2]])
         final_price = {"instrument": expiring, "price": generator.choice(["61.25", "107.25"])}

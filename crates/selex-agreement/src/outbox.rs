@@ -5,18 +5,19 @@
 //! A finalization takes local effect once this replica's own finalize votes are durable.
 //!
 //! Peers normally assemble each certificate from the votes, so a certificate has no frame of its
-//! own: it leaves with the next vote, or after a delay.
+//! own: it leaves with a vote, or after a delay. It is several times as large as that vote, and the next one
+//! replaces it, so within a term most are never sent.
 //!
 //! The engine repeats only nullify votes. The other votes of a stalled view are repeated from here, or
 //! each lost one would end a term and raise the view timeout.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{Digest, ReplicaSet};
 
-use crate::engine::{Kind, Statement};
+use crate::engine::{Kind, Statement, get_term};
 use crate::log::{Log, WriteNumber};
 use crate::wire::{Channel, Message, Position};
 
@@ -103,11 +104,13 @@ impl Outbox {
         pop_durable(&mut self.held_finalizations, log)
     }
 
-    /// Returns the recipients and messages of the next frame that may leave.
+    /// Returns the recipients and messages of the next frame that may leave. A vote takes the certificates
+    /// along if they end a term, or have waited for `certificate_delay`.
     pub fn release_frame(
         &mut self,
         peers: ReplicaSet,
         log: &Log,
+        certificate_delay: Duration,
         now: Instant,
     ) -> Option<(ReplicaSet, Vec<Message>)> {
         loop {
@@ -117,7 +120,12 @@ impl Outbox {
                         self.recent_votes.insert(key, vote.clone());
                         self.voted_at = Some(now);
                     }
-                    let mut messages = self.take_unsent_certificates();
+                    let is_due =
+                        self.unsent_since.is_some_and(|since| since + certificate_delay <= now);
+                    let mut messages = match is_due || self.has_unsent_term_end() {
+                        true => self.take_unsent_certificates(),
+                        false => Vec::new(),
+                    };
                     messages.push(vote);
                     return Some((peers, messages));
                 }
@@ -133,6 +141,13 @@ impl Outbox {
                 }
             }
         }
+    }
+
+    fn has_unsent_term_end(&self) -> bool {
+        self.certificates.iter().any(|(&kind, certificate)| {
+            let view = certificate.position.view;
+            !certificate.is_sent && (kind == Kind::Nullify || get_term(view) != get_term(view + 1))
+        })
     }
 
     pub fn take_unsent_certificates(&mut self) -> Vec<Message> {
@@ -212,7 +227,9 @@ mod tests {
         outbox.add_vote(0, bytes.clone(), &mut log);
         log.start_write().unwrap();
         log.complete_write();
-        let frames = std::iter::from_fn(|| outbox.release_frame(peers, &log, Instant::now()));
+        let frames = std::iter::from_fn(|| {
+            outbox.release_frame(peers, &log, Duration::ZERO, Instant::now())
+        });
         let vote = Message::Engine { epoch: 0, channel: Channel::Vote, bytes };
         assert_eq!(frames.last(), Some((peers, vec![vote])));
     }

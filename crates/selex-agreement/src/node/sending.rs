@@ -26,8 +26,9 @@ impl Node {
 
     /// Sends released engine outputs, block requests, and this replica's header if it is due.
     pub(super) fn send_due_frames(&mut self) {
+        let certificate_delay = self.pacemaker.get_retry_interval() / 2;
         while let Some((recipients, messages)) =
-            self.outbox.release_frame(self.peers, &self.log, self.now)
+            self.outbox.release_frame(self.peers, &self.log, certificate_delay, self.now)
         {
             self.send_messages(recipients, messages);
         }

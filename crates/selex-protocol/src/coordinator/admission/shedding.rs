@@ -162,6 +162,11 @@ impl Admission {
             Command::Barrier if !record.profile.is_administrator => {
                 call_service(|| self.service.authorize_watch(caller)).is_ok()
             }
+            // One that releases no reply counts as forbidden, since anyone can repeat it.
+            Command::Acknowledge if !record.profile.is_administrator => {
+                let session = record.sessions.get(body.id.session);
+                session.is_some_and(|session| session.acknowledged < body.acknowledged)
+            }
             _ => record.profile.is_administrator,
         }
     }

@@ -12,7 +12,7 @@ pub fn verify_batch<'a, T: Signable + 'a>(
 ) -> bool {
     let mut verifier = batch::Verifier::new();
     for (signed, key) in items {
-        let message = signed.body.compute_signed_digest(cluster).0;
+        let message = signed.body.encode_signed_message(cluster).0;
         verifier.queue((VerificationKeyBytes::from(key.0), signed.signature.0.into(), &message));
     }
     verifier.verify(OsRng).is_ok()

@@ -129,7 +129,7 @@ impl SecretKey {
     }
 
     pub fn sign<T: Signable>(&self, cluster: ClusterId, body: T) -> Signed<T> {
-        let signature = Signature(self.0.sign(&body.compute_signed_digest(cluster).0).to_bytes());
+        let signature = Signature(self.0.sign(&body.encode_signed_message(cluster).0).to_bytes());
         Signed { body, signature }
     }
 }
@@ -144,7 +144,7 @@ impl std::fmt::Debug for SecretKey {
 pub trait Signable: BorshSerialize + Sized {
     const DOMAIN: &'static str;
 
-    fn compute_signed_digest(&self, cluster: ClusterId) -> SignedMessage {
+    fn encode_signed_message(&self, cluster: ClusterId) -> SignedMessage {
         encode_signed_digest(self, cluster)
     }
 }
@@ -165,7 +165,7 @@ pub struct Signed<T> {
 
 impl<T: Signable> Signed<T> {
     pub fn is_signed_by(&self, cluster: ClusterId, key: PublicKey) -> bool {
-        let message = self.body.compute_signed_digest(cluster);
+        let message = self.body.encode_signed_message(cluster);
         VerificationKey::try_from(key.0)
             .and_then(|key| key.verify(&self.signature.0.into(), &message.0))
             .is_ok()

@@ -141,7 +141,7 @@ impl Signable for RequestBody {
 
     /// From [`Revision::R4`] on, it is the domain's length in one byte, the domain, and
     /// [`Self::encode_attempt`]. The library that verifies batches of requests requires that framing.
-    fn compute_signed_digest(&self, cluster: ClusterId) -> SignedMessage {
+    fn encode_signed_message(&self, cluster: ClusterId) -> SignedMessage {
         let attempt =
             self.compute_identity().and_then(|digest| self.encode_attempt(cluster, digest));
         let Some(attempt) = attempt else { return encode_signed_digest(self, cluster) };

@@ -81,8 +81,26 @@ impl<K: Copy + Ord, V> SortedMap<K, V> {
         match self.0.back().map(|(last, _)| last.cmp(&key)) {
             None | Some(Ordering::Less) => Err(self.0.len()),
             Some(Ordering::Equal) => Ok(self.0.len() - 1),
-            Some(Ordering::Greater) => self.0.binary_search_by_key(&key, |(key, _)| *key),
+            Some(Ordering::Greater) => self.search_from_back(key),
         }
+    }
+
+    /// Takes time in the logarithm of the key's distance from the last one. A request that arrives out of
+    /// order is near it, and a binary search of a long session would miss the CPU cache at each step.
+    fn search_from_back(&self, key: K) -> Result<usize, usize> {
+        let (mut start, mut end) = (self.0.len() - 1, self.0.len());
+        while start > 0 && self.0[start].0 > key {
+            (start, end) = (start.saturating_sub(self.0.len() - start), start);
+        }
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.0[middle].0.cmp(&key) {
+                Ordering::Less => start = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => end = middle,
+            }
+        }
+        Err(start)
     }
 }
 

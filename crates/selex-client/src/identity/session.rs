@@ -218,7 +218,7 @@ impl Session {
             terms: Some(terms),
             command,
         };
-        let signature = key.sign(&body.compute_signed_digest(*cluster).0);
+        let signature = key.sign(&body.encode_signed_message(*cluster).0);
         let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         Request { body, signature: Signature(signature) }
     }

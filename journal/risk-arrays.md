@@ -46,7 +46,8 @@ pinned replicas, in overload, alternately, and without a violation:
 The medians differ by a factor of **2.45**, and the worst pair by 2.26.
 
 **The wrong guess** was 10 GB/s for each core, from one thread. Thirty threads get a third of that, so those requests cost 12 ms, and had declared 4. The declared cost
-now assumes 3.6 GB/s, and the workload's portfolios are a third as large. That size has not been measured on the idle machine.
+now assumes 3.6 GB/s, and the workload's portfolios are a third as large. That size has not been measured on the idle machine. In one run on a busy one, `get_margin`
+took 1.4 ms on one thread, and 5.2 ms on 30. That is 74 GB/s, beside 122 GB/s for the corrected plain read.
 
 Converting 50,000 arrays of 2,500 scenarios (835 MB of CSV) took 1.4 s on a busy 32-core machine.
 

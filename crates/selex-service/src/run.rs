@@ -228,7 +228,8 @@ pub(crate) fn recover_service_plan<'a>(
     if is_compaction(context, plan) {
         return Cow::Borrowed(plan);
     }
-    let is_resolved = |object: ObjectId| object.is_key_table() || object.is_dataset();
+    let is_resolved =
+        |object: ObjectId| object.is_key_table() || object.get_dataset_number().is_some();
     if !plan.accesses.iter().any(|access| is_resolved(access.object)) {
         return Cow::Borrowed(plan);
     }

@@ -29,7 +29,8 @@ pub(super) fn resolve_request(
     find_version: impl Fn(ObjectId) -> Option<Sequence>,
 ) -> Option<ResolvedPlan> {
     let mut objects = request.plan.accesses.iter().map(|access| access.object);
-    objects.find(|object| object.is_key_table() || object.is_dataset())?;
+    let has_datasets = !rules.datasets.entries.is_empty();
+    objects.find(|object| object.is_key_table() || has_datasets && object.is_dataset())?;
     let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
     let mut plan = request.plan.clone();
     rules.datasets.resolve_plan(&mut plan);

@@ -32,7 +32,18 @@ A sixteenth of the replies and objects was checked, without a violation.
 | Longest wait, s | 9.0, 20.7, 11.2 | 6.0, 12.4, 6.1 |
 | One replica alone at a load average of 60, one run: the coordinator starts; its worker joins, s | 0.64; 4.6 | 0.21; 1.7 |
 
-Opening a store took 0.8 µs of CPU time per object. Two of its passes were merged after these runs, and that gain is not measured.
+Opening a store took 0.8 µs of CPU time per object. Two of its passes were merged after these runs, and that gain is not measured by itself.
+
+With 15 million portfolios on an otherwise idle 32-core virtual machine, all eight processes restarting at once, and a 32nd of the replies and objects checked without a violation:
+
+| Connections | Longest wait, s (target 5) | The coordinator starts; its worker joins, s | The cores' wait for the host, s |
+|---|---|---|---|
+| Separate | 5.06 | 2.1; 4.4 | 9 |
+| Shared | 4.84 | 2.0; 4.2 | 1 |
+| Separate | 7.83 | 2.1; 5.9 | 160 |
+| Separate | no report: my time limit ended its check | 2.1; 4.9 | 27 |
+
+A coordinator used 1.9 GB and a worker 3.4 GB. The old version was not run at this size. A run with 20 million did not take place: `init` exceeded my limit of 130 s, beside that of 15 million, which took 127 s.
 
 ## Next
 

@@ -21,8 +21,8 @@ pub(crate) struct TableRoots {
     roots: HashMap<ObjectId, Object>,
     /// The roots whose bytes the clients' records do not determine.
     unknown_roots: HashSet<ObjectId>,
-    /// For a root of a key index, the roots that its keys' requests also wrote. Once one of those is
-    /// full or has a child, the index may take the replies instead.
+    /// For a root of a key index, the roots that its keys' requests also wrote. Those decide which
+    /// replies it has.
     scope_roots: HashMap<ObjectId, HashSet<ObjectId>>,
 }
 
@@ -35,8 +35,7 @@ impl TableRoots {
     /// Applies the writes of consecutive `requests`, each with its running time. Different tables
     /// are updated in parallel.
     pub fn apply_writes(&mut self, requests: Vec<(Vec<NodeWrite>, Timestamp)>) {
-        let mut tables = HashMap::<ObjectId, (Object, Vec<_>)>::default();
-        for (writes, running_time) in requests {
+        for (writes, _) in &requests {
             let roots = writes.iter().map(|write| write.node.get_root_node());
             if let Some(index) = roots.clone().find(|root| root.is_key_index_node())
                 && self.is_compared(index)
@@ -46,28 +45,50 @@ impl TableRoots {
                     .or_default()
                     .extend(roots.filter(|&root| root != index));
             }
-            for write in writes {
+        }
+        let moved_replies = self.apply_to_tables(&requests, false, &HashMap::default());
+        self.apply_to_tables(&requests, true, &moved_replies);
+    }
+
+    /// Applies the writes of key indexes if `is_index`, and else the others. Returns the replies that
+    /// belong in a key index instead, by the index of their request.
+    fn apply_to_tables(
+        &mut self,
+        requests: &[(Vec<NodeWrite>, Timestamp)],
+        is_index: bool,
+        moved_replies: &HashMap<usize, Vec<u8>>,
+    ) -> HashMap<usize, Vec<u8>> {
+        let mut tables = HashMap::<ObjectId, (Object, Vec<_>)>::default();
+        for (index, (writes, _)) in requests.iter().enumerate() {
+            for write in writes.iter().filter(|write| write.node.is_key_index_node() == is_index) {
                 let id = write.node.get_root_node();
                 if self.is_compared(id) {
                     let take_root = || (self.roots.remove(&id).unwrap_or_default(), Vec::new());
-                    tables.entry(id).or_insert_with(take_root).1.push((write, running_time));
+                    tables.entry(id).or_insert_with(take_root).1.push((index, write));
                 }
             }
         }
         let roots = tables.into_par_iter().map(|(id, (root, writes))| {
-            let root = writes.into_iter().try_fold(root, |root, (write, running_time)| {
+            let mut replies = Vec::new();
+            let root = writes.into_iter().try_fold(root, |root, (index, write)| {
                 let NodeWrite { input, output, revision, .. } = write;
-                let root = copy_new_entries(id, root, &input, &output, running_time, revision);
+                let (mut reply, now) = (moved_replies.get(&index).cloned(), requests[index].1);
+                let root =
+                    copy_new_entries((id, root), [input, output], now, *revision, &mut reply);
+                replies.extend(reply.map(|reply| (index, reply)));
                 root.ok().filter(|root| root.len() <= id.get_full_node_bytes())
             });
-            (id, root)
+            (id, root, replies)
         });
-        for (id, root) in roots.collect::<Vec<_>>() {
+        let mut all_replies = HashMap::default();
+        for (id, root, replies) in roots.collect::<Vec<_>>() {
+            all_replies.extend(replies);
             match root {
                 Some(root) => drop(self.roots.insert(id, root)),
                 None => self.exclude_tables([id]),
             }
         }
+        all_replies
     }
 
     /// Ends the comparison of each table that has one of `objects` as a node.

@@ -6,20 +6,18 @@
 
 use std::convert::identity;
 
-use selex_types::limits::{IDEMPOTENCY_KEY_RETENTION, MAX_OBJECT_BYTES};
+use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{Failure, IdempotencyKey, Outcome, RequestResult, decode, encode};
 
 use crate::inputs::Inputs;
 use crate::key_replay::replay_request;
-use crate::key_slots::{Slot, find_reply_slot, get_index_slot, iter_unindexed_slots};
+use crate::key_slots::{
+    Slot, accepts_replies, find_reply_slot, get_index_slot, iter_unindexed_slots,
+};
 use crate::{
     AccessMode, Context, Digest, Object, ObjectView, Plan, Revision, Sequence, Service, TableFull,
     TableLoss, call_service,
 };
-
-/// Beyond this size, the root of an object's table is reserved for the service's records. It
-/// reaches that only while no stable checkpoint shows that it is full.
-const MAX_SCOPE_NODE_BYTES: usize = MAX_OBJECT_BYTES / 4;
 
 /// The start of a payload's digest.
 pub(crate) type Fingerprint = [u8; 16];
@@ -201,7 +199,7 @@ impl<'a> KeyedRequest<'a> {
             && let Some(scope_index) = self.inputs.find_output_index(slot.table)
             // Only the root takes replies. The depth of an object's table has no limit per client.
             && self.create_view(slot).ancestors.is_empty()
-            && outputs[scope_index].len() < MAX_SCOPE_NODE_BYTES
+            && accepts_replies(&outputs[scope_index])
             && self.insert_evidence(slot, &mut outputs[scope_index], &value).is_ok()
         {
             // A repeat finds the scope's entry first, unless a restore has omitted that table.

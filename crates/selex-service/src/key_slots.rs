@@ -2,20 +2,20 @@
 //!
 //! The client's *key index* lists every key, whichever objects its request named. The reply of a
 //! successful write is in the growing table of its *scope*, the first ordinary object that it writes,
-//! while that table has only its root. This keeps the index small. Every other result is in the index,
+//! while that table is small. This keeps the index of a quiet client small. Every other result is in the index,
 //! so a request that the service rejects adds nothing to an object's table.
 //!
 //! Revisions before [`Revision::R3`] have no index. Their keys are *unindexed*, and the order adds
 //! their tables to a plan only until those keys have expired.
 
 use selex_types::IdempotencyKey;
-use selex_types::limits::MAX_KEYED_REPLY_BYTES;
+use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_OBJECT_BYTES, PAGE_BYTES};
 
 use crate::growing_table::merge_access;
 use crate::key_replay::ReplayedSlots;
 use crate::retention_table::Namespace;
 use crate::run::check_limit;
-use crate::{Access, AccessMode, ClientId, Digest, ObjectId, Plan, Revision};
+use crate::{Access, AccessMode, ClientId, Digest, ObjectId, ObjectView, Plan, Revision};
 
 /// The number of a client's [`ObjectId::shared_key_table`] objects.
 const SHARED_TABLE_COUNT: u8 = 8;
@@ -54,6 +54,15 @@ pub(crate) fn get_index_slot(client: ClientId, key: IdempotencyKey) -> Slot {
 pub(crate) fn find_reply_slot(plan: &Plan, client: ClientId, key: IdempotencyKey) -> Option<Slot> {
     let scope = plan.iter_writes().find(|object| object.is_ordinary())?;
     Some(get_scoped_slots(Some(scope), client, key).0)
+}
+
+/// Returns whether `root`, the only node of an object's table, is small enough to take a reply. Each
+/// write loads that node, whereas the key index spreads its entries over many.
+pub(crate) fn accepts_replies(root: &ObjectView) -> bool {
+    match root.revision.limits_replies_to_one_page() {
+        true => root.len() < PAGE_BYTES * 3 / 4,
+        false => root.len() < MAX_OBJECT_BYTES / 4,
+    }
 }
 
 /// Returns the slot in the table of `scope`, and the one that replaced it under [`Revision::R2`] while

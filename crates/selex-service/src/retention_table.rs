@@ -21,6 +21,7 @@ use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_KEY_INDEX_CHILD_BYTES, PAGE_BYTES};
 
 use crate::early_execution::TableCall;
+use crate::key_slots::accepts_replies;
 use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Revision, Timestamp};
 
 const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
@@ -183,21 +184,31 @@ pub(crate) fn merge_view(
 }
 
 /// Returns `node`, which has the identifier `id`, with the entries that a request of `revision` at the
-/// running time `now` has inserted into another node. That one was `input` before the request, and is `output`.
+/// running time `now` has inserted into another node. That one was `input` before the request, and is
+/// `output`. If `node` is too large for the request's reply, that moves to `moved_reply`. From there it
+/// replaces the value of the request's entry in a key index.
 pub fn copy_new_entries(
-    id: ObjectId,
-    node: Object,
-    input: &Object,
-    output: &Object,
+    (id, node): (ObjectId, Object),
+    [input, output]: [&Object; 2],
     now: Timestamp,
     revision: Revision,
+    moved_reply: &mut Option<Vec<u8>>,
 ) -> Result<Object, TableFull> {
     let access = Access { object: id, mode: AccessMode::Write };
     let [mut node, input, output] = [node, input.clone(), output.clone()]
         .map(|object| ObjectView::for_revision(access, object, revision));
-    iter_leaves(&output, now)
-        .filter(|&entry| iter_leaves(&input, now).all(|other| other != entry))
-        .try_for_each(|entry| insert_entry(&mut node, entry.to_vec(), now))?;
+    let is_new = |entry: &&[u8]| iter_leaves(&input, now).all(|other| other != *entry);
+    for entry in iter_leaves(&output, now).filter(is_new) {
+        let (mut entry, is_key) = (entry.to_vec(), get_namespace(entry) != Namespace::Default);
+        if is_key && !id.is_key_index_node() && !accepts_replies(&node) {
+            *moved_reply = Some(entry.split_off(KEY_BYTES));
+            continue;
+        }
+        if let Some(reply) = moved_reply.take_if(|_| id.is_key_index_node()) {
+            entry.splice(KEY_BYTES.., reply);
+        }
+        insert_entry(&mut node, entry, now)?;
+    }
     Ok(node.into_object())
 }
 

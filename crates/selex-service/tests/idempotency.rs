@@ -460,7 +460,7 @@ fn keys_leave_space_for_the_service_in_a_table_that_cannot_grow() {
         assert_eq!(server.call(create_key(number), b"a"), Err(repeated));
     }
     let root = ObjectId::table(ObjectId(1), Digest::ZERO).get_root_node();
-    assert!(server.objects[&root].len() <= 2 * TABLE_NODE_BYTES);
+    assert!(server.objects[&root].len() <= PAGE_BYTES);
 }
 
 #[test]
@@ -662,10 +662,14 @@ fn key_index_of_each_weight_has_a_bounded_depth() {
     assert!(ObjectId::table(ObjectId(1), Digest::ZERO).get_parent_node().unwrap().allows_child(0));
 }
 
-/// Returns a server whose object's table has children, after 2,000 writes.
+/// Returns a server whose object's table has children, after 2,000 writes. Only the replies of an
+/// earlier revision can fill it.
 fn create_server_with_grown_table() -> Server {
     let mut server = Server::new(ObjectId(1), MAX_KEYED_REPLY_BYTES as u32);
-    (0..2000).for_each(|number| drop(server.call(create_key(number), b"a").unwrap()));
+    for number in 0..2000 {
+        server.context.revision = if number < 1500 { Revision::R3 } else { Revision::CURRENT };
+        server.call(create_key(number), b"a").unwrap();
+    }
     server
 }
 

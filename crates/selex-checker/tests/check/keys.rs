@@ -1,7 +1,6 @@
 //! A write with an idempotency key has one result and one effect, however often it is repeated.
 
 use selex_checker::*;
-use selex_types::limits::MAX_OBJECT_BYTES;
 use selex_types::{Digest, Failure, ObjectId, Sequence};
 
 use crate::server::*;
@@ -75,16 +74,17 @@ fn repeat_explains_only_one_sequence_number() {
 
 #[test]
 fn table_that_lacks_an_entry_fails() {
-    for is_index in [false, true] {
+    // After 500 keys, the index has the replies.
+    for (is_index, key_count) in [(false, 20), (true, 20), (true, 500)] {
         let mut server = Server::new();
         let call_with_keys = |server: &mut Server, keys: std::ops::Range<u32>| {
             for key in keys {
                 server.call_with_key(&Operation::Write(vec![3]), Some(&key.to_string()));
             }
         };
-        call_with_keys(&mut server, 0..500);
+        call_with_keys(&mut server, 0..key_count);
         let mut outdated = server.objects.clone();
-        call_with_keys(&mut server, 500..501);
+        call_with_keys(&mut server, key_count..key_count + 1);
         assert_eq!(server.check_history().violations, []);
         let is_selected = |id: ObjectId| id.is_table_node() && id.is_key_index_node() == is_index;
         server.objects.retain(|&id, _| !is_selected(id));
@@ -95,21 +95,6 @@ fn table_that_lacks_an_entry_fails() {
             "{violations:?}"
         );
     }
-}
-
-#[test]
-fn index_with_the_replies_of_a_full_root_without_children_passes() {
-    let mut server = Server::new();
-    let root = ObjectId::table(ObjectId(3), Digest::ZERO).get_root_node();
-    let mut keys = (0..).map(|key: u32| key.to_string());
-    let mut call = |server: &mut Server| {
-        server.call_with_key(&Operation::Write(vec![3]), keys.next().as_deref());
-    };
-    while server.objects.get(&root).is_none_or(|root| root.len() < MAX_OBJECT_BYTES / 4) {
-        call(&mut server);
-    }
-    (0..50).for_each(|_| call(&mut server));
-    assert_eq!(server.check_history().violations, []);
 }
 
 #[test]

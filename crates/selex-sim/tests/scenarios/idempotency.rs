@@ -214,18 +214,23 @@ fn key_adds_only_fetches_of_its_index_to_a_request_on_one_object() {
 #[test]
 fn keys_keep_their_replies_while_their_table_grows_through_power_losses() {
     let mut cluster = Cluster::start(Options { cache_bytes: 16 << 20, ..Options::new(1) });
-    let operation =
-        Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
+    // Replies alone do not fill a table, so each request also inserts an entry.
+    let create_operation = |index: usize| {
+        let table = ObjectId::table(OBJECT, selex_types::Digest::of_value("entry", &index));
+        let operation = Operation::new(selex_types::AccessMode::Write, [OBJECT, table]);
+        Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..operation }
+    };
     let mut replies = Vec::new();
     for index in 0..1200 {
-        replies.push(call_with_key(&mut cluster, operation.clone(), &index.to_string()).unwrap());
+        let result = call_with_key(&mut cluster, create_operation(index), &index.to_string());
+        replies.push(result.unwrap());
         if index % 150 == 0 {
             cut_power(&mut cluster);
         }
     }
     assert_eq!(list_key_tables(&mut cluster).len(), 17);
     for (index, expected) in replies.into_iter().enumerate() {
-        let result = call_with_key(&mut cluster, operation.clone(), &index.to_string());
+        let result = call_with_key(&mut cluster, create_operation(index), &index.to_string());
         assert!(
             matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
             "{result:?}"

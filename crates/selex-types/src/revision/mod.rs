@@ -121,6 +121,8 @@ define_predicates! {
     appends_table_entries: R4,
     /// [`crate::AdminCommand::CompactTableNode`] exists.
     compacts_tables: R4,
+    /// An object's table takes the replies of keyed writes only while it is small.
+    limits_replies_to_one_page: R4,
     /// An object's owner must be a registered client.
     checks_owners: R4,
     /// A revoked client or a former member gets access again only by an explicit command.

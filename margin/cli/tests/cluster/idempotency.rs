@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use selex_client::{Client, ClientOptions};
-use selex_margin::Operation;
+use selex_margin::{Operation, get_clearing_house_client};
 use selex_replica::LocalCluster;
+use selex_service::{Plan, Revision, add_key_tables};
 use selex_types::{IdempotencyKey, ReplicaId, RequestOptions, Sequence};
 use serde_json::{Value, json};
 
@@ -119,6 +120,7 @@ fn key_keeps_a_rejection_for_an_absent_portfolio_and_passes_an_audit() {
 }
 
 /// Sends a deposit of 1 under each of `keys` at once. Returns the sequence numbers of their effects.
+/// `keys` are indexes into the keys of one table of the client's key index.
 fn deposit_with_keys(workspace: &Workspace, keys: std::ops::Range<usize>) -> Vec<Sequence> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _context = runtime.enter();
@@ -126,11 +128,18 @@ fn deposit_with_keys(workspace: &Workspace, keys: std::ops::Range<usize>) -> Vec
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
     let client = Client::open(directory.path(), options).unwrap();
     let identity = client.load_identity(&directory.get_client_key_path(HOUSE)).unwrap();
-    let calls = Vec::from_iter(keys.map(|key| {
+    let find_index_root = |key| {
+        let mut plan = Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 };
+        add_key_tables(&mut plan, get_clearing_house_client(0), key, Revision::CURRENT).unwrap();
+        plan.accesses[0].object.get_root_node()
+    };
+    let all_keys = (0..).map(|number: u32| IdempotencyKey::from_text(&number.to_string()));
+    let root = find_index_root(IdempotencyKey::from_text("0"));
+    let selected = all_keys.filter(|&key| find_index_root(key) == root);
+    let calls = Vec::from_iter(selected.take(keys.end).skip(keys.start).map(|key| {
         let (client, identity) = (client.clone(), identity.clone());
         let deposit = Operation::AdjustCollateral { portfolio: 50.into(), amount: 1.into() };
-        let idempotency_key = Some(IdempotencyKey::from_text(&key.to_string()));
-        let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+        let options = RequestOptions { idempotency_key: Some(key), ..RequestOptions::default() };
         tokio::spawn(async move { client.call_with(&identity, deposit.encode(), options).await })
     }));
     calls.into_iter().map(|call| runtime.block_on(call).unwrap().unwrap().sequence).collect()
@@ -138,8 +147,8 @@ fn deposit_with_keys(workspace: &Workspace, keys: std::ops::Range<usize>) -> Vec
 
 #[test]
 fn keys_survive_a_restore_that_replays_the_growth_of_their_table() {
-    const BATCH_LENGTH: usize = 500;
-    const KEY_COUNT: usize = 20 * BATCH_LENGTH;
+    const BATCH_LENGTH: usize = 200;
+    const KEY_COUNT: usize = 4 * BATCH_LENGTH;
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
     let collateral = get_collateral(&workspace);
@@ -168,10 +177,7 @@ fn keys_survive_a_restore_that_replays_the_growth_of_their_table() {
     workspace.run_command("backup --output restored");
     let backup = selex_operations::Backup::open(&workspace.get_path("restored"), None).unwrap();
     let objects = backup.checkpoint().snapshot.iter_objects();
-    assert_eq!(
-        objects.filter(|entry| entry.object.is_table_node_of(selex_types::ObjectId(50))).count(),
-        17
-    );
+    assert_eq!(objects.filter(|entry| entry.object.is_key_index_node()).count(), 17);
 }
 
 #[test]

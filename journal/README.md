@@ -101,7 +101,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 
 | File | Subject |
 |---|---|
-| [appended-entries](appended-entries.md) | Tables that append their entries, so that a fetch carries insertions instead of pages, and the worker's cost per request |
+| [appended-entries](appended-entries.md) | Tables that append their entries, so that a fetch carries insertions instead of pages, a day's keys, the worker's overhead, and longer segments of hot chains |
 | [page-diffs](page-diffs.md) | Where the bytes of a keyed write go: diffs of pages, a smaller key index, and staggered checkpoints |
 | [history-tree](history-tree.md) | A Merkle tree for each chunk of the history, and its readers at 200,000 requests/s |
 | [object-store](object-store.md) | A page log instead of fjall or redb |

@@ -103,3 +103,6 @@ of seeds 1 to 80, 25 missed its 240 s before that fix and 23 after it. With a lo
 
 Requests for deltas now use a source's window from its first delta of over 350 KB that takes over 2 s, until one takes under 400 ms. Then 1 of the 80 seeds fails (22), which is not explained.
 This was the only option tried, and slow links were not tested with real processes.
+
+A later review kept the window, since [appended entries](../appended-entries.md) shrink only the deltas of tables. All 80 seeds passed by then, but other changes had altered the simulator's draws, so seed 22 is still not explained.
+One weakness remains: any fast delta ends the limit, even a small one, and the window itself makes deltas fast.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
+use std::hint::black_box;
 
 use selex_types::{ClientId, Digest, LocalTime, ObjectId, Plan, Sequence, prefetch};
 
@@ -140,6 +141,14 @@ impl Backlog {
         self.chains.copy_speeds(&previous_chains);
     }
 
+    /// Loads what the next calls of [`Self::apply_oldest`] read. A hash table has no prefetch, but lookups
+    /// overlap if nothing depends on their results.
+    pub fn prefetch_oldest(&self) {
+        for item in self.proposed.iter().take(GROUP_LENGTH) {
+            black_box(self.proposed_counts.get(&item.digest_hash));
+        }
+    }
+
     /// Takes the oldest proposed request, whose block is being applied. With a `sequence` it stays
     /// until [`Self::finish_requests`]. Without one it needs no execution.
     pub fn apply_oldest(&mut self, sequence: Option<Sequence>) {
@@ -164,7 +173,10 @@ impl Backlog {
             let items =
                 group.iter().filter_map(|&sequence| self.ordered.get(self.find_index(sequence)?));
             let writes = items.filter_map(|item| item.as_ref()?.write.as_ref());
-            writes.for_each(|(plan, _)| prefetch(&plan.accesses[..]));
+            writes.clone().for_each(|(plan, _)| prefetch(&plan.accesses[..]));
+            for object in writes.flat_map(|(plan, _)| plan.iter_writes()) {
+                black_box(self.chains.get_speed(object));
+            }
             for &sequence in group {
                 let item =
                     self.find_index(sequence).and_then(|index| self.ordered.get_mut(index)?.take());

@@ -236,7 +236,10 @@ impl Admission {
         };
         let prefetch_group = |this: &Self, group: &[VerifiedRequest]| {
             this.prefetch_clients(context, group.iter().map(|request| &*request.0));
-            group.iter().for_each(|request| request.0.prefetch_payload());
+            for VerifiedRequest(request) in group {
+                request.prefetch_payload();
+                std::hint::black_box(this.forwarder.find_connection(request));
+            }
         };
         handle_in_groups(self, requests, prefetch_group, handle_request);
         redundant_count

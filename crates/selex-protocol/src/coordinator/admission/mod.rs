@@ -16,6 +16,7 @@ mod chains;
 mod cost;
 mod fairness;
 mod forwarding;
+mod index_set;
 mod lanes;
 mod pacing;
 mod planning;

@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use super::PlannedRequest;
 use super::backlog::subtract_from_entry;
 use super::fairness::{Demand, FairQueue, Tag};
+use super::index_set::IndexSet;
 use super::lanes::{Lane, Lanes};
 use super::prefetching::Group;
 use super::timers::Timers;
@@ -102,9 +103,7 @@ pub(super) struct Pool {
     /// Indexes of `requests`, by the hash of their digests.
     indexes: HashTable<u32>,
     hasher: RandomState,
-    /// One bit per index of `requests`.
-    unranked_bits: Vec<u64>,
-    unranked_count: usize,
+    unranked: IndexSet,
     timely_count: usize,
     forwarded_bytes: usize,
     timely_normal_time_ns: u64,
@@ -187,7 +186,9 @@ impl Pool {
     /// Handles a batch of the timers before `time`, and returns the requests that have expired. The
     /// caller must remove them.
     pub fn handle_timers(&mut self, time: Timestamp) -> Vec<Digest> {
-        let indexes: Vec<_> = self.timers.drain_expired(time).take(MAX_STEP_COUNT).collect();
+        let get_timer = |index: usize| self.requests[index].timer;
+        let indexes: Vec<_> =
+            self.timers.drain_expired(time, get_timer).take(MAX_STEP_COUNT).collect();
         let mut expired = Vec::new();
         for index in indexes {
             let pooled = &self.requests[index];
@@ -240,10 +241,8 @@ impl Pool {
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
         self.record_arrival(index, now.block);
-        if self.unranked_count < MAX_STEP_COUNT {
-            self.unranked_bits.resize(self.unranked_bits.len().max(index / 64 + 1), 0);
-            self.unranked_bits[index / 64] |= 1 << (index % 64);
-            self.unranked_count += 1;
+        if self.unranked.len() < MAX_STEP_COUNT {
+            self.unranked.insert(index);
         } else {
             self.rank_request(index, demand.hot_object);
         }
@@ -403,14 +402,8 @@ impl Pool {
 
     /// Returns the tag and the index of each unranked request, in fair order.
     fn sort_arrivals(&self) -> Vec<(Tag, usize)> {
-        let mut arrivals = Vec::with_capacity(self.unranked_count);
-        for (word_index, mut bits) in self.unranked_bits.iter().copied().enumerate() {
-            while bits != 0 {
-                let index = 64 * word_index + bits.trailing_zeros() as usize;
-                arrivals.push((self.requests[index].tag, index));
-                bits &= bits - 1;
-            }
-        }
+        let mut arrivals = Vec::with_capacity(self.unranked.len());
+        arrivals.extend(self.unranked.iter().map(|index| (self.requests[index].tag, index)));
         // The slab reuses indexes in runs, which this sort merges.
         arrivals.sort_by_key(|&(tag, _)| tag);
         arrivals
@@ -431,10 +424,7 @@ impl Pool {
     fn withdraw_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
         match std::mem::replace(&mut pooled.state, State::Withdrawn) {
-            State::Unranked => {
-                self.unranked_bits[index / 64] &= !(1 << (index % 64));
-                self.unranked_count -= 1;
-            }
+            State::Unranked => _ = self.unranked.remove(index),
             State::Ranked(lane) => self.lanes.remove(lane, pooled.tag),
             State::Withdrawn => {}
         }
@@ -512,7 +502,7 @@ mod tests {
         for number in 0..REQUEST_COUNT {
             insert_request(&mut pool, number, number as u32 % 3, Class::Normal, number);
         }
-        assert_eq!(pool.unranked_count, MAX_STEP_COUNT);
+        assert_eq!(pool.unranked.len(), MAX_STEP_COUNT);
         let count_visits = |_| {
             let mut visit_count = 0;
             pool.visit_requests(|pooled| {

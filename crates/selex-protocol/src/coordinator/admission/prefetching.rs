@@ -57,6 +57,7 @@ impl Admission {
         context: &'a Context,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) {
+        self.backlog.prefetch_oldest();
         let sessions = self.prefetch_clients(context, requests.clone());
         // Acknowledging a reply updates its reference count.
         let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());

@@ -1,12 +1,13 @@
 //! Coarse timers for the pooled requests. Each request has at most one, so the pool's quotas bound them.
 //!
-//! Nearly all requests are ordered long before their timers. So a new timer is only stored at its
-//! request's index, and is sorted once the time reaches the earliest unsorted one.
+//! Nearly all requests are ordered long before their timers. So a new timer only sets a bit, and is
+//! sorted once the time reaches the earliest unsorted one.
 
 use std::collections::BTreeSet;
 
 use selex_types::Timestamp;
 
+use super::index_set::IndexSet;
 use super::pool::MAX_STEP_COUNT;
 
 const SLOT_US: u64 = 16_000;
@@ -15,46 +16,46 @@ const SLOT_US: u64 = 16_000;
 pub(super) struct Timers {
     /// Indexes of requests, each after the slot of its time.
     sorted: BTreeSet<(u64, usize)>,
-    /// The slot of each request's timer, if that is not in `sorted`.
-    unsorted: Vec<Option<u64>>,
-    unsorted_count: usize,
-    /// No slot in `unsorted` is earlier.
+    unsorted: IndexSet,
+    /// No timer in `unsorted` has an earlier slot.
     min_unsorted_slot: u64,
 }
 
 impl Timers {
     #[cfg(test)]
     pub fn len(&self) -> usize {
-        self.sorted.len() + self.unsorted_count
+        self.sorted.len() + self.unsorted.len()
     }
 
     /// The request at `index` must have no timer.
     pub fn insert(&mut self, time: Timestamp, index: usize) {
         let slot = time.0 / SLOT_US;
-        if self.unsorted_count == MAX_STEP_COUNT {
+        if self.unsorted.len() == MAX_STEP_COUNT {
             self.sorted.insert((slot, index));
             return;
         }
-        self.unsorted.resize(self.unsorted.len().max(index + 1), None);
-        self.unsorted[index] = Some(slot);
-        self.unsorted_count += 1;
+        self.unsorted.insert(index);
         self.min_unsorted_slot = self.min_unsorted_slot.min(slot);
     }
 
     pub fn remove(&mut self, time: Timestamp, index: usize) {
-        match self.unsorted.get_mut(index).and_then(Option::take) {
-            Some(_) => self.unsorted_count -= 1,
-            None => _ = self.sorted.remove(&(time.0 / SLOT_US, index)),
+        if !self.unsorted.remove(index) {
+            self.sorted.remove(&(time.0 / SLOT_US, index));
         }
     }
 
-    /// Removes the timers whose slots precede that of `time`, as they are iterated over.
-    pub fn drain_expired(&mut self, time: Timestamp) -> impl Iterator<Item = usize> {
+    /// Removes the timers whose slots precede that of `time`, as they are iterated over. `get_timer`
+    /// returns the time with which an index was inserted.
+    pub fn drain_expired(
+        &mut self,
+        time: Timestamp,
+        get_timer: impl Fn(usize) -> Timestamp,
+    ) -> impl Iterator<Item = usize> {
         let slot = time.0 / SLOT_US;
         if self.min_unsorted_slot < slot {
-            let timers = self.unsorted.drain(..).enumerate();
-            self.sorted.extend(timers.filter_map(|(index, slot)| Some((slot?, index))));
-            (self.unsorted_count, self.min_unsorted_slot) = (0, u64::MAX);
+            let unsorted = std::mem::take(&mut self.unsorted);
+            self.sorted.extend(unsorted.iter().map(|index| (get_timer(index).0 / SLOT_US, index)));
+            self.min_unsorted_slot = u64::MAX;
         }
         self.sorted.extract_if(..(slot, 0), |_| true).map(|(_, index)| index)
     }

@@ -139,20 +139,26 @@ impl BorshDeserialize for RequestBody {
 impl Signable for RequestBody {
     const DOMAIN: &'static str = "selex request";
 
-    /// From [`Revision::R4`] on, it is the domain's length in one byte, the domain, and
-    /// [`Self::encode_attempt`]. The library that verifies batches of requests requires that framing.
     fn encode_signed_message(&self, cluster: ClusterId) -> SignedMessage {
         let attempt =
             self.compute_identity().and_then(|digest| self.encode_attempt(cluster, digest));
-        let Some(attempt) = attempt else { return encode_signed_digest(self, cluster) };
-        let mut message = smallvec::SmallVec::from_slice(&[Self::DOMAIN.len() as u8]);
-        message.extend_from_slice(Self::DOMAIN.as_bytes());
-        message.extend_from_slice(&attempt);
-        SignedMessage(message)
+        attempt.map_or_else(
+            || encode_signed_digest(self, cluster),
+            |attempt| Self::frame_attempt(&attempt),
+        )
     }
 }
 
 impl RequestBody {
+    /// Returns the signed message for the result of [`Self::encode_attempt`]. It starts with the domain's
+    /// length in one byte and the domain, which the library that verifies batches requires.
+    pub fn frame_attempt(attempt: &[u8]) -> SignedMessage {
+        let mut message = smallvec::SmallVec::from_slice(&[Self::DOMAIN.len() as u8]);
+        message.extend_from_slice(Self::DOMAIN.as_bytes());
+        message.extend_from_slice(attempt);
+        SignedMessage(message)
+    }
+
     /// Returns the request's `digest` with the fields that it does not cover, so that signing needs no
     /// second hash. Returns `None` for a revision that signs a digest of the whole body instead.
     pub fn encode_attempt(&self, cluster: ClusterId, digest: Digest) -> Option<[u8; 65]> {

@@ -1,7 +1,8 @@
 //! Checks the signatures of requests with the batch equation of ZIP 215.
 //!
-//! The library uses AVX-512 or NEON if the processor has it. Whatever the processor and the batch, it
-//! accepts the same signatures as [`selex_types::Signed::is_signed_by`] (journal/ordering-per-batch.md).
+//! commonware's implementation is the faster one with AVX-512 IFMA. It has no code for AVX2, so other
+//! processors use the one on `curve25519-dalek`. Whatever the batch, both accept the same signatures as
+//! [`selex_types::Signed::is_signed_by`] (journal/ordering-per-batch.md).
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -9,41 +10,63 @@ use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use getrandom::SysRng;
 use getrandom::rand_core::UnwrapErr;
-use selex_types::{ClusterId, Digest, Request, RequestBody, Signable};
+use selex_types::{ClusterId, Digest, Request, RequestBody, Signable, verify_messages};
 
-/// A shorter batch costs more than single checks.
-const MIN_BATCH_LENGTH: usize = 5;
+/// commonware's check of a shorter batch costs more than the other one.
+const MIN_AVX512_BATCH_LENGTH: usize = 8;
+
+/// A request with the result of [`RequestBody::encode_attempt`].
+type Attempt<'a> = (&'a Request, [u8; 65]);
 
 /// Returns whether every request is signed by the key that it names. Each comes with its digest.
 pub(super) fn are_all_signed<'a>(
     cluster: ClusterId,
     requests: impl ExactSizeIterator<Item = (&'a Request, Digest)>,
 ) -> bool {
-    let mut items = Vec::with_capacity(requests.len());
+    let mut attempts = Vec::with_capacity(requests.len());
     for (request, digest) in requests {
         match request.body.encode_attempt(cluster, digest) {
-            Some(message) => {
-                let key = VerifyingKey::decode(Copying(&request.body.key.0));
-                let signature = Signature::decode(Copying(&request.signature.0));
-                let (Ok(key), Ok(signature)) = (key, signature) else { return false };
-                items.push((key, signature, message));
-            }
+            Some(message) => attempts.push((request, message)),
             None if request.is_signed_by(cluster, request.body.key) => {}
             None => return false,
         }
     }
-    let namespace = RequestBody::DOMAIN.as_bytes();
-    if items.len() < MIN_BATCH_LENGTH {
-        return items
-            .iter()
-            .all(|(key, signature, message)| key.verify(namespace, message, signature));
+    if attempts.len() >= MIN_AVX512_BATCH_LENGTH && has_avx512_ifma() {
+        verify_with_commonware(&attempts)
+    } else {
+        attempts.is_empty() || verify_with_dalek(&attempts)
     }
+}
+
+fn has_avx512_ifma() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => { is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl") }
+        _ => { false }
+    }
+}
+
+fn verify_with_dalek(attempts: &[Attempt]) -> bool {
+    let frame_attempt = |(request, message): &Attempt| {
+        (request.body.key, request.signature, RequestBody::frame_attempt(message))
+    };
+    verify_messages(&attempts.iter().map(frame_attempt).collect::<Vec<_>>())
+}
+
+fn verify_with_commonware(attempts: &[Attempt]) -> bool {
+    let mut items = Vec::with_capacity(attempts.len());
+    for (request, message) in attempts {
+        let key = VerifyingKey::decode(Copying(&request.body.key.0));
+        let signature = Signature::decode(Copying(&request.signature.0));
+        let (Ok(key), Ok(signature)) = (key, signature) else { return false };
+        items.push((key, signature, message));
+    }
+    let namespace = RequestBody::DOMAIN.as_bytes();
     VerifyingKey::verify_batch(
         &mut UnwrapErr(SysRng),
         &items,
         |_, (public_key, signature, message)| BatchEntry {
             namespace,
-            message,
+            message: *message,
             public_key,
             signature,
         },
@@ -76,14 +99,26 @@ mod tests {
         (0..20).map(|index| create_request(index, Revision::CURRENT)).collect()
     }
 
+    /// Returns the common verdict of both implementations.
     fn check_requests(requests: &[Request]) -> bool {
-        are_all_signed(CLUSTER, requests.iter().map(|request| (request, request.compute_digest())))
+        let items = requests.iter().map(|request| (request, request.compute_digest()));
+        let verdict = are_all_signed(CLUSTER, items.clone());
+        let attempts = items.map(|(request, digest)| {
+            Some((request, request.body.encode_attempt(CLUSTER, digest)?))
+        });
+        if let Some(attempts) = attempts.collect::<Option<Vec<_>>>() {
+            assert_eq!(
+                [verify_with_dalek(&attempts), verify_with_commonware(&attempts)],
+                [verdict; 2]
+            );
+        }
+        verdict
     }
 
-    /// Checks `request` with the other library, alone and after parts of `others`. Returns the common verdict.
+    /// Checks `request` with `ed25519-zebra`, and alone and after parts of `others`. Returns the common verdict.
     fn assert_same_verdict(request: Request, others: &[Request]) -> bool {
         let expected = request.is_signed_by(CLUSTER, request.body.key);
-        for length in [0, MIN_BATCH_LENGTH - 1, others.len()] {
+        for length in [0, others.len()] {
             let batch = [&others[..length], std::slice::from_ref(&request)].concat();
             assert_eq!(check_requests(&batch), expected, "{request:?} after {length} others");
         }

@@ -22,6 +22,12 @@ A request that fails with `TableNodeFull` takes a sequence number, and the clien
 If a run has more sequence numbers than accepted requests, the generator now reads the cluster's history and records those failures. The checker accepts only real gaps as such,
 and the later replies and digests show that they had no effect. No real run has produced the case; the test builds the history.
 
+## Memory
+
+The checker kept every record in memory. It now keeps 56 bytes per request, with the record's offset, and reads each batch's records again.
+On a synthetic history of `rig` with arbitrary replies and no final state, 3 million requests took 1.8 GB instead of 3.4 GB, and 295 s of CPU time instead of 268 s. Those are single runs on a busy machine.
+12 million requests took 6.2 GB and 1,184 s of CPU time.
+
 ## Next
 
-Memory still grows with the history, since all records are sorted in memory. Keeping only a sequence number, two times and a file offset per request, and reading each batch's records again, would remove most of it.
+The rest is probably the table of objects, in which each idempotency key has its own node. Dropping a node after its last use would bound that.

@@ -49,3 +49,15 @@ Two controllers could not be removed:
 
 In a profile, the multiplication by the base point took about 6.5 µs of a signature, and SHA-512 and the inversion about 1 µs each. That is near what scalar code can do.
 Eight signatures at once with AVX-512 might take 2 µs each, by estimate, but no maintained library offers that. So callers sign on their own threads.
+
+## Measurements
+
+**Neither target is shown.** No quiet machine was available after the change. With load averages of 35 to 120, `benchmarks/gateway.py` made 8,400 to 12,700 calls/s, at 43 to 55 µs per call in the gateway.
+`request_path.py one-client` accepted only 3,100 to 5,600/s there, and a quarter to a third of its requests were refused at first. In the run whose stages were read, the replicas were the limit: a block took 43 ms.
+So the credit's gain is known only from the tracker's model, in `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s`.
+
+## Next
+
+1. Run both benchmarks on a quiet machine, and count the refusals by reason. If the quota still dominates, start the credit below the session's window.
+2. Measure the client shards with ten replicas. Their code is unchanged, and most of their time is the kernel's work for each reply.
+3. Merge the three queues of waiting calls: for the link, for congestion and for the credit.

@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub const CLIENT_PARTITION_COUNT: usize = 256;
+/// How many lookups overlap their cache misses.
+const PREFETCH_LENGTH: usize = 32;
 
 /// The decoded form of one client partition.
 pub type ClientTable = BTreeMap<ClientId, Arc<ClientRecord>>;
@@ -168,7 +170,9 @@ impl Snapshot {
             let stated = sizes.remove(&write.object);
             write.size_class = stated.unwrap_or_else(|| self.get_size_class(write.object));
         }
-        writes.extend(sizes.into_iter().filter_map(|(object, size_class)| {
+        let (objects, size_classes): (Vec<_>, Vec<_>) = sizes.into_iter().unzip();
+        let groups = objects.chunks(PREFETCH_LENGTH).inspect(|group| self.prefetch_objects(group));
+        writes.extend(groups.flatten().zip(size_classes).filter_map(|(&object, size_class)| {
             let entry = self.find_object(object).filter(|entry| entry.size_class != size_class)?;
             Some(ObjectEntry { size_class, ..entry })
         }));

@@ -121,10 +121,11 @@ impl<'a> Replica<'a> {
             let started_at = get_thread_time();
             let events = self.run_ordering_step(step, batch, proposal.as_ref());
             let ordered_at = get_thread_time();
-            let actions = self.run_tracking_step(step, inputs, events);
+            let mut actions = self.run_tracking_step(step, inputs, events);
             self.cpu_times[0] += ordered_at - started_at;
             self.cpu_times[1] += get_thread_time() - ordered_at;
-            actions.into_iter().for_each(|action| self.perform_action(step, action));
+            actions.drain(..).for_each(|action| self.perform_action(step, action));
+            self.tracking.reuse_actions(actions);
             self.network.barrier.wait();
         }
         let request_count = (STEP_COUNT - WARM_UP_STEP_COUNT) * REQUESTS_PER_STEP;

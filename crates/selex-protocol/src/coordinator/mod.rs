@@ -245,6 +245,12 @@ impl TrackingHalf {
         actions
     }
 
+    /// Takes back the buffer of [`Self::drain_actions`], so that the next round need not allocate one.
+    pub fn reuse_actions(&mut self, mut actions: Vec<Action>) {
+        actions.clear();
+        self.outbox.spare_actions = actions;
+    }
+
     fn handle_tick(&mut self) {
         self.update_quorum_delay();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);

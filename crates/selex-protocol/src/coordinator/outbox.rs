@@ -40,6 +40,8 @@ pub(crate) struct Outbox {
     /// Every replica but this one.
     peers: ReplicaSet,
     actions: Vec<Action>,
+    /// Empty. It replaces `actions` at the next drain.
+    pub spare_actions: Vec<Action>,
     /// For each worker, the index in `actions` of its confirmation, unless a speculation follows that.
     confirmation_indexes: HashMap<WorkerId, usize>,
     receipts: ReceiptQueue,
@@ -182,7 +184,7 @@ impl Outbox {
             let events = TrackingEvents(std::mem::take(&mut self.ordering_events));
             self.push(Action::SendToOrdering(events));
         }
-        let successor = Vec::with_capacity(self.actions.len());
+        let successor = std::mem::take(&mut self.spare_actions);
         std::mem::replace(&mut self.actions, successor)
     }
 }

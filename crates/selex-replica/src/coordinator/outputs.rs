@@ -39,8 +39,8 @@ pub(super) struct Outputs {
 }
 
 impl Outputs {
-    pub fn perform_actions(&mut self, actions: Vec<Action>) -> anyhow::Result<()> {
-        actions.into_iter().try_for_each(|action| self.perform_action(action))?;
+    pub fn perform_actions(&mut self, actions: &mut Vec<Action>) -> anyhow::Result<()> {
+        actions.drain(..).try_for_each(|action| self.perform_action(action))?;
         self.clients.flush();
         self.workers.flush_commands();
         Ok(())

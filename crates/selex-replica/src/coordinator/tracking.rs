@@ -78,7 +78,10 @@ impl TrackingDriver {
     }
 
     fn perform_actions(&mut self) -> anyhow::Result<()> {
-        self.outputs.perform_actions(self.half.drain_actions())
+        let mut actions = self.half.drain_actions();
+        self.outputs.perform_actions(&mut actions)?;
+        self.half.reuse_actions(actions);
+        Ok(())
     }
 
     fn handle_input(&mut self, input: Input) {

@@ -165,8 +165,7 @@ impl RequestTracker {
         outcome: Outcome,
         usage: ExecutionUsage,
     ) {
-        let stored =
-            self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
+        let stored = self.log.get(sequence).filter(|stored| !stored.executors.is_empty());
         if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {
             count_execution(outbox, usage);
         }
@@ -339,7 +338,17 @@ impl RequestTracker {
         if !is_idle(version) {
             return;
         }
-        let count = self.log[version].exceptions.get().rebuild_count;
+        let stored = &self.log[version];
+        tracing::debug!(
+            %version,
+            stable = %context.state.base.position().sequence,
+            age = ?context.now.duration_since(stored.timing.ordered_at),
+            is_shared_write = stored.assignment.is_shared_write,
+            execution = ?stored.execution,
+            producers = ?stored.tally.get_producers(),
+            "a worker cannot fetch an output; executing its request again"
+        );
+        let count = stored.exceptions.get().rebuild_count;
         let (mut producers, mut remaining) = (Vec::new(), BTreeSet::from([version]));
         while producers.len() < count as usize
             && let Some(producer) = remaining.pop_last()

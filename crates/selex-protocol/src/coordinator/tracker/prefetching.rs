@@ -52,6 +52,7 @@ impl RequestTracker {
         let decisive: Group<_> = decisive.collect();
         prefetch_outcomes(&decisive);
         for stored in decisive {
+            prefetch(&*stored.descriptor);
             prefetch(&stored.request.digest);
             prefetch(&stored.request.received_at);
             prefetch(stored.result_slot.0.as_ref());

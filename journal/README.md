@@ -54,6 +54,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [receipts-and-confirmations](receipts-and-confirmations.md) | Abbreviated receipts, and one confirmation per block |
 | [tracking-and-worker-overhead](tracking-and-worker-overhead.md) | The CPU time per request of the tracking thread and the worker |
 | [compact-receipts](compact-receipts.md) | Receipts in one buffer per peer, with 16-byte digests |
+| [tracking-per-block](tracking-per-block.md) | One array of descriptors per block, and what causes long log syncs, hedges and replays |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
 | [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |

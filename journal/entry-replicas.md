@@ -45,6 +45,8 @@ In that run, voters lacked a batch 12 times. To measure it, run `benchmarks/requ
 
 ## What to do next
 
+[ordering-per-batch](ordering-per-batch.md) has the later work on items 1 to 3 and 5.
+
 1. **Work per batch is only begun.** Decoding, hashing, planning and signature checks are off the ordering thread, but each request is still one allocation, and that thread still screens and pools
    each one singly. Its serial time was not reduced. Profile it with ten replicas, and replace the pool's trees of timers and lanes before sharding admission by client.
 2. **A block is still decoded and hashed again** by each voter, and has at most 2,048 requests. The references already name the planned requests, so a voter could skip both steps.

@@ -61,6 +61,24 @@ Segments of a chain with a speed over 12 grow with that speed. These are runs of
 
 Longer segments take longer to execute, and admission limits a chain's wait. The rate still falls as the portfolio grows, because each prediction takes longer.
 
+## Results
+
+One commit with and without all these changes, alternately on a separate 32-core machine. An eighth of `trading_day`'s replies were checked, and all of `hot_account`'s. The host stole up to 22 s per benchmark, and least in the third runs.
+
+| | Without | With |
+|---|---|---|
+| `hot_account` at 1,200/s for 10 s: p50, ms | 74, 41, 37 | 40, 33, 33 |
+| The same: p99, ms | 191, 80, 68 | 82, 88, 79 |
+| The same: fetched KB per request | 48, 48, 49 | 2.0, 1.9, 2.0 |
+| At 5,000/s for 6 s with sleeping executions: accepted per second | 3,235, 3,626, 3,501 | 4,283, 4,422, 4,518 |
+| `trading_day` at 15,000/s: network, KB per request | 7.8, 8.3, 8.0 | 7.6, 7.8, 7.6 |
+| Saturated: the worker's thread, µs | 17.7, 16.5, 15.4 | 16.5, 15.6, 15.4 |
+| The same: the thread for object writes, µs | 5.8, 4.8, 5.0 | 4.5, 4.1, 4.1 |
+| The same: accepted per second | 13,206, 13,543, 13,048 | 12,767, 12,005, 10,626 |
+
+Both targets of the hot account are missed. In the two quieter runs, the p99 is that of the first second, 87 to 95 ms against 76 to 89 without, and the later seconds have 38 to 51 ms.
+Both builds saturate `trading_day` far below the earlier 22,000/s, while their signature threads take about 40 µs per request. The changed build is the lower one in each pair, which is not explained.
+
 ## Next
 
 1. Load and fetch single leaves of a cold node, with its page digests. An object would have to exist with absent pages, and the next writer would need the base from a maintainer and the change from an executor.

@@ -77,10 +77,12 @@ fn verify_with_commonware(attempts: &[Attempt]) -> bool {
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::edwards::EdwardsPoint;
     use curve25519_dalek::scalar::Scalar;
     use selex_types::{
         ClientId, ObjectId, PublicKey, RequestNumber, RequestTerms, Revision, SecretKey, Timestamp,
     };
+    use sha2::{Digest as _, Sha512};
 
     use super::*;
     use crate::coordinator::testing::create_planned_request;
@@ -170,6 +172,37 @@ mod tests {
                 request.signature.0.copy_from_slice([commitment, response].as_flattened());
                 request.body.key = PublicKey(key);
                 assert_eq!(assert_same_verdict(request, &others), is_valid);
+            }
+        }
+    }
+
+    /// Returns a request whose key and commitment each have a point of small order added. Only the
+    /// cofactored equation accepts it, and `response_error` makes it invalid.
+    fn create_mixed_order_request(index: usize, response_error: u8) -> Request {
+        let [secret, nonce] = [1, 2].map(|it| Scalar::from(it + index as u64).invert());
+        let [key, commitment] = [(secret, index), (nonce, index / 8)].map(|(scalar, torsion)| {
+            (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion % 8]).compress().0
+        });
+        let mut request = create_request(0, Revision::CURRENT);
+        request.body.key = PublicKey(key);
+        let message = request.body.encode_signed_message(CLUSTER).0;
+        let hash = Sha512::digest([&commitment[..], &key, &message].concat());
+        let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
+        let response = nonce + challenge * secret + Scalar::from(response_error);
+        request.signature.0.copy_from_slice([commitment, response.to_bytes()].as_flattened());
+        request
+    }
+
+    #[test]
+    fn mixed_order_points_have_one_verdict_at_any_index_and_batch_length() {
+        let valid = Vec::from_iter((0..600).map(|index| create_mixed_order_request(index, 0)));
+        assert!(valid[..64].iter().all(|request| assert_same_verdict(request.clone(), &[])));
+        for length in (1..=18).chain([63, 64, 65, 255, 257, 600]) {
+            assert!(check_requests(&valid[..length]), "{length} requests");
+            for index in (0..length).rev().step_by(length.div_ceil(18)) {
+                let mut batch = valid[..length].to_vec();
+                batch[index] = create_mixed_order_request(index, 1);
+                assert!(!check_requests(&batch), "request {index} of {length}");
             }
         }
     }

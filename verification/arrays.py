@@ -9,8 +9,7 @@ from cluster import Cluster
 
 
 async def replace_arrays_forever(cluster: Cluster) -> None:
-    """Puts logic version 3 in force, and uploads one version after another."""
-    await cluster.administer_cluster("logic", "set", 3)
+    """Uploads one version after another."""
     source, dataset = (cluster.work_directory / f"arrays.{it}" for it in ("csv", "bin"))
     for arrays in map(generate_arrays, itertools.count(1)):
         rows = [[name, *(f"{it / 100:.2f}" for it in row)] for name, row in arrays.profits.items()]

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import random
 import re
 import sys
 import time
@@ -9,6 +10,8 @@ import time
 from cluster import REPLICAS, Cluster
 from run import History, add_local_arguments, check_history, record_history, run_scenario
 from scenarios import LIES
+
+KILLED_BACKUP_COUNT = 4
 
 
 def parse_sequence(output: str) -> int:
@@ -29,9 +32,14 @@ def main() -> None:
         await asyncio.sleep(3)
         cluster.restart_with_disks({targets[0]: None})
         await cluster.set_faults(targets[1:], dict.fromkeys(LIES, True))
-        await asyncio.sleep(3)
+        generator, output = random.Random(options.seed), ["--output", backup]
+        for _ in range(KILLED_BACKUP_COUNT):
+            continuous = ["--cluster", cluster.directory, "--interval", 1]
+            cluster.start_process("backup", "backup", *output, *continuous)
+            await asyncio.sleep(generator.uniform(0.1, 2.5))
+            cluster.kill_processes(["backup"])
         backup_started_at = time.monotonic()
-        backup_sequence = parse_sequence(await cluster.run_command("backup", "--output", backup))
+        backup_sequence = parse_sequence(await cluster.run_command("backup", "--update", *output))
         await asyncio.sleep(5)
 
     history = check_history(

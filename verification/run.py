@@ -73,6 +73,9 @@ async def run_scenario(
     async def inject_faults() -> None:
         await asyncio.sleep(2)
         await cluster.administer_cluster("logic", "set", 2)
+        if options.risk_arrays:
+            # The command needs all replicas, so it precedes the faults.
+            await cluster.administer_cluster("logic", "set", 3)
         targets = random.Random(seed).sample(cluster.replicas, cluster.fault_limit)
         print(f"seed {seed}: targets {targets}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))

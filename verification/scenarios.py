@@ -250,6 +250,36 @@ async def interrupt_workers(cluster: Cluster, targets: list[int]) -> None:
     await gather(*map(interrupt_replica, others), lie_in_each_way(cluster, targets))
 
 
+async def drain_and_wipe_workers(cluster: Cluster, targets: list[int]) -> None:
+    """Every replica loses a drained worker's disk at once, and the targets lose all their disks."""
+    assert len(cluster.workers) > 1, "this scenario needs --workers 2 or more"
+    generator = random.Random(str(targets))
+    drained = {replica: generator.choice(cluster.workers) for replica in REPLICAS}
+    await gather(
+        *(
+            cluster.run_command("drain", "--replica", replica, "--worker", worker, "--timeout", 30)
+            for replica, worker in drained.items()
+        )
+    )
+    cluster.kill_processes(get_process_name(*it) for it in drained.items())
+    for replica, worker in drained.items():
+        shutil.rmtree(cluster.get_data_directory(replica) / f"worker-{worker}")
+        cluster.start_replica_process(replica, worker)
+    cluster.restart_with_disks(dict.fromkeys(targets))
+    await cluster.wait_until_repaired()
+
+
+async def drain_coordinators(cluster: Cluster, targets: list[int]) -> None:
+    """Beside a liar, two coordinators are drained and restarted, and the tables are compacted."""
+    await cluster.set_faults(targets[:1], dict.fromkeys(LIES, True))
+    for replica in targets[1:]:
+        await cluster.run_command("drain", "--replica", replica, "--timeout", 30)
+        await cluster.run_command("compact", "--timeout", 30)
+        cluster.kill_replicas([replica])
+        cluster.start_replicas([replica])
+        await sleep(3)
+
+
 def send_read_flood(directory: Path, key_path: Path) -> None:
     """Keeps `OVERLOAD_CALL_COUNT` reads of the hot portfolios outstanding, forever."""
     names = [get_portfolio_name(index) for index in range(OVERLOAD_GROUP_SIZE)]
@@ -296,6 +326,8 @@ SCENARIOS: dict[str, Scenario] = {
         run_faulty_clients,
         inject_random_faults,
         interrupt_workers,
+        drain_and_wipe_workers,
+        drain_coordinators,
         kill_all_in_overload,
     )
 }

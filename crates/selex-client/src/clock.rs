@@ -191,9 +191,10 @@ impl ClusterClock {
     }
 
     /// Keeps the reports recent enough for calls with `timeout` from now on, however rare they are.
+    /// The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
     pub fn limit_refresh_interval(&mut self, timeout: Duration) {
-        self.refresh_interval =
-            (get_max_report_age(timeout) / 2).clamp(MIN_REFRESH_INTERVAL, self.refresh_interval);
+        self.refresh_interval = (get_max_report_age(timeout) * 7 / 8)
+            .clamp(MIN_REFRESH_INTERVAL, self.refresh_interval);
     }
 
     pub fn get_refresh_time(&self) -> Instant {

@@ -40,7 +40,7 @@ pub(crate) struct Pending<S> {
     /// The congestion window in which the request still counts.
     pub flow: Option<FlowId>,
     /// The replicas whose queue for that flow was too long.
-    congested: ReplicaSet,
+    pub congested: ReplicaSet,
     /// The digest of each distinct answer, with its senders. A replica is in at most one entry.
     answers: Vec<(Digest, ReplicaSet)>,
     pub first_answer_at: Option<Instant>,
@@ -95,7 +95,7 @@ impl<S: ResultSender> Pending<S> {
         last_timeout_at: Instant,
     ) -> Self {
         Self {
-            flow: request.get_flow(),
+            flow: None,
             unordered_at: (!request.was_sent()).then_some(now),
             reuse_guard: request.allow_reuse(),
             congested: ReplicaSet::EMPTY,
@@ -261,7 +261,11 @@ impl<S: ResultSender> Pending<S> {
             Refusal::UnknownRequest if self.resubmitted.insert(replica) => return true,
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
-            Refusal::Overloaded | Refusal::Throttled => drop(self.overloaded.insert(replica)),
+            Refusal::Overloaded => {
+                self.overloaded.insert(replica);
+                self.congested.insert(replica);
+            }
+            Refusal::Throttled => drop(self.overloaded.insert(replica)),
             Refusal::ReplyQuotaExceeded => drop(self.over_quota.insert(replica)),
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
             Refusal::ArchiverBehind => drop(self.awaiting_archiver.insert(replica)),
@@ -274,12 +278,6 @@ impl<S: ResultSender> Pending<S> {
         }
         self.refusing.insert(replica);
         false
-    }
-
-    /// Returns how many replicas have refused the request with [`Refusal::Overloaded`].
-    pub fn record_congestion(&mut self, replica: ReplicaId) -> usize {
-        self.congested.insert(replica);
-        self.congested.len()
     }
 
     /// Returns the replicas to which the request is sent again now.

@@ -216,9 +216,10 @@ impl PreparedRequest {
     }
 
     /// Returns `None` for an administrative command, a barrier and a restored request.
-    pub(crate) fn get_flow(&self) -> Option<FlowId> {
+    pub(crate) fn get_flow(&self, timeout: Duration) -> Option<FlowId> {
         let Contents { session, options, command, .. } = self.0.contents.as_ref()?;
-        matches!(command, Command::Service(_)).then_some((session.signer.client, options.priority))
+        matches!(command, Command::Service(_))
+            .then(|| FlowId::new(session.signer.client, options.priority, timeout))
     }
 
     pub(crate) fn has_idempotency_key(&self) -> bool {

@@ -18,7 +18,7 @@ use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 /// The longest delay of the retry after the whole cluster has refused a request. A call with less time
 /// left ends at that refusal.
 pub(super) const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
-const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
+pub(super) const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 
 /// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
 pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
@@ -54,7 +54,7 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Returns whether the reports of the time are too old for a new call. From now on they are
-    /// refreshed at half that age, so that later calls with its timeout do not wait.
+    /// refreshed before that age, so that later calls with its timeout do not wait.
     pub(super) fn needs_time_report(
         &mut self,
         request: &PreparedRequest,

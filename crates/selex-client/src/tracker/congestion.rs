@@ -3,22 +3,40 @@
 //! Replicas decide separately, so a request near their limit is pooled by some and refused by
 //! others. Its polls and retries then cost more than ordering it. The window keeps the identity's
 //! queue at the replicas below that range. Further calls wait in the client, or end as overloaded.
+//!
+//! Thousands of identities overload a cluster with under one open request each. So the window goes on
+//! below one request, as a pause after a refusal, and its calls ask only their entry replica. Only
+//! refusals by f + 1 replicas start or extend these limits.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use selex_types::{ClientId, RequestPriority};
+use selex_types::{ClientId, Digest, ReplicaId, ReplicaSet, RequestPriority};
 
-use super::attempts::{MAX_OVERLOAD_BACKOFF, has_no_time_to_retry};
-use super::{MAX_RETRY_DELAY, Tracker};
+use super::attempts::{MAX_OVERLOAD_BACKOFF, MIN_OVERLOAD_BACKOFF, has_no_time_to_retry};
+use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, Tracker, add_jitter};
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
 /// The requests that share a queue at the replicas.
-pub(crate) type FlowId = (ClientId, RequestPriority);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FlowId {
+    client: ClientId,
+    priority: RequestPriority,
+    /// Replicas let a short call pass longer ones, and refuse it sooner. So neither's refusals say
+    /// anything about the other.
+    timeout_magnitude: u8,
+}
+
+impl FlowId {
+    pub fn new(client: ClientId, priority: RequestPriority, timeout: Duration) -> Self {
+        let timeout_ms = timeout.min(MAX_RETRY_DELAY).as_millis().max(1);
+        Self { client, priority, timeout_magnitude: timeout_ms.ilog2() as u8 }
+    }
+}
 
 pub(super) struct Congestion<S> {
-    /// The flows that have an open request or a queued call.
+    /// The flows that have an open request, a queued call or a recent refusal.
     windows: HashMap<FlowId, Flow, foldhash::fast::RandomState>,
     queues: BTreeMap<FlowId, VecDeque<(PreparedRequest, Waiter<S>)>>,
     pub queue_timeout: Option<Instant>,
@@ -30,49 +48,84 @@ impl<S> Default for Congestion<S> {
     }
 }
 
+impl<S> Congestion<S> {
+    pub fn remove_idle_flows(&mut self, now: Instant) {
+        self.windows.retain(|_, window| !window.is_idle(now));
+    }
+}
+
 #[derive(Default)]
 struct Flow {
     /// The requests that are neither answered nor refused.
     open_count: usize,
     limit: usize,
     limited_until: Option<Instant>,
-    /// Of the calls since the flow was last idle.
-    max_timeout: Duration,
+    /// The replicas that have refused a request since `limited_until` was last extended.
+    refusing: ReplicaSet,
+    /// The first refusal since the last acceptance.
+    refused_since: Option<Instant>,
+    /// Until then, calls without time to retry end in the client.
+    paused_until: Option<Instant>,
+}
+
+impl Flow {
+    fn is_limited(&self, now: Instant) -> bool {
+        Some(now) < self.limited_until
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.open_count == 0 && !self.is_limited(now)
+    }
 }
 
 impl<S: ResultSender> Tracker<S> {
     /// Sends `request` once its identity's congestion window allows it.
     pub(super) fn admit_call(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
         let Congestion { windows, queues, queue_timeout } = &mut self.congestion;
-        let is_full = |flow: &FlowId| {
-            queues.contains_key(flow)
-                || windows.get(flow).is_some_and(|window| {
-                    Some(now) < window.limited_until && window.open_count >= window.limit
-                })
-        };
         let is_first_sending = !request.was_sent() && waiter.order_by.is_some();
-        // Replicas let such a call pass the others, so their refusals say nothing about it.
-        let (flow, timeout) = (request.get_flow(), waiter.timeout);
-        let has_short_timeout = |flow: &FlowId| {
-            windows
-                .get(flow)
-                .is_some_and(|window| timeout < window.max_timeout.min(MAX_OVERLOAD_BACKOFF) / 4)
-        };
+        let flow = request.get_flow(waiter.timeout).filter(|_| is_first_sending);
+        let is_last_attempt = has_no_time_to_retry(&waiter, now);
         let must_wait = |flow: &FlowId| {
-            is_first_sending && is_full(flow) && !has_short_timeout(flow) && !request.must_move()
+            let is_closed = |window: &Flow| {
+                window.is_limited(now) && window.open_count >= window.limit
+                    || is_last_attempt && Some(now) < window.paused_until
+            };
+            (queues.contains_key(flow) || windows.get(flow).is_some_and(is_closed))
+                && !request.must_move()
         };
         match flow.filter(must_wait) {
             None => self.send_request(request, waiter, now),
-            Some(_) if has_no_time_to_retry(&waiter, now) => refuse_call(waiter),
+            Some(_) if is_last_attempt => refuse_call(waiter),
             Some(flow) => {
                 request.record_call(now);
                 queues.entry(flow).or_default().push_back((request, waiter));
                 queue_timeout.get_or_insert(now + MAX_RETRY_DELAY);
             }
         }
-        if let Some(window) = flow.and_then(|flow| self.congestion.windows.get_mut(&flow)) {
-            window.max_timeout = window.max_timeout.max(timeout);
+    }
+
+    /// Ends the calls of a limited flow's request that `replica` has refused as overloaded, if no other
+    /// replica was sent it and the calls have no time to retry. Returns whether it has ended them.
+    pub(super) fn try_shed_at_entry(
+        &mut self,
+        replica: ReplicaId,
+        digest: Digest,
+        now: Instant,
+    ) -> bool {
+        let is_shed = self.pending.get(&digest).is_some_and(|pending| {
+            pending.flow.is_some_and(|flow| self.congestion.windows[&flow].is_limited(now))
+                && pending.forwarding.is_some_and(|route| route.is_only_recipient(replica))
+                && pending.waiters.iter().all(|waiter| has_no_time_to_retry(waiter, now))
+        });
+        if is_shed {
+            self.entries.replace_entry(ReplicaSet::single(replica));
+            self.modify_request(digest, now, |this, pending| {
+                pending.refusing = this.quorums.all();
+                pending.waiters.drain(..).for_each(refuse_call);
+                this.record_overload(pending.flow.take(), ReplicaSet::single(replica), digest, now);
+            });
         }
+        is_shed
     }
 
     pub(super) fn add_to_window(&mut self, flow: FlowId) {
@@ -81,20 +134,42 @@ impl<S: ResultSender> Tracker<S> {
 
     /// An answer within the link's round trip and an eighth of the request's time widens the window,
     /// which thus doubles with each round trip once the overload has ended.
-    /// Replicas start to refuse at a quarter.
+    /// Replicas start to refuse at a quarter. An eighth of a short timeout is below any latency, hence
+    /// the lower bound.
     pub(super) fn record_acceptance(&mut self, pending: &Pending<S>, now: Instant) {
         let lifetime = (pending.expires_at - pending.submitted_at).min(MAX_OVERLOAD_BACKOFF);
         let round_trip =
             self.outbox.round_trip.get_estimate().min(self.outbox.get_base_round_trip());
-        let is_early = now - pending.submitted_at < round_trip + lifetime / 8;
-        self.remove_from_window(pending.flow, now, |window| window.limit += usize::from(is_early));
+        let is_early =
+            now - pending.submitted_at < round_trip + MIN_OVERLOAD_BACKOFF.max(lifetime / 8);
+        self.remove_from_window(pending.flow, now, |window| {
+            window.limit = window.limit.saturating_add(is_early.into());
+            window.refused_since = None;
+        });
     }
 
-    /// Halves the window, since f + 1 replicas have refused one of its requests.
-    pub(super) fn record_overload(&mut self, flow: Option<FlowId>, now: Instant) {
+    /// Halves the window, since `replicas` have refused its request with `digest`. If that was its only
+    /// one, it pauses for as long as it has had only refusals.
+    pub(super) fn record_overload(
+        &mut self,
+        flow: Option<FlowId>,
+        replicas: ReplicaSet,
+        digest: Digest,
+        now: Instant,
+    ) {
+        let weak_quorum = self.quorums.weak();
         self.remove_from_window(flow, now, |window| {
             window.limit = window.open_count / 2 + 1;
-            window.limited_until = Some(now + MAX_OVERLOAD_BACKOFF);
+            let age = now - *window.refused_since.get_or_insert(now);
+            if window.open_count == 0 {
+                let pause = age.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                window.paused_until = Some(now + add_jitter(pause, digest));
+            }
+            window.refusing = window.refusing.union(replicas);
+            if window.refusing.len() >= weak_quorum {
+                window.refusing = ReplicaSet::EMPTY;
+                window.limited_until = Some(now + MAX_OVERLOAD_BACKOFF);
+            }
         });
     }
 
@@ -130,8 +205,12 @@ impl<S: ResultSender> Tracker<S> {
         window.open_count -= 1;
         update_limit(window);
         self.send_queued_calls(flow, now);
-        if self.congestion.windows[&flow].open_count == 0 {
+        let window = self.congestion.windows.get_mut(&flow).expect("sending removes no window");
+        if window.is_idle(now) {
             self.congestion.windows.remove(&flow);
+        } else if window.open_count == 0 {
+            // Its earlier limit says nothing about the next burst.
+            window.limit = usize::MAX;
         }
     }
 
@@ -140,7 +219,7 @@ impl<S: ResultSender> Tracker<S> {
             let window = self.congestion.windows.get_mut(&flow).expect("a queue has a window");
             // Without a limit, the whole queue would leave at once and be refused.
             if window.limited_until <= Some(now) {
-                window.limit *= 2;
+                window.limit = window.limit.saturating_mul(2);
                 window.limited_until = Some(now + MAX_OVERLOAD_BACKOFF);
             }
             match calls.pop_front_if(|_| window.open_count < window.limit) {

@@ -55,6 +55,12 @@ pub(crate) struct Forwarding {
     first_fallback_delay: Option<Duration>,
 }
 
+impl Forwarding {
+    pub(super) fn is_only_recipient(self, replica: ReplicaId) -> bool {
+        self.recipients == ReplicaSet::single(replica)
+    }
+}
+
 impl EntrySelector {
     pub fn new(quorums: Quorums, secret: Digest) -> Self {
         let draw = Digest::of_value("selex entry replica", &secret).0[0];
@@ -139,7 +145,7 @@ impl EntrySelector {
     }
 
     /// Moves on to the next entry replica if the present one is among `failed`, and returns that one.
-    fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
+    pub fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
         let entry = self.get_entry().filter(|&entry| failed.contains(entry))?;
         let next_slot = ReplicaId(entry.0 + 1);
         self.first_slot =

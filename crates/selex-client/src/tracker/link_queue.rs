@@ -20,7 +20,7 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         waiter.guard = request.start_call();
         let must_wait = self.is_link_blocked() || !self.link_queue.is_empty();
-        match waiter.order_by.filter(|_| must_wait && request.get_flow().is_some()) {
+        match waiter.order_by.filter(|_| must_wait && request.get_flow(waiter.timeout).is_some()) {
             None => self.admit_call(request, waiter, now),
             Some(order_by) => {
                 request.record_call(now);

@@ -11,7 +11,8 @@
 //! | too few answers | poll after as long again as the first answer took |
 //! | no answer for several typical latencies | poll, with backoff |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
-//! | `Overloaded` from f + 1 | halve the identity's congestion window |
+//! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
+//! | `Overloaded` from the entry replica, within 2 s of that | the same, and end the calls with little time left |
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
 //! | `ReplyQuotaExceeded` from f + 1 | halve the reply credit, and move the session's requests if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
@@ -247,7 +248,7 @@ impl<S: ResultSender> Tracker<S> {
         if !self.pending.contains_key(&digest) {
             let mut pending =
                 Box::new(Pending::new(request, attempt.clone(), expires_at, now, waiter.ends_at));
-            pending.flow.take_if(|_| must_move);
+            pending.flow = pending.request.get_flow(waiter.timeout).filter(|_| !must_move);
             added_flow = pending.flow;
             self.credits.add_request(attempt.id);
             if pending.request.was_sent() || !self.credits.try_defer_request(&mut pending) {
@@ -316,6 +317,11 @@ impl<S: ResultSender> Tracker<S> {
         }
         match message {
             ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}
+            ServerMessage::Refusal { request_digest, reason: Refusal::Overloaded }
+                if self.try_shed_at_entry(replica, request_digest, now) =>
+            {
+                return;
+            }
             ServerMessage::Reply { request_digest, .. }
             | ServerMessage::NotForwarded { request_digest }
             | ServerMessage::Refusal { request_digest, .. } => {
@@ -442,9 +448,8 @@ impl<S: ResultSender> Tracker<S> {
             self.outbox.push_frame(recipient, pending.attempt.encode_poll(), now);
             return;
         }
-        let is_refused = reason == Refusal::Overloaded
-            && pending.record_congestion(replica) >= self.quorums.weak();
-        let refused_flow = pending.flow.take_if(|_| is_refused);
+        let congested = pending.congested;
+        let refused_flow = pending.flow.take_if(|_| congested.len() >= self.quorums.weak());
         let is_over_quota = reason == Refusal::ReplyQuotaExceeded
             && pending.over_quota.len() >= self.quorums.weak();
         if pending.overloaded.union(pending.over_quota).len() >= self.quorums.weak() {
@@ -455,7 +460,7 @@ impl<S: ResultSender> Tracker<S> {
         let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
         schedule_retry(pending, min_delay, now);
         update_timer(&mut self.timers, pending, self.quorums);
-        self.record_overload(refused_flow, now);
+        self.record_overload(refused_flow, congested, digest, now);
         if is_shed {
             self.handle_overload(replica, digest, now);
         } else if is_over_quota {

@@ -20,6 +20,7 @@ impl<S: ResultSender> Tracker<S> {
             if self.outbox.round_trip.get_estimate() > MAX_FAST_ROUND_TRIP {
                 self.outbox.request_measurement();
             }
+            self.congestion.remove_idle_flows(now);
             self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
             self.link_queue.retain(|_, (_, waiter)| !waiter.sender.is_closed());
         }

@@ -55,11 +55,45 @@ These are runs of `workloads/short_timeouts.toml` with four replicas, sleeping e
 
 At load 10 the load generator itself was late by tens of milliseconds, and both versions got about 120/s. Adding the wait for a request's inputs to the proposer's estimate gave no result beyond that noise, so it was left out.
 
+## Separately connected clients
+
+With ten real replicas and 1,974 clients, load 10 left a third of the capacity. The execution threads were two thirds idle, and the generator's two cores were full from load 3 on.
+A refused call cost a message to and from every replica. The congestion window did not help: it ended when its identity had no open request, and most firms have under one.
+
+| Option | Result |
+|---|---|
+| Replicas grant a rate | Not built. It needs a new control loop and a new message, and a firm with one call per second reacts too slowly |
+| Only a pause in the client | Not built. By arithmetic, 2,000 clients need pauses of 2 s, which delay the recovery as long |
+| The entry replica's refusal always ends a call | Not built. One faulty replica could refuse calls on an idle cluster |
+| The window outlives its requests, and continues below one as a pause of up to 500 ms. While it lasts, the entry replica's refusal ends a call | Chosen |
+
+Only f + 1 distinct replicas start or extend that state, and each refusal changes the entry replica. Within it, a faulty entry replica can end a call that a correct one would have admitted.
+Windows are now keyed by the timeout's magnitude, which replaces the bypass for short calls. An answer within 100 ms widens a window, since an eighth of a short timeout was never met.
+Clients refresh the time at 7/8 of its allowed age instead of half. No control loop was added or removed, and these parts were not measured separately.
+
+The runs alternated on 32 quiet cores of an AMD EPYC, with seed 81427, 5,000 portfolios and phases of 3 or 4 s. An eighth of the replies were checked, without a violation.
+`peak` saturates at about 1,550/s, so the target is 1,320/s.
+
+| Load (offered per second) | Accepted before | Accepted after | Generator's cores before; after |
+|---|---|---|---|
+| 1.15 (2,139) | 1,268, 1,387, 1,385 | 1,442, 1,418, 1,432 | 1.3; 1.0 |
+| 3 (5,607) | 1,189, 1,237, 1,239 | 1,275, 1,287, 1,279 | 1.9; 1.3 |
+| 10 (18,540) | 398, 443, 589 | 1,095, 615, 1,256 | 2.0; 1.9 |
+| 0.5 afterwards (939) | 868, 896, 942 | 911, 909, 927 | 1.6; 1.1 |
+| Failed calls that took effect | 1,370, 1,435, 1,700 | 1,980, 1,713, 1,798 | |
+
+At load 10, a timeout counts from the scheduled time, and the late generator reads some replies after it. The p99 of the accepted calls was 312 to 386 ms before, and 119 to 244 ms after, so that row overstates both.
+
+At load 3 the accepted calls had a p99 of under 90 ms, yet there were 4.7 executions for each. So the lost ones were not slow: their clients had given up after 2f + 1 refusals, while the leader had pooled them.
+A call with under 250 ms left now waits for all replicas. That change is **not in the table**. In one pair of runs on a shared machine, it lowered the executions per accepted call at load 3 from 4.59 to 4.15,
+and the failed calls that took effect from 734 to 356. Repeating the entry replica's check of the wait after the signature check gave no result beyond that machine's noise, so it was left out.
+
 ## Next
 
-- Run the workload with ten replicas on a quiet machine. The target of 85% is met only in the simulator so far.
+- Repeat the runs above with the last change. The target is met only at load 1.15 so far.
+- At load 10 the generator's two cores are still the limit. A call that ends in the client is signed first, and each client asks all replicas for the time about once a second.
 - The estimates assume the nominal speed until the pool counts as saturated, which a pool of short calls rarely does. A cluster that is slower than its costs thus orders some requests too late.
 - A skipped request stays pooled until its deadline, and its caller learns of the failure only at the proof of expiry or the timeout.
 - A request whose own cost exceeds its timeout is still ordered. Refusing it needs the measured cost, since a declared one may be too high.
 - While an executor is silent, its requests fill a short window sooner, which also slows callers with long timeouts until the demotion. That is not measured.
-- Key the congestion window by the timeout's magnitude. Short calls now bypass it while their identity has a long call open.
+- The simulator has one tracker for all identities, so it shows neither of the faults of separate clients above.

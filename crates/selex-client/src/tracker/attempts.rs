@@ -237,12 +237,16 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is
     /// shedding load. If one of those has queued it, it is about to be ordered. A replica that is
-    /// silent, or never refuses, delays no refusal.
+    /// silent, or never refuses, delays only the refusal of a call that is about to end. A client
+    /// with few such calls cannot know which replicas are shedding.
     pub(super) fn handle_overload(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
         self.overloaded_at[replica.index()] = Some(now);
         let pending = &self.pending[&digest];
+        let is_about_to_end = pending.last_timeout_at < now + MIN_SILENCE_DELAY;
         let is_shedding = |replica: ReplicaId| {
-            self.overloaded_at[replica.index()].is_some_and(|time| now < time + MIN_SILENCE_DELAY)
+            is_about_to_end
+                || self.overloaded_at[replica.index()]
+                    .is_some_and(|time| now < time + MIN_SILENCE_DELAY)
         };
         if pending.overloaded.len() >= self.quorums.strong()
             && pending.first_answer_at.is_none()

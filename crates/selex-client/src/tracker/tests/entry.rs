@@ -93,3 +93,64 @@ fn key_is_subscribed_once_and_repeated_to_a_replica_without_a_confirmation() {
     fixture.tracker.handle_timeouts(fixture.now);
     assert_eq!(drain_key_recipients(&mut fixture), [ReplicaSet::single(ReplicaId(3))]);
 }
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Fixture {
+    fn with_subscriptions() -> Self {
+        let mut fixture = Self::new();
+        for replica in ReplicaSet::all(4).iter() {
+            let message = ServerMessage::Subscribed { key_count: 1 };
+            fixture.tracker.handle_message(replica, message, fixture.now);
+        }
+        fixture
+    }
+
+    /// Starts a short call that `replica_count` replicas refuse, its entry replica first. Returns whether
+    /// it was sent, and whether it has ended.
+    fn refuse_short_call(&mut self, replica_count: u8) -> (bool, bool) {
+        let entry = self.tracker.get_entry_replica().unwrap();
+        let request = self.start_call(SHORT_TIMEOUT);
+        let request_digest = request.get_encoded_attempt().unwrap().digest;
+        for offset in 0..replica_count {
+            let message = ServerMessage::Refusal { request_digest, reason: Refusal::Overloaded };
+            self.tracker.handle_message(ReplicaId((entry.0 + offset) % 4), message, self.now);
+        }
+        (request.was_sent(), self.take_error(self.receivers.len() - 1).is_some())
+    }
+}
+
+#[test]
+fn entry_replica_ends_a_call_only_soon_after_refusals_by_a_weak_quorum() {
+    let mut fixture = Fixture::with_subscriptions();
+    assert_eq!(fixture.refuse_short_call(1), (true, false));
+    fixture.advance_clock(200);
+    assert_eq!(fixture.refuse_short_call(4), (true, true));
+    fixture.advance_clock(700);
+    assert_eq!(fixture.refuse_short_call(1), (true, true));
+    // That refusal was from one replica, so it has not extended the limit.
+    fixture.advance_clock(1400);
+    for replica in ReplicaSet::all(4).iter() {
+        let time = Timestamp(2_300_000);
+        fixture.tracker.handle_time(replica, time, time, fixture.now);
+    }
+    assert_eq!(fixture.refuse_short_call(1), (true, false));
+}
+
+#[test]
+fn short_call_waits_for_a_replica_that_may_have_pooled_it() {
+    let mut fixture = Fixture::with_subscriptions();
+    assert_eq!(fixture.refuse_short_call(3), (true, false));
+    fixture.advance_clock(100);
+    assert_eq!(fixture.take_error(0), Some(CallError::Overloaded { timeout: SHORT_TIMEOUT }));
+}
+
+#[test]
+fn refusal_pauses_only_the_calls_with_a_similar_timeout() {
+    let mut fixture = Fixture::with_subscriptions();
+    fixture.refuse_short_call(4);
+    assert_eq!(fixture.refuse_short_call(0), (false, true));
+    assert!(fixture.start_call(2 * SECOND).was_sent());
+    fixture.advance_clock(50);
+    assert_eq!(fixture.refuse_short_call(0), (true, false));
+}

@@ -86,11 +86,12 @@ At load 10, a timeout counts from the scheduled time, and the late generator rea
 
 At load 3 the accepted calls had a p99 of under 90 ms, yet there were 4.7 executions for each. So the lost ones were not slow: their clients had given up after 2f + 1 refusals, while the leader had pooled them.
 A call with under 250 ms left now waits for all replicas. That change is **not in the table**. In one pair of runs on a shared machine, it lowered the executions per accepted call at load 3 from 4.59 to 4.15,
-and the failed calls that took effect from 734 to 356. Repeating the entry replica's check of the wait after the signature check gave no result beyond that machine's noise, so it was left out.
+and the failed calls that took effect from 734 to 356. An entry replica now also repeats its check of the wait after the signature check, since a whole batch passed on one estimate.
+That is not in the table either. Single runs on the shared machine accepted 1,062/s at load 3 with neither change, 1,120 with the first, 717 with the second and 1,427 with both; at load 10, 387, 540, 909 and 803. The noise is as large as these differences.
 
 ## Next
 
-- Repeat the runs above with the last change. The target is met only at load 1.15 so far.
+- Repeat the runs above with the last two changes. The target is met only at load 1.15 so far.
 - At load 10 the generator's two cores are still the limit. A call that ends in the client is signed first, and each client asks all replicas for the time about once a second.
 - The estimates assume the nominal speed until the pool counts as saturated, which a pool of short calls rarely does. A cluster that is slower than its costs thus orders some requests too late.
 - A skipped request stays pooled until its deadline, and its caller learns of the failure only at the proof of expiry or the timeout.

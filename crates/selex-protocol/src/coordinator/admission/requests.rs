@@ -137,16 +137,11 @@ impl Admission {
         request: Arc<PlannedRequest>,
     ) {
         let (digest, demand) = (request.digest, self.compute_demand(context, record, &request));
-        // The others were screened before their signature check.
-        let refusal =
-            request.route.and_then(|_| self.find_refusal(context, record, &request, demand));
+        // The screening before the signature check did not count the other requests that awaited theirs.
+        let refusal = self.find_refusal(context, record, &request, demand);
         let disposition = Disposition::Refused(if let Some(refusal) = refusal {
             refusal
-        } else if !self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
-            demand.get_refusal()
-        } else if self.backlog.tables.needs_checkpoint(context, &request.plan)
-            || !self.try_charge_forbidden_request(context, record, &request)
-        {
+        } else if !self.try_charge_forbidden_request(context, record, &request) {
             Refusal::Throttled
         } else {
             let needs_forwarding = request.needs_forwarding();

@@ -89,9 +89,12 @@ A call with under 250 ms left now waits for all replicas. That change is **not i
 and the failed calls that took effect from 734 to 356. An entry replica now also repeats its check of the wait after the signature check, since a whole batch passed on one estimate.
 That is not in the table either. Single runs on the shared machine accepted 1,062/s at load 3 with neither change, 1,120 with the first, 717 with the second and 1,427 with both; at load 10, 387, 540, 909 and 803. The noise is as large as these differences.
 
+One later run with all changes, on that shared machine with ten replicas and phases of 3 s, accepted 1,530, 1,532 and 1,538/s at loads 1.15, 3 and 10, and 923 of 940/s afterwards.
+One failed call took effect, and its 1,196 checked replies had no violation. It has no baseline run, and that machine's saturated rate was not measured.
+
 ## Next
 
-- Repeat the runs above with the last two changes. The target is met only at load 1.15 so far.
+- Repeat the runs above with the last two changes. At loads 3 and 10, only one run on a shared machine has met the target.
 - At load 10 the generator's two cores are still the limit. A call that ends in the client is signed first, and each client asks all replicas for the time about once a second.
 - The estimates assume the nominal speed until the pool counts as saturated, which a pool of short calls rarely does. A cluster that is slower than its costs thus orders some requests too late.
 - A skipped request stays pooled until its deadline, and its caller learns of the failure only at the proof of expiry or the timeout.

@@ -167,6 +167,9 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [rolling-upgrades](rolling-upgrades.md) | Negotiated wire versions, and a command that activates a revision |
 | [incremental-backups](incremental-backups.md) | Backups that fetch only changed pages, and loads of one share |
 | [parallel-start](parallel-start.md) | Opening the stores on all cores |
+| [workers-and-sites](workers-and-sites.md) | Durability by bucket, drains, and the loss of a site |
+| [lost-votes](lost-votes.md) | Lost votes stopped ordering for seconds |
+| [forbidden-request-limit](forbidden-request-limit.md) | Unsigned requests used up a client's limit on forbidden requests |
 
 ## Bugs
 

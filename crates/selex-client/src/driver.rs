@@ -262,8 +262,13 @@ mod tests {
             // The driver's thread is descheduled before it receives the report.
             std::thread::sleep(Duration::from_millis(50));
             let time = Timestamp(0) + started_at.elapsed();
-            let message =
-                ServerMessage::Time { time, block_clock: time, ordering_delay_ms: 0, epoch: 0 };
+            let message = ServerMessage::Time {
+                time,
+                block_clock: time,
+                ordering_delay_ms: 0,
+                epoch: 0,
+                marker: 0,
+            };
             events.push((ReplicaId(0), LinkEvent::Frame(Ok(message))));
         });
         let now = Instant::now();

@@ -23,8 +23,11 @@ pub enum ClientMessage {
         query_id: u64,
         query: Query,
     },
-    /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers.
-    GetTime,
+    /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers. Of several that it reads
+    /// together, it answers the last.
+    GetTime {
+        marker: u64,
+    },
     /// Makes this connection receive the replies to the forwarded requests with the proven address and a listed key, and
     /// gives that address to the requests that the replica forwards for it.
     Subscribe(crate::ReplySubscription),
@@ -75,6 +78,8 @@ pub enum ServerMessage {
         ordering_delay_ms: u32,
         /// That of its membership, so that clients need not poll for a newer one.
         epoch: u64,
+        /// That of the request. It shows how far the replica has read, and when it was asked.
+        marker: u64,
     },
     /// Confirms [`ClientMessage::Subscribe`].
     Subscribed {

@@ -278,7 +278,7 @@ impl<S: ResultSender> Tracker<S> {
         self.clock.record_first_request(replica, now);
         let recipient = ReplicaSet::single(replica);
         self.entries.send_subscriptions(recipient, &mut self.outbox);
-        self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime));
+        self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime { marker: 0 }));
         let sent = self.pending.values().filter(|pending| !self.credits.is_queued(pending));
         let mut requests = Vec::from_iter(sent);
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));

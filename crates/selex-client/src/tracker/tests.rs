@@ -104,7 +104,7 @@ impl Fixture {
             }
         }
         let messages = self.tracker.outbox.frames.iter().map(|(_, frame)| decode(frame).unwrap());
-        messages.filter(|message| *message != ClientMessage::GetTime).collect()
+        messages.filter(|message| *message != ClientMessage::GetTime { marker: 0 }).collect()
     }
 }
 
@@ -505,8 +505,13 @@ fn long_ordering_delay_lengthens_no_attempt() {
         let mut fixture = Fixture::new();
         for replica in (0..reporter_count).map(ReplicaId) {
             let time = Timestamp(0);
-            let message =
-                ServerMessage::Time { time, block_clock: time, ordering_delay_ms, epoch: 0 };
+            let message = ServerMessage::Time {
+                time,
+                block_clock: time,
+                ordering_delay_ms,
+                epoch: 0,
+                marker: 0,
+            };
             fixture.tracker.handle_message(replica, message, fixture.now);
         }
         measure_attempt_lifetime_with(fixture, SECOND / 100)
@@ -529,7 +534,7 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     let frames = Vec::from_iter(fixture.tracker.drain_frames().map(|(_, frame)| frame));
     let is_subscription = |frame: &Bytes| matches!(decode(frame), Ok(ClientMessage::Subscribe(_)));
     let frames = Vec::from_iter(frames.into_iter().filter(|frame| !is_subscription(frame)));
-    assert_eq!(frames, [encode(&ClientMessage::GetTime)]);
+    assert_eq!(frames, [encode(&ClientMessage::GetTime { marker: 0 })]);
     // The block clocks have slewed back, and the last block is dated 40 ms ahead of them.
     let block_clock = Timestamp(3_920_000);
     for replica in (0..3).map(ReplicaId) {

@@ -14,7 +14,11 @@ impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
         if self.clock.start_refresh(now) {
-            self.outbox.push_frame(self.connected, encode(&ClientMessage::GetTime), now);
+            self.outbox.push_frame(
+                self.connected,
+                encode(&ClientMessage::GetTime { marker: 0 }),
+                now,
+            );
             self.entries.send_subscriptions(self.connected, &mut self.outbox);
             // Light traffic sends no markers, so an estimate that lengthens attempts would never fall.
             if self.outbox.round_trip.get_estimate() > MAX_FAST_ROUND_TRIP {

@@ -115,13 +115,14 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
             ClientMessage::Query { query_id, .. } => (Digest::ZERO, *query_id),
             // Without a confirmation, the client sends each request to every replica.
             ClientMessage::Subscribe(_) => continue,
-            ClientMessage::GetTime => {
+            &ClientMessage::GetTime { marker } => {
                 let time = get_cluster_time();
                 send(ServerMessage::Time {
                     time,
                     block_clock: time,
                     ordering_delay_ms: 0,
                     epoch: 0,
+                    marker,
                 });
                 continue;
             }

@@ -59,7 +59,7 @@ pub(super) struct ClientBatch {
     pub requests: Vec<(ConnectionId, UnverifiedRequest)>,
     pub invalid_requests: Vec<(ConnectionId, InvalidRequest)>,
     pub polls: Vec<(ConnectionId, RequestId, Digest, Timestamp)>,
-    pub time_requests: Vec<ConnectionId>,
+    pub time_requests: Vec<(ConnectionId, u64)>,
     /// These precede the requests.
     pub subscriptions: Vec<(ConnectionId, ReplySubscription)>,
     /// The connections that had subscribed in an earlier batch, and have ended.
@@ -87,8 +87,10 @@ impl ClientBatch {
             ClientMessage::Poll { id, request_digest, deadline } => {
                 self.polls.push((connection, id, request_digest, deadline))
             }
-            ClientMessage::GetTime if self.time_requests.last() == Some(&connection) => {}
-            ClientMessage::GetTime => self.time_requests.push(connection),
+            ClientMessage::GetTime { marker } => {
+                self.time_requests.pop_if(|(previous, _)| *previous == connection);
+                self.time_requests.push((connection, marker));
+            }
             ClientMessage::Subscribe(subscription) => {
                 self.subscriptions.push((connection, subscription))
             }

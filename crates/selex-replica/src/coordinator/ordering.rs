@@ -301,8 +301,8 @@ impl OrderingDriver {
         for (connection, id, request_digest, deadline) in batch.polls {
             self.handle_input(OrderingInput::Poll { connection, id, request_digest, deadline });
         }
-        for connection in batch.time_requests {
-            self.handle_input(OrderingInput::GetTime(connection));
+        for (connection, marker) in batch.time_requests {
+            self.handle_input(OrderingInput::GetTime(connection, marker));
         }
         self.query_permits.extend((!batch.queries.is_empty()).then_some(permit));
         for (requester, query) in batch.queries {

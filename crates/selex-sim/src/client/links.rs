@@ -256,7 +256,10 @@ impl Cluster {
                     (ClientMessage::Subscribe(subscription), _) => NodeEvent::OrderingInput(
                         OrderingInput::Subscribe(CONNECTION, subscription.clone()),
                     ),
-                    _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
+                    (&ClientMessage::GetTime { marker }, _) => {
+                        NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION, marker))
+                    }
+                    _ => unreachable!("the tracker sends no query"),
                 };
                 self.schedule_on_node(node, link_delay + delay, event);
             }

@@ -94,7 +94,7 @@ impl Backlog {
                 self.busy_until = self.busy_until.max(now) + self.request_cost;
                 self.pool.push_back((self.busy_until + self.ordering_delay, digest, request.body));
             }
-            ClientMessage::GetTime => (ReplicaSet::all(4).iter())
+            ClientMessage::GetTime { .. } => (ReplicaSet::all(4).iter())
                 .for_each(|replica| self.fixture.tracker.handle_time(replica, time, time, now)),
             ClientMessage::Poll { request_digest, deadline, .. } if deadline < time => {
                 let lifetime = deadline.duration_since(Timestamp(0));

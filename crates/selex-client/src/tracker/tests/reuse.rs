@@ -162,7 +162,7 @@ fn list_attempts_of_repeats(
                     && let Some(offset) = parse_marker(request_digest)
                 {
                     tracker.outbox.record_marker_response(replica, None, offset, now);
-                } else if message == ClientMessage::GetTime {
+                } else if matches!(message, ClientMessage::GetTime { .. }) {
                     tracker.handle_time(replica, time, time, now);
                 }
             }

@@ -25,8 +25,8 @@ pub enum OrderingInput {
         request_digest: Digest,
         deadline: Timestamp,
     },
-    /// A connection asks for [`ServerMessage::Time`].
-    GetTime(ConnectionId),
+    /// A connection asks for [`ServerMessage::Time`] with this marker.
+    GetTime(ConnectionId, u64),
     /// Its response is an action of either half.
     Query(Requester, Query),
     /// A final block. Blocks come in order, after the stable checkpoint that the coordinator

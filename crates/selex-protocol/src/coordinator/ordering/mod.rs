@@ -87,15 +87,16 @@ impl OrderingHalf {
             OrderingInput::Poll { connection, id, request_digest, deadline } => {
                 admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
             }
-            OrderingInput::GetTime(connection) if context.is_voting => {
+            OrderingInput::GetTime(connection, marker) if context.is_voting => {
                 let block_clock = context.block_clock;
                 let time = block_clock.max(context.state.position.time);
                 let ordering_delay_ms = context.ordering_delay.as_millis() as u32;
                 let epoch = context.state.control.membership.epoch;
-                let message = ServerMessage::Time { time, block_clock, ordering_delay_ms, epoch };
+                let message =
+                    ServerMessage::Time { time, block_clock, ordering_delay_ms, epoch, marker };
                 outbox.send_to_client(connection, message);
             }
-            OrderingInput::GetTime(_) => {}
+            OrderingInput::GetTime(..) => {}
             OrderingInput::Query(requester, query) => self.authorize_query(requester, query),
             OrderingInput::Block(block) => self.handle_block(block),
             OrderingInput::Voting(is_voting) => {

@@ -54,8 +54,8 @@ impl Server {
 
     async fn connect_with_id(&mut self) -> (Halves, ConnectionId) {
         let halves = self.connect(None).await;
-        send_messages(&halves, &ClientMessage::GetTime, 1);
-        (halves, self.receive_batch().await.0.time_requests[0])
+        send_messages(&halves, &ClientMessage::GetTime { marker: 0 }, 1);
+        (halves, self.receive_batch().await.0.time_requests[0].0)
     }
 
     async fn receive_batch(&mut self) -> (ClientBatch, ClientPermit) {
@@ -171,7 +171,7 @@ async fn invalid_requests_pause_their_connection() {
     client.1.receive().await.unwrap();
     let started_at = std::time::Instant::now();
     for _ in 0..2 {
-        send_messages(&client, &ClientMessage::GetTime, 1);
+        send_messages(&client, &ClientMessage::GetTime { marker: 0 }, 1);
         server.receive_batch().await;
     }
     assert!(started_at.elapsed() >= Duration::from_millis(400));

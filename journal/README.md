@@ -89,6 +89,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [containers-and-service-users](containers-and-service-users.md) | Read-only configuration, PID 1, file owners, idle HTTP connections and the shared cache |
 | [slow-links](slow-links.md) | Why a restart behind slow links queued repeated responses |
 | [reply-credit](reply-credit.md) | One `Client` and one gateway at high rates, and one timeout for connections |
+| [retention-limit](retention-limit.md) | What happens to the replies that killed programs leave |
+| [rig](rig.md) | What limits the request rate on separate machines |
 | [connection-shards](connection-shards.md) | Serving 10,000 client connections, and what a connection costs a client |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |

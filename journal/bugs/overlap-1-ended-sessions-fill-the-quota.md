@@ -1,4 +1,4 @@
-# overlap-1: the replies of ended sessions starve an active session (fixed in part)
+# overlap-1: the replies of ended sessions starve an active session
 
 **Found by** a model tester of recent fixes. At 10 new sessions per second it is a regression of [reserve-2](reserve-2-eviction-for-the-reserve.md), and it also occurred before the reserve existed.
 
@@ -60,3 +60,4 @@ The record that proves its other requests unordered then expires as much earlier
 Whether the 978 overloaded calls above had that cause, or the machine's load, is unknown.
 
 **Later.** A client now [acknowledges when it closes](../reply-credit.md), so only programs that end without closing leave their replies.
+A [retention limit](../retention-limit.md) then replaced the rules above, and fixed the open part.

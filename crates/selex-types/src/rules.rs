@@ -104,9 +104,9 @@ pub struct DemotionRules {
 pub struct SessionRules {
     /// Open sessions per client. One more evicts the client's least recently used session.
     pub max_count: u32,
-    /// Beyond this many, a client keeps only recently used sessions, within its quota of reply bytes.
+    /// Beyond this many, a client keeps only the sessions that have not expired.
     pub base_count: u32,
-    /// A session that was used more recently is evicted only beyond the limits on session counts.
+    /// A session that is unused for this long is idle. It has then expired, unless it retains a write without a key.
     pub min_idle_ms: u32,
     /// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
     pub reply_bytes_per_weight: u64,
@@ -133,19 +133,14 @@ pub struct SessionLimits {
     pub max_quota_weight: u16,
     /// How long an idle session keeps the reply to a write without a key, within the other limits.
     pub unrepeatable_reply_ttl_ms: u32,
-    /// Such sessions may hold the quota divided by this, while the client needs it.
-    pub idle_quota_divisor: u64,
-    /// The requests that are exempt from the quota may raise a client's replies to this multiple of it,
-    /// plus its reserve and the largest discount.
-    pub max_quota_multiple: u64,
+    /// How far the replies of a client's inactive sessions may take it beyond its quota and the reserve.
+    pub max_inactive_bytes: u64,
     /// The latest records of evictions are kept whatever their age.
     pub min_eviction_record_count: u32,
     /// The limit on [`crate::SessionEviction::unused_ranges`] in all records of a client.
     pub max_unused_range_count: u32,
     /// A session is inactive once it is unused for this long.
     pub inactivity_timeout_ms: u32,
-    /// A session of this age may have half of the largest discount for inactive sessions' replies.
-    pub half_discount_age_ms: u32,
 }
 
 impl SessionLimits {
@@ -155,12 +150,10 @@ impl SessionLimits {
         reply_overhead_bytes: 160,
         max_quota_weight: 16,
         unrepeatable_reply_ttl_ms: 3_600_000,
-        idle_quota_divisor: 4,
-        max_quota_multiple: 2,
+        max_inactive_bytes: 32 << 20,
         min_eviction_record_count: 256,
         max_unused_range_count: SESSION_WINDOW as u32 / 2,
         inactivity_timeout_ms: 1_000,
-        half_discount_age_ms: 10_000,
     };
 }
 

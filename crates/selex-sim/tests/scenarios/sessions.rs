@@ -517,14 +517,14 @@ fn count_ordered_large_writes(cluster: &mut Cluster, session: SessionId, count: 
     answers.filter(|answer| matches!(answer, Some(Answer::Ordered { .. }))).count()
 }
 
-/// The quota and its reserve hold 79 of these replies, and the largest discount is 63 more.
+/// The retention limit holds 590 of these replies. Each session's oldest request is exempt from it.
 #[test]
-fn backdated_sessions_get_a_bounded_discount() {
+fn replies_of_inactive_sessions_end_at_the_retention_limit() {
     let mut cluster = start_cluster(1);
-    let sessions = (0..20).map(|index| SessionId(selex_types::limits::SESSION_ID_OFFSET + index));
+    let sessions = (0..40).map(|index| SessionId(selex_types::limits::SESSION_ID_OFFSET + index));
     let counts = sessions.map(|session| count_ordered_large_writes(&mut cluster, session, 20));
-    let nonexempt_count = counts.sum::<usize>() - 20;
-    assert!((130..=143).contains(&nonexempt_count), "{nonexempt_count} replies");
+    let expected = [vec![20; 29], vec![10], vec![1; 10]].concat();
+    assert_eq!(Vec::from_iter(counts), expected);
 }
 
 /// For 25 s, new sessions send 200 calls per second, `batch_size` each, and end. From `active_start_s` on,
@@ -579,9 +579,7 @@ fn short_lived_writers_starve_no_older_session_and_keep_their_replies() {
     assert_eq!(*cluster.wait_for_answer(write).get_result(), expected);
 }
 
-/// Shows the open part of journal/bugs/overlap-1-ended-sessions-fill-the-quota.md.
 #[test]
-#[should_panic(expected = "calls of the new session failed")]
 fn short_lived_writers_starve_no_new_session() {
     let (failure_count, _) =
         run_short_lived_sessions(&mut start_cluster(1), AccessMode::Write, 100, 20);

@@ -123,6 +123,8 @@ define_predicates! {
     compacts_tables: R4,
     /// An object's table takes the replies of keyed writes only while it is small.
     limits_replies_to_one_page: R4,
+    /// Inactive sessions' replies count only against a retention limit, which evicts by last use.
+    has_retention_limit: R4,
     /// An object's owner must be a registered client.
     checks_owners: R4,
     /// A revoked client or a former member gets access again only by an explicit command.

@@ -7,7 +7,8 @@
 //! known. Block time never decreases, so a request that was not ordered by its deadline never is.
 
 mod eviction;
-mod reserve;
+mod quota;
+mod replay;
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use selex_types::{
     ResultSlot, RetainedReply, Revision, Sequence, Session, SessionId, SessionRules, Timestamp,
 };
 
-use self::eviction::{Evictor, answer_below_floor};
+use self::eviction::{answer_below_floor, prune_eviction_records};
+use self::quota::ReplyDemand;
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
@@ -167,14 +169,13 @@ pub(super) fn record_request(
     let quota = u64::from(record.profile.weight.min(max_weight)) * rules.reply_bytes_per_weight;
     let is_retained = is_reply_retained(rules, request);
     let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());
-    let evictor = Evictor { rules, current: body.id.session, quota, required_bytes, time };
-    let is_within_reserve = |record: &ClientRecord| {
-        let session_age = time.duration_since(get_opening_time(body.id.session));
-        let charged_bytes = reserve::sum_charged_bytes(rules, record, session_age, time);
-        body.get_revision().has_reply_reserve()
-            && SessionRules::is_within_reserve(quota, charged_bytes, reserved_bytes.into(), lead)
+    let demand = ReplyDemand { rules, session: body.id.session, quota, required_bytes, lead, time };
+    prune_eviction_records(rules, record, time);
+    let is_admitted = match body.get_revision() {
+        revision if revision.has_retention_limit() => quota::admit_reply(&demand, record),
+        revision => replay::admit_reply(&demand, record, revision),
     };
-    if !evictor.evict_sessions(record, body.get_revision()) && !is_within_reserve(record) {
+    if !is_admitted {
         return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
     }
     if !is_retained {
@@ -218,18 +219,29 @@ fn release_replies(session: &mut Session, acknowledged: RequestNumber) {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{ClientId, ClientProfile, PublicKey};
+    use selex_types::{ClientId, ClientTemplate, PublicKey};
 
     use super::*;
 
+    pub(super) fn create_record() -> ClientRecord {
+        ClientRecord::new(ClientTemplate::administrator().into_profile(PublicKey([0; 32])))
+    }
+
+    /// Returns the demand of a request far ahead in its session, against a quota of 1,000 bytes.
+    pub(super) fn create_demand(
+        rules: &SessionRules,
+        session: SessionId,
+        required_bytes: Option<u64>,
+        time: Timestamp,
+    ) -> ReplyDemand<'_> {
+        ReplyDemand { rules, session, quota: 1000, required_bytes, lead: 1000, time }
+    }
+
     #[test]
     fn floor_that_a_legacy_client_raised_excludes_no_new_session() {
-        let (time, key) = (Timestamp(1_800_000_000_000_000), PublicKey([0; 32]));
-        let (name, is_administrator) = (String::new(), false);
-        let profile =
-            ClientProfile { name, key, roles: 0, is_administrator, weight: 1, object_quota: 0 };
+        let time = Timestamp(1_800_000_000_000_000);
         let session_floor = SessionId((time + MAX_LEGACY_SESSION_LEAD).0 + 1);
-        let record = ClientRecord { session_floor, ..ClientRecord::new(profile) };
+        let record = ClientRecord { session_floor, ..create_record() };
         let find_in = |session| {
             let id = RequestId { client: ClientId(1), session, number: RequestNumber(0) };
             find_in_session(&record, id, Digest::ZERO, Revision::CURRENT)

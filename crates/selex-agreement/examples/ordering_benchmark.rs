@@ -225,7 +225,12 @@ impl Application for FixedLoad {
         Box::pin(std::future::ready(self.payload.clone().into()))
     }
 
-    fn verify(&mut self, _: Block, _: Vec<Block>) -> BoxFuture<'static, Verdict> {
+    fn verify(
+        &mut self,
+        _: Block,
+        _: selex_agreement::BatchCopies,
+        _: Vec<Block>,
+    ) -> BoxFuture<'static, Verdict> {
         Box::pin(std::future::ready(Verdict::Valid))
     }
 

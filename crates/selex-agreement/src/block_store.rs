@@ -9,6 +9,7 @@ use std::time::Instant;
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 use selex_types::{Digest, Height, ReplicaId};
 
+use crate::BatchCopies;
 use crate::block::BlockBody;
 use crate::log::Log;
 
@@ -27,6 +28,14 @@ struct StoredBlock {
     retention: Retention,
     /// Absent if the block was recovered from the log.
     received_at: Option<Instant>,
+    /// Empty once the application has them.
+    copies: BatchCopies,
+}
+
+impl StoredBlock {
+    fn new(body: BlockBody, retention: Retention, received_at: Option<Instant>) -> Self {
+        Self { body, retention, received_at, copies: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,8 +58,7 @@ impl BlockStore {
         for block in blocks {
             let digest = block.compute_digest();
             store.retained.insert((block.height, digest));
-            let stored =
-                StoredBlock { body: block, retention: Retention::Logged, received_at: None };
+            let stored = StoredBlock::new(block, Retention::Logged, None);
             store.blocks.insert(digest, stored);
         }
         store
@@ -62,6 +70,22 @@ impl BlockStore {
 
     pub fn get_received_at(&self, digest: Digest) -> Option<Instant> {
         self.blocks.get(&digest)?.received_at
+    }
+
+    /// Ignores `copies` that are larger than the block, so that its sender's quota bounds them too.
+    pub fn set_copies(&mut self, digest: Digest, copies: BatchCopies) {
+        if let Some(stored) = self.blocks.get_mut(&digest)
+            && size_of_val(copies.as_slice()) <= stored.body.get_memory_bytes()
+        {
+            stored.copies = copies;
+        }
+    }
+
+    pub fn take_copies(&mut self, digest: Digest) -> BatchCopies {
+        self.blocks
+            .get_mut(&digest)
+            .map(|stored| std::mem::take(&mut stored.copies))
+            .unwrap_or_default()
     }
 
     pub fn is_logged(&self, digest: Digest) -> bool {
@@ -87,8 +111,7 @@ impl BlockStore {
         let quota = self.quotas.entry(sender).or_default();
         quota.byte_count += block.get_memory_bytes();
         quota.blocks.push_back((digest, block.get_memory_bytes()));
-        let stored =
-            StoredBlock { body: block, retention: Retention::Candidate, received_at: Some(now) };
+        let stored = StoredBlock::new(block, Retention::Candidate, Some(now));
         self.blocks.insert(digest, stored);
         while (quota.byte_count > CANDIDATE_BYTES_PER_PEER
             || quota.blocks.len() > CANDIDATE_COUNT_PER_PEER)

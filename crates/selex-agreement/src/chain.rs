@@ -64,6 +64,18 @@ impl Chain {
     /// Accepts any block from a peer or the local proposer, and returns its digest.
     pub fn add_block(&mut self, sender: ReplicaId, block: BlockBody, now: Instant) -> Digest {
         let digest = block.compute_digest();
+        self.add_hashed_block(sender, digest, block, now);
+        digest
+    }
+
+    /// Does the same for a block whose `digest` the caller has computed.
+    pub fn add_hashed_block(
+        &mut self,
+        sender: ReplicaId,
+        digest: Digest,
+        block: BlockBody,
+        now: Instant,
+    ) {
         let fills_gap =
             self.gaps.get(&block.height).or(self.evicted.get(&block.height)) == Some(&digest);
         self.store.insert_candidate(sender, digest, block, now);
@@ -73,7 +85,6 @@ impl Chain {
         } else if fills_gap {
             self.extend_backlog(digest);
         }
-        digest
     }
 
     /// Records that the block `digest` is final.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{BatchId, BatchOffset, Digest, ReplicaId, ReplicaSet, RequestBatch};
 
+use crate::BatchCopies;
 use crate::block::BlockBody;
 
 /// A leader refers only to batches of half this age, so that the voters still have them.
@@ -42,6 +43,17 @@ impl CompressedBlock {
     pub fn count_payload_bytes(&self) -> usize {
         let copied_bytes = self.references.iter().map(|reference| reference.length as usize);
         self.literals.payload.len() + copied_bytes.sum::<usize>()
+    }
+
+    /// Call it only for a block that [`BatchStore::expand_block`] has accepted.
+    pub fn list_copies(&self) -> BatchCopies {
+        let mut end = 0;
+        let locate_copy = |&Reference { literal_bytes, batch_index, offset, length }| {
+            let start = end + literal_bytes as usize;
+            end = start + length as usize;
+            (start..end, BatchOffset { batch: self.batches[usize::from(batch_index)], offset })
+        };
+        self.references.iter().map(locate_copy).collect()
     }
 
     pub fn is_within_limits(&self) -> bool {
@@ -209,6 +221,7 @@ mod tests {
         let compressed = compress(ReplicaSet::EMPTY, now).unwrap();
         assert_eq!(compressed.literals.payload, "<|>");
         assert_eq!(store.expand_block(&compressed), Ok(block.clone()));
+        assert_eq!(compressed.list_copies(), copies);
         assert_eq!(BatchStore::default().expand_block(&compressed), Err(entries));
         let corruptions: [fn(&mut Reference); 4] = [
             |reference| reference.offset -= 1,

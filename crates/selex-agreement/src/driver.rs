@@ -168,8 +168,8 @@ impl Operations {
             Action::Propose { height, time, ancestors } => {
                 self.payload = Some(application.propose(height, time, ancestors));
             }
-            Action::Verify { block, ancestors } => {
-                self.verdict = Some(application.verify(block, ancestors));
+            Action::Verify { block, copies, ancestors } => {
+                self.verdict = Some(application.verify(block, copies, ancestors));
             }
         }
     }

@@ -1,8 +1,13 @@
 //! What the caller supplies: a network and an application.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use selex_types::{Block, Height, ProposedPayload, ReplicaSet, Timestamp};
+use selex_types::{BatchOffset, Block, Height, ProposedPayload, ReplicaSet, Timestamp};
+
+/// Ranges of a payload in ascending order, each with the location in a batch from which it was copied.
+pub type BatchCopies = Vec<(Range<usize>, BatchOffset)>;
 
 /// Authenticated, lossy, bounded links to the other replicas.
 pub trait Network: Send + 'static {
@@ -29,7 +34,15 @@ pub trait Application: Send + 'static {
     ) -> BoxFuture<'static, ProposedPayload>;
 
     /// Validates another replica's proposal. Its height, time and size are already checked.
-    fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict>;
+    ///
+    /// `copies` may be incomplete, and an entry replica can give two batches one identifier. So compare the
+    /// bytes before reusing what is known about a batch.
+    fn verify(
+        &mut self,
+        block: Block,
+        copies: BatchCopies,
+        ancestors: Vec<Block>,
+    ) -> BoxFuture<'static, Verdict>;
 
     /// Receives each final block, in height order without gaps, except after
     /// [`Handle::skip_to`](crate::Handle::skip_to). At most

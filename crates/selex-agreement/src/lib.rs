@@ -38,7 +38,7 @@ pub use config::{BlockId, Config, Timeouts};
 pub use driver::Agreement;
 pub use error::Error;
 pub use handle::{Handle, Status};
-pub use interface::{Application, Network, Verdict};
+pub use interface::{Application, BatchCopies, Network, Verdict};
 pub use log::{LogScrubber, check_log_owner, read_longest_chains};
 pub use mailbox::PEER_QUEUE_BYTES;
 pub use node::BAN_DURATION;

@@ -238,7 +238,7 @@ impl Cluster {
                 self.get_simplex(node).node.handle_payload(payload);
                 self.schedule_simplex_step(node, Duration::ZERO);
             }
-            Action::Verify { block, ancestors } => {
+            Action::Verify { block, ancestors, .. } => {
                 let verdict = match self.nodes[node].behaviors.is_empty() {
                     true => self.check_block(node, &block, &ancestors),
                     false => Ok(true),

@@ -33,7 +33,7 @@ use crate::log::{EpochRecord, Log, Segments, Write};
 use crate::outbox::{Finalization, Outbox};
 use crate::rejoin::Rejoin;
 use crate::wire::{Channel, Header, Message};
-use crate::{Config, Error, Status};
+use crate::{BatchCopies, Config, Error, Status};
 
 /// What the driver of a [`Node`] must do.
 pub enum Action {
@@ -48,6 +48,7 @@ pub enum Action {
     },
     Verify {
         block: Block,
+        copies: BatchCopies,
         ancestors: Vec<Block>,
     },
 }

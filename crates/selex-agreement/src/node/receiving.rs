@@ -153,7 +153,9 @@ impl Node {
         match self.batches.expand_block(compressed) {
             Ok(block) => {
                 self.batches.expanded_count += 1;
-                let digest = self.chain.add_block(sender, block, self.now);
+                let digest = compressed.digest;
+                self.chain.add_hashed_block(sender, digest, block, self.now);
+                self.chain.store.set_copies(digest, compressed.list_copies());
                 self.start_early_check(sender, digest);
             }
             Err(entries) => {

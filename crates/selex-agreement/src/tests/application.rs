@@ -105,7 +105,12 @@ impl Application for TestApplication {
         })
     }
 
-    fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
+    fn verify(
+        &mut self,
+        block: Block,
+        _: crate::BatchCopies,
+        ancestors: Vec<Block>,
+    ) -> BoxFuture<'static, Verdict> {
         let mut world = self.world.lock();
         world.replicas[self.instance].check_count += 1;
         let request_count = world.count_requests(self.instance, block.height, &ancestors);

@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{
-    Agreement, Application, Config, Handle, LogScrubber, Status, Timeouts, Verdict,
+    Agreement, Application, BatchCopies, Config, Handle, LogScrubber, Status, Timeouts, Verdict,
 };
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{
@@ -194,7 +194,12 @@ impl Application for DriverApplication {
         receiver.map(Result::unwrap_or_default).boxed()
     }
 
-    fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
+    fn verify(
+        &mut self,
+        block: Block,
+        _copies: BatchCopies,
+        ancestors: Vec<Block>,
+    ) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
         let (events, verified) = (self.0.clone(), OrderingInput::SignaturesVerified(block.digest));
         let block = Arc::new(DecodedBlock::new(&block));

@@ -11,7 +11,8 @@ pub enum CallError {
     /// The cluster refused the key until the request expired. It has not taken effect, and cannot
     /// unless it is sent again.
     #[error(
-        "unauthorized: client {client} is unregistered or revoked, or this is not its current key"
+        "unauthorized: client {client} is unregistered or revoked, or this key is not one of its \
+         keys or may not send the request; a read-only key allows no write and no idempotency key"
     )]
     Unauthorized {
         /// The client that signed the request.

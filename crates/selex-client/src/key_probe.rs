@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use selex_types::{ClientId, Query, Sequence};
+use selex_types::{ClientId, Query};
 
 use crate::{Client, Identity, QueryError};
 
@@ -25,9 +25,7 @@ impl KeyProbe {
     /// Returns `None` if too few have within `timeout`.
     pub async fn check_key(&self, timeout: Duration) -> Option<bool> {
         let quorums = self.connections.watch_membership().borrow().quorums();
-        // A replica checks the key before the position, and no change follows this one.
-        let (client, after) = (self.client, Sequence(u64::MAX));
-        let query = Query::Changes { client, after, is_cluster_known: true };
+        let query = Query::KeyAccess { client: self.client };
         let mut responses: FuturesUnordered<_> = (quorums.all().iter())
             .map(|replica| self.connections.query_replica(replica, query.clone(), timeout))
             .collect();

@@ -1,6 +1,8 @@
 //! The public file from which each machine loads its own share of the initial state.
 
-use selex_types::{ClientId, ClientProfile, ClientRecord, Digest, Sequence, WorkerId};
+use selex_types::{
+    AdditionalKey, ClientId, ClientProfile, ClientRecord, Digest, Sequence, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::file::ConfigFile;
@@ -40,18 +42,26 @@ pub struct InitialClient {
     #[serde(default)]
     pub created_object_count: u64,
     pub profile: ClientProfile,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additional_keys: Vec<AdditionalKey>,
 }
 
 impl InitialClient {
     /// Leaves out the sessions of `record`.
     pub fn from_record(id: ClientId, record: &ClientRecord) -> Self {
         let ClientRecord { is_revoked, created_object_count, .. } = *record;
-        Self { id, is_revoked, created_object_count, profile: record.profile.clone() }
+        let (profile, additional_keys) = (record.profile.clone(), record.additional_keys.clone());
+        Self { id, is_revoked, created_object_count, profile, additional_keys }
     }
 
     pub fn into_record(self) -> ClientRecord {
-        let Self { id: _, is_revoked, created_object_count, profile } = self;
-        ClientRecord { is_revoked, created_object_count, ..ClientRecord::new(profile) }
+        let Self { id: _, is_revoked, created_object_count, profile, additional_keys } = self;
+        ClientRecord {
+            is_revoked,
+            created_object_count,
+            additional_keys,
+            ..ClientRecord::new(profile)
+        }
     }
 }
 

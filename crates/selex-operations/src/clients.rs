@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use selex_config::{ClientKey, ClusterDirectory};
+use selex_config::{ClientKey, ClusterDirectory, InitialClient};
 use selex_types::{AdminCommand, ClientId, ClientRecord, Command, HistoryRecord, Sequence};
 
 use crate::error::{OperationError, Result};
@@ -44,6 +44,8 @@ fn select_command(record: HistoryRecord) -> Option<(Sequence, AdminCommand)> {
         | AdminCommand::ReinstateClient { .. }
         | AdminCommand::RevokeClient { .. }
         | AdminCommand::RekeyClient { .. }
+        | AdminCommand::AddClientKey { .. }
+        | AdminCommand::RemoveClientKey { .. }
         | AdminCommand::UpdateClient { .. }
         | AdminCommand::SetLogicVersion { .. } => record.outcome.result.is_ok(),
         _ => false,
@@ -54,12 +56,7 @@ fn select_command(record: HistoryRecord) -> Option<(Sequence, AdminCommand)> {
 impl RestoredClients {
     pub fn from_state(state: &RecoveredState) -> Self {
         let records = state.replayer.iter_clients().map(|(client, record)| {
-            let ClientRecord { is_revoked, created_object_count, .. } = *record;
-            let profile = record.profile.clone();
-            (
-                client,
-                ClientRecord { is_revoked, created_object_count, ..ClientRecord::new(profile) },
-            )
+            (client, InitialClient::from_record(client, record).into_record())
         });
         Self { sequence: state.get_sequence(), records: records.collect() }
     }
@@ -85,9 +82,15 @@ impl RestoredClients {
             }
             AdminCommand::RekeyClient { client, key }
             | AdminCommand::ReinstateClient { client, key } => {
+                self.records.get_mut(&client)?.replace_keys(key)
+            }
+            AdminCommand::AddClientKey { client, key } => {
+                self.records.get_mut(&client)?.add_key(key).ok()?
+            }
+            AdminCommand::RemoveClientKey { client, key } => {
                 let record = self.records.get_mut(&client)?;
-                record.profile.key = key;
-                record.is_revoked = false;
+                // The command that added its successor may be in a damaged part of the archive.
+                record.is_revoked |= record.has_key(key) && record.remove_key(key).is_err();
             }
             AdminCommand::UpdateClient { client, roles, .. } => {
                 self.records.get_mut(&client)?.profile.roles = roles?;
@@ -135,6 +138,6 @@ impl RestoredClients {
     }
 
     fn is_registered(&self, ClientKey { client, key }: &ClientKey) -> bool {
-        self.records.get(client).is_some_and(|record| record.profile.key == key.public_key())
+        self.records.get(client).is_some_and(|record| record.has_key(key.public_key()))
     }
 }

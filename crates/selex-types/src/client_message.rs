@@ -122,7 +122,8 @@ pub enum Refusal {
     NotReady,
     /// A poll named a request that the replica does not have. Send the request again.
     UnknownRequest,
-    /// The client is unregistered or revoked, or the key is not its current one.
+    /// The client is unregistered or revoked, or the key is not one of its keys or may not send
+    /// this request.
     Unauthorized,
     /// The request needs a logic version that is not in force, or sets one that the replica lacks.
     UnsupportedLogicVersion,
@@ -149,6 +150,10 @@ pub enum Query {
         after: Sequence,
         /// Whether `after` is known to be a number of this cluster.
         is_cluster_known: bool,
+    },
+    /// Asks whether the connection's key is one of those of `client`.
+    KeyAccess {
+        client: ClientId,
     },
     /// The queries from this one on need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
@@ -225,6 +230,7 @@ pub enum QueryResponse {
     ScrubStarted {
         request_number: u64,
     },
+    KeyAccess(crate::KeyAccess),
     /// Replaces a refusal while the replica catches up, since its state may be outdated.
     NotReady,
 }

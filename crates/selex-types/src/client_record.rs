@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ClientId, Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, SortedMap,
-    Timestamp,
+    AdditionalKey, ClientId, Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId,
+    SortedMap, Timestamp,
 };
 
 #[derive(
@@ -76,6 +76,7 @@ impl ClientTemplate {
 #[derive(Clone, Debug)]
 pub struct ClientRecord {
     pub profile: ClientProfile,
+    pub additional_keys: Vec<AdditionalKey>,
     pub is_revoked: bool,
     pub created_object_count: u64,
     /// The running time at which the client has its whole quota of idempotency keys again.
@@ -95,15 +96,22 @@ const REFILL_TIME_FLAG: u8 = 2;
 /// Added to the same byte if the record ends with [`ClientRecord::eviction_record_floor`] and
 /// [`ClientRecord::evictions`].
 const EVICTIONS_FLAG: u8 = 4;
+/// Added to the same byte if [`ClientRecord::additional_keys`] precede the object count.
+const ADDITIONAL_KEYS_FLAG: u8 = 8;
 
 impl BorshSerialize for ClientRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.profile.serialize(writer)?;
         let flags =
             u8::from(self.is_revoked) | self.eviction_record_floor.map_or(0, |_| EVICTIONS_FLAG);
+        let has_additional_keys = !self.additional_keys.is_empty();
+        let flags = flags | if has_additional_keys { ADDITIONAL_KEYS_FLAG } else { 0 };
         match self.key_quota_refill_time {
             Timestamp(0) => flags.serialize(writer)?,
             time => (flags | REFILL_TIME_FLAG, time).serialize(writer)?,
+        }
+        if has_additional_keys {
+            self.additional_keys.serialize(writer)?;
         }
         (self.created_object_count, self.session_floor, &self.sessions).serialize(writer)?;
         self.eviction_record_floor
@@ -115,9 +123,14 @@ impl BorshDeserialize for ClientRecord {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut record = Self::new(ClientProfile::deserialize_reader(reader)?);
         let flags = u8::deserialize_reader(reader)?;
-        record.is_revoked = bool::try_from_slice(&[flags & !(REFILL_TIME_FLAG | EVICTIONS_FLAG)])?;
+        record.is_revoked = bool::try_from_slice(&[
+            flags & !(REFILL_TIME_FLAG | ADDITIONAL_KEYS_FLAG | EVICTIONS_FLAG)
+        ])?;
         if flags & REFILL_TIME_FLAG != 0 {
             record.key_quota_refill_time = Timestamp(NonZeroU64::deserialize_reader(reader)?.get());
+        }
+        if flags & ADDITIONAL_KEYS_FLAG != 0 {
+            record.additional_keys = Vec::deserialize_reader(reader)?;
         }
         (record.created_object_count, record.session_floor, record.sessions) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -144,6 +157,7 @@ impl ClientRecord {
     pub fn new(profile: ClientProfile) -> Self {
         Self {
             profile,
+            additional_keys: Vec::new(),
             is_revoked: false,
             created_object_count: 0,
             key_quota_refill_time: Timestamp(0),

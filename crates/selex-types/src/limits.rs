@@ -8,6 +8,8 @@ pub const MAX_WORKER_COUNT: usize = 256;
 pub const MAX_BUCKET_COUNT: u16 = 16_384;
 pub const MAX_CLIENT_COUNT: usize = 100_000;
 pub const MAX_CLIENT_WEIGHT: u16 = 1024;
+/// Keys of one client.
+pub const MAX_CLIENT_KEY_COUNT: usize = 16;
 /// Longest client name, host address or error message.
 pub const MAX_TEXT_BYTES: usize = 512;
 

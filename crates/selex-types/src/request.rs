@@ -218,7 +218,7 @@ pub enum AdminCommand {
     RevokeClient {
         client: ClientId,
     },
-    /// Replaces the key of a client that is not revoked. Before [`Revision::R4`] it lifted a revocation.
+    /// Replaces all keys of a client that is not revoked. Before [`Revision::R4`] it lifted a revocation.
     RekeyClient {
         client: ClientId,
         key: PublicKey,
@@ -271,7 +271,7 @@ pub enum AdminCommand {
     /// Clears [`crate::Rules::has_unchecked_owners`]. The sender has found every object's owner in the
     /// registry, at a checkpoint of [`Revision::R4`] or later.
     ConfirmOwners,
-    /// Replaces a client's key, and lifts its revocation.
+    /// Replaces all keys of a client, and lifts its revocation.
     ReinstateClient {
         client: ClientId,
         key: PublicKey,
@@ -313,6 +313,16 @@ pub enum AdminCommand {
     CompactTableNode {
         node: crate::ObjectId,
     },
+    /// Gives a client that is not revoked one more key.
+    AddClientKey {
+        client: ClientId,
+        key: crate::AdditionalKey,
+    },
+    /// Refused for the client's last key that is not [`crate::KeyAccess::is_limited`].
+    RemoveClientKey {
+        client: ClientId,
+        key: PublicKey,
+    },
 }
 
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.
@@ -323,7 +333,7 @@ pub const UNCHECKED_OWNERS_ERROR: &str =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Caller {
     pub client: ClientId,
-    /// [`ClientProfile::roles`].
+    /// The [`crate::KeyAccess::roles`] of the signing key.
     pub roles: u32,
 }
 

@@ -14,6 +14,15 @@ pub(crate) fn check_suspension(Caller { client, roles }: Caller) -> Result<(), M
     if roles & ROLE_SUSPENDED == 0 { Ok(()) } else { Err(MarginError::Suspended(client)) }
 }
 
+/// A change shows a margin, so it needs a role whose replies do too.
+pub(crate) fn check_watch_roles(caller: Caller) -> Result<(), MarginError> {
+    check_suspension(caller)?;
+    if caller.roles & (ROLE_FIRM | ROLE_CLEARING_HOUSE | ROLE_TRADE_SOURCE) == 0 {
+        return Err(MarginError::MissingRole { client: caller.client, role: "firm" });
+    }
+    Ok(())
+}
+
 pub(crate) fn check_roles(
     caller: Caller,
     operation: &Operation,

@@ -6,7 +6,7 @@ use selex_service::{
     Caller, ClientId, Context, FindClient, LogicVersion, ObjectView, Plan, Revision, Service,
 };
 
-use crate::authorization::{check_roles, check_suspension};
+use crate::authorization::{check_roles, check_watch_roles};
 use crate::changes::describe_changes;
 use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
@@ -170,7 +170,7 @@ impl Service for MarginService {
     }
 
     fn authorize_watch(&self, caller: Caller) -> Result<(), String> {
-        check_suspension(caller).map_err(|error| error.to_string())
+        check_watch_roles(caller).map_err(|error| error.to_string())
     }
 
     fn name_shared_update(&self, _payload: &[u8], reply: &[u8]) -> Option<&'static str> {

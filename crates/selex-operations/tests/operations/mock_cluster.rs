@@ -281,6 +281,7 @@ impl MockState {
                 QueryResponse::ArchiveAcknowledged(range.map(|range| range.last))
             }
             Query::Changes { .. }
+            | Query::KeyAccess { .. }
             | Query::Status
             | Query::Membership
             | Query::Clock

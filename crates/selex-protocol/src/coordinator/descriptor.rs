@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use selex_types::{
-    Caller, Digest, LogicVersion, Outcome, Position, ResultSlot, Sequence, Timestamp,
+    Caller, ClientId, Digest, LogicVersion, Outcome, Position, ResultSlot, Sequence, Timestamp,
 };
 
 use super::PlannedRequest;
@@ -23,6 +23,8 @@ pub(crate) struct RequestDescriptor {
     pub block_time: Timestamp,
     pub running_time: Timestamp,
     pub caller: Caller,
+    /// See [`super::state::Registry::get_account`].
+    pub account: ClientId,
     pub logic_version: LogicVersion,
     /// These two derive from `request`, which the tracking half then need not load.
     pub charge: Charge,
@@ -35,8 +37,15 @@ impl RequestDescriptor {
         ordered: OrderedRequest,
         block_time: Timestamp,
     ) -> Self {
-        let OrderedRequest { caller, logic_version, running_time, result_slot, decision, .. } =
-            ordered;
+        let OrderedRequest {
+            caller,
+            account,
+            logic_version,
+            running_time,
+            result_slot,
+            decision,
+            ..
+        } = ordered;
         let (assignment, outcome) = match decision {
             Ok(assignment) => (assignment, OnceLock::new()),
             Err(result) => (Assignment::default(), Arc::new(Outcome::from_result(result)).into()),
@@ -51,6 +60,7 @@ impl RequestDescriptor {
             block_time,
             running_time,
             caller,
+            account,
             logic_version,
         }
     }

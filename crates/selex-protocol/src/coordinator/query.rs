@@ -16,6 +16,7 @@ impl TrackingHalf {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
             Query::Changes { .. } => unreachable!("it arrives as a ChangeQuery"),
+            Query::KeyAccess { .. } => unreachable!("the ordering half answers it"),
             Query::Sync(request) => QueryResponse::Sync(self.replicator.serve_sync(
                 &self.context,
                 self.checkpointer.get_stable(),

@@ -150,6 +150,7 @@ impl Oracle {
                     **command,
                     AdminCommand::RevokeClient { .. }
                         | AdminCommand::RekeyClient { .. }
+                        | AdminCommand::RemoveClientKey { .. }
                         | AdminCommand::ReinstateClient { .. }
                 )
             })

@@ -1,6 +1,7 @@
 //! Changes to the registry and the membership, and administrators' queries.
 
 mod datasets;
+mod keys;
 
 use selex_faults::Faults;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};

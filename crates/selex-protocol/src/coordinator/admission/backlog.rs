@@ -101,9 +101,13 @@ impl Backlog {
 
     /// Appends a request of the newest unapplied block, for which the cluster needs `time_ns`.
     /// Returns the declared cost of the longest chain that ends with it.
-    pub fn push_proposed(&mut self, request: &PlannedRequest, time_ns: u64) -> u64 {
+    pub fn push_proposed(
+        &mut self,
+        client: ClientId,
+        request: &PlannedRequest,
+        time_ns: u64,
+    ) -> u64 {
         let cost_us = request.get_charged_cost_us();
-        let client = request.request.body.id.client;
         let is_normal = !request.request.body.has_low_priority();
         self.time_ns += time_ns;
         self.normal_time_ns += u64::from(is_normal) * time_ns;
@@ -244,7 +248,9 @@ mod tests {
         let requests = [0, 1, 2]
             .map(|number| create_planned_request(client, RequestNumber(number), ObjectId(7)));
         let cost_us = requests[0].get_charged_cost_us();
-        let chains_us = requests.each_ref().map(|request| backlog.push_proposed(request, 5));
+        let chains_us = requests
+            .each_ref()
+            .map(|request| backlog.push_proposed(request.request.body.id.client, request, 5));
         assert_eq!(chains_us, [cost_us, 2 * cost_us, 3 * cost_us]);
         backlog.apply_oldest(Some(Sequence(1)));
         backlog.discard_proposed(1);

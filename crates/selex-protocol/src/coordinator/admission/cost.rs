@@ -154,10 +154,10 @@ impl CostModel {
     }
 
     /// Returns the request's share of the whole cluster's time.
-    pub fn estimate_time_ns(&self, request: &PlannedRequest) -> u64 {
+    pub fn estimate_time_ns(&self, account: ClientId, request: &PlannedRequest) -> u64 {
         let declared_us =
             compute_cost_us(request.get_charged_cost_us(), request.estimated_input_bytes);
-        let factor = self.get_factor(request.request.body.id.client);
+        let factor = self.get_factor(account);
         let cost_us = declared_us as f64 * factor;
         // Every replica executes a write to a shared object.
         let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);

@@ -139,7 +139,9 @@ impl Admission {
         request: &PlannedRequest,
         ordered: &SequencedRequest,
     ) -> PendingCall {
-        if !session::is_reply_retained(&context.state.control.rules.sessions, request) {
+        if ordered.is_read_only
+            || !session::is_reply_retained(&context.state.control.rules.sessions, request)
+        {
             let read = (ordered.sequence, ordered.result_slot.clone());
             let byte_count = request.get_charged_bytes();
             self.recent_reads.insert_read(request.digest, read, byte_count, context.now);
@@ -155,7 +157,10 @@ impl Admission {
             }
             period.time_ns += match &pooled {
                 Some(pooled) => pooled.demand.time_ns,
-                None => self.costs.estimate_time_ns(request),
+                None => self.costs.estimate_time_ns(
+                    context.state.registry.get_account(&request.request.body),
+                    request,
+                ),
             };
         }
         let Some(pooled) = pooled else { return PendingCall::default() };

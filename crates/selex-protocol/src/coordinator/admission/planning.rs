@@ -114,7 +114,7 @@ impl Admission {
         if known.is_none_or(|known| known.time != block.time || known.payload != block.payload) {
             let (planned, _) = self.plan_block(context, &DecodedBlock::new(block))?;
             self.truncate_unapplied_blocks(index);
-            planned.requests.iter().for_each(|request| _ = self.add_to_backlog(request));
+            planned.requests.iter().for_each(|request| _ = self.add_to_backlog(context, request));
             self.unapplied_blocks.push_back(Arc::new(planned));
         }
         Ok(())
@@ -130,8 +130,9 @@ impl Admission {
     }
 
     /// See [`super::backlog::Backlog::push_proposed`].
-    pub(super) fn add_to_backlog(&mut self, request: &PlannedRequest) -> u64 {
-        self.backlog.push_proposed(request, self.costs.estimate_time_ns(request))
+    pub(super) fn add_to_backlog(&mut self, context: &Context, request: &PlannedRequest) -> u64 {
+        let account = context.state.registry.get_account(&request.request.body);
+        self.backlog.push_proposed(account, request, self.costs.estimate_time_ns(account, request))
     }
 
     /// Returns whether this very attempt is in the pool, so that its signature is verified.

@@ -243,7 +243,8 @@ impl Admission {
             if !builder.try_push_request(context, request) {
                 return Visit::Stop;
             }
-            backlog.push_proposed(request, self.costs.estimate_time_ns(request));
+            let time_ns = self.costs.estimate_time_ns(demand.client, request);
+            backlog.push_proposed(demand.client, request, time_ns);
             builder.push_segment(backlog.get_chains().compute_segment(&request.plan, thread_count));
             byte_count += block_bytes;
             Visit::Withdraw

@@ -1,4 +1,4 @@
-//! Recent reads with large replies, which sessions do not retain.
+//! Recent reads that sessions do not retain: those with large replies, or with a read-only key.
 //!
 //! This local table answers their polls, and keeps a repeat out of the pool. A repeat that comes
 //! later is ordered again, which for a read is harmless.

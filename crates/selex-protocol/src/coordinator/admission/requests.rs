@@ -400,6 +400,10 @@ fn find_pooled_request(
     pooled: &PooledRequest,
 ) -> Disposition {
     let (request, id) = (&pooled.request, pooled.request.request.body.id);
+    if context.state.registry.has_read_only_key(&request.request.body) {
+        let (deadline, time) = (Some(request.get_deadline()), context.state.position.time);
+        return find_request(None, id, request.digest, deadline, time);
+    }
     find_ordered_request(context, reads, id, request.digest, request.get_deadline())
 }
 

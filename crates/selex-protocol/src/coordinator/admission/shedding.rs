@@ -18,6 +18,7 @@ use super::fairness::Timeout;
 use super::fairness::{Class, Demand};
 use super::pacing::compute_excess_delay;
 use super::proposing::get_open_share;
+use super::voting::is_administration;
 use super::{Admission, PlannedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::ordering::Context;
@@ -50,15 +51,13 @@ impl Admission {
         request: &PlannedRequest,
     ) -> Demand {
         let (body, profile) = (&request.request.body, &record.profile);
-        let class = match (&body.command, body.get_options().priority) {
-            (Command::Admin(_) | Command::Barrier, _) if profile.is_administrator => {
-                Class::Administration
-            }
-            (_, RequestPriority::Normal) => Class::Normal,
-            (_, RequestPriority::Low) => Class::Low,
+        let class = match body.get_options().priority {
+            _ if is_administration(context, request) => Class::Administration,
+            RequestPriority::Normal => Class::Normal,
+            RequestPriority::Low => Class::Low,
         };
-        let time_ns = self.costs.estimate_time_ns(request);
-        let client = body.id.client;
+        let client = context.state.registry.get_account(body);
+        let time_ns = self.costs.estimate_time_ns(client, request);
         let window_us = context.config.tuning.window.as_micros() as u64;
         let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
         let timeout = Timeout::new(request, context.block_clock);
@@ -147,27 +146,29 @@ impl Admission {
         if self.is_allowed(record, request) {
             return true;
         }
-        let limiter = self.forbidden_request_limits.0.entry(request.request.body.id.client);
+        let account = context.state.registry.get_account(&request.request.body);
+        let limiter = self.forbidden_request_limits.0.entry(account);
         let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
         limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
     }
 
     fn is_allowed(&self, record: &ClientRecord, request: &PlannedRequest) -> bool {
         let body = &request.request.body;
-        let caller = Caller { client: body.id.client, roles: record.profile.roles };
+        let Some(access) = record.find_access(body.key) else { return false };
+        let caller = Caller { client: body.id.client, roles: access.roles };
         match &body.command {
             Command::Service(payload) => {
                 call_service(|| self.service.authorize(caller, payload)).is_ok()
             }
-            Command::Barrier if !record.profile.is_administrator => {
+            Command::Barrier if !access.is_administrator => {
                 call_service(|| self.service.authorize_watch(caller)).is_ok()
             }
             // One that releases no reply counts as forbidden, since anyone can repeat it.
-            Command::Acknowledge if !record.profile.is_administrator => {
+            Command::Acknowledge if !access.is_administrator => {
                 let session = record.sessions.get(body.id.session);
                 session.is_some_and(|session| session.acknowledged < body.acknowledged)
             }
-            _ => record.profile.is_administrator,
+            _ => access.is_administrator,
         }
     }
 }
@@ -188,7 +189,8 @@ pub(super) fn is_history_limited(
     request: &PlannedRequest,
 ) -> bool {
     let body = &request.request.body;
-    refusals.contains(body.id.client)
+    !refusals.is_empty()
+        && refusals.contains(context.state.registry.get_account(body))
         && (matches!(body.command, Command::Service(_))
             || !context.state.registry.get_administrator_keys().contains(&body.key)
             || request.byte_count > MAX_EXEMPT_COMMAND_BYTES)

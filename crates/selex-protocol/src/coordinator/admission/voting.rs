@@ -55,7 +55,7 @@ impl Admission {
             {
                 ineffective_bytes += request.byte_count;
             }
-            chain_us = chain_us.max(self.add_to_backlog(request));
+            chain_us = chain_us.max(self.add_to_backlog(context, request));
         }
         let is_urgent = planned.requests.iter().all(|request| is_administration(context, request));
         // The proposer's stable checkpoint may be newer than this replica's.

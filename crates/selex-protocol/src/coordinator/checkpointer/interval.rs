@@ -132,7 +132,7 @@ impl Interval {
         let (full_node, request) = (request.full_node, &request.request);
         let record =
             HistoryRecord { sequence, time, caller, request, outcome, running_time, full_node };
-        let usage = self.usages.entry(caller.client).or_default();
+        let usage = self.usages.entry(descriptor.account).or_default();
         usage.byte_count += self.records.push_record(record);
         if !descriptor.assignment.executors.is_empty() {
             usage.last_call = Some(sequence);

@@ -83,8 +83,11 @@ impl History {
                 self.shares.adopt_client(client, space);
             }
         }
-        let get_weight =
-            |client| snapshot.decode_client(client).map_or(1, |record| record.profile.weight);
+        let get_weight = |account: ClientId| {
+            let mut clients = [account, account.get_paired_account()].into_iter();
+            let record = clients.find_map(|client| snapshot.decode_client(client));
+            record.map_or(1, |record| record.profile.weight)
+        };
         for &(client, usage) in &history.usages {
             usage.last_call.inspect(|&sequence| self.shares.record_call(client, sequence));
         }

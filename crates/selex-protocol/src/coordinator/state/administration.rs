@@ -57,9 +57,17 @@ pub fn apply_admin_command(
         AdminCommand::RekeyClient { client, key }
         | AdminCommand::ReinstateClient { client, key } => {
             check_key(key)?;
-            let record = require_client(registry, client)?;
-            record.profile.key = key;
-            record.is_revoked = false;
+            require_client(registry, client)?.replace_keys(key);
+        }
+        AdminCommand::AddClientKey { client, key } => {
+            check_key(key.key)?;
+            require_client(registry, client)?.add_key(key)?;
+            if key.is_read_only {
+                registry.add_read_only_key_owner(client);
+            }
+        }
+        AdminCommand::RemoveClientKey { client, key } => {
+            require_client(registry, client)?.remove_key(key)?
         }
         AdminCommand::UpdateClient { client, roles, weight, object_quota } => {
             weight.map_or(Ok(()), check_weight)?;

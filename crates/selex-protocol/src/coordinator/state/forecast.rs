@@ -136,7 +136,8 @@ impl Forecast {
             request,
             inputs,
         );
-        let caller = Caller { client: request.request.body.id.client, roles: record.profile.roles };
+        let body = &request.request.body;
+        let caller = Caller { client: body.id.client, roles: record.find_access(body.key)?.roles };
         let running_time = self.control.rules.get_running_time(time);
         Some(Prediction { sequence, time, running_time, caller, assignment })
     }

@@ -3,6 +3,7 @@
 //! Nothing in this module may depend on local timing, on outcomes, or on which checkpoint the
 //! replica started from: a difference would change the checkpoint root.
 
+mod access;
 mod administration;
 pub(super) mod demotion;
 mod forecast;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_service::{Service, call_service};
 use selex_types::{
-    AbortVote, AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState,
+    AbortVote, AccessMode, Block, Caller, ClientId, ClientTable, ClusterId, Command, ControlState,
     DecodeError, Failure, LogicVersion, ObjectId, Placement, Position, Report, RequestResult,
     ResultSlot, Revision, SelectionHints, Sequence, Signed, Snapshot, Timestamp,
 };
@@ -48,17 +49,21 @@ pub(crate) struct ReplicatedState {
     selector: Selector,
 }
 
-/// A request that was given a sequence number, and is retained in its session.
+/// A request that was given a sequence number.
 pub(crate) struct SequencedRequest {
     pub sequence: Sequence,
     caller: Caller,
     pub result_slot: ResultSlot,
+    /// Whether its key is read-only, so that no session retains it.
+    pub is_read_only: bool,
 }
 
 /// The same, with what the order has decided for it.
 pub(crate) struct OrderedRequest {
     pub sequence: Sequence,
     pub caller: Caller,
+    /// See [`Registry::get_account`].
+    pub account: ClientId,
     pub logic_version: LogicVersion,
     pub running_time: Timestamp,
     pub result_slot: ResultSlot,
@@ -188,14 +193,21 @@ impl ReplicatedState {
         }
         self.upgrade_rules(request.request.body.get_revision());
         let rules = &self.control.rules.sessions;
+        let access = self.registry.find_access(&request.request.body);
+        let access = access.expect("a new request's key is registered");
+        let (caller, is_read_only) = (Caller { client, roles: access.roles }, access.is_read_only);
+        if is_read_only {
+            self.position.sequence = sequence;
+            let result_slot = ResultSlot::default();
+            return Ok(SequencedRequest { sequence, caller, result_slot, is_read_only });
+        }
         let record = self.registry.get_mut(client).expect("a new request's client is registered");
         if request.request.body.command == Command::Acknowledge {
             return Err(session::record_acknowledgement(record, &request.request.body));
         }
         let result_slot = session::record_request(rules, record, request, sequence, time)?;
-        let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
-        Ok(SequencedRequest { sequence, caller, result_slot })
+        Ok(SequencedRequest { sequence, caller, result_slot, is_read_only })
     }
 
     /// The second step. It copies `request` only if its plan changes while it has other references.
@@ -203,12 +215,21 @@ impl ReplicatedState {
         &mut self,
         service: &dyn Service,
         request: &mut Arc<PlannedRequest>,
-        SequencedRequest { sequence, caller, result_slot }: SequencedRequest,
+        SequencedRequest { sequence, caller, result_slot, .. }: SequencedRequest,
     ) -> OrderedRequest {
+        let account = self.registry.get_account(&request.request.body);
         let decision = self.decide_request(service, caller, request);
         let (logic_version, running_time) =
             (self.control.rules.logic_version, self.get_running_time());
-        OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision }
+        OrderedRequest {
+            sequence,
+            caller,
+            account,
+            logic_version,
+            running_time,
+            result_slot,
+            decision,
+        }
     }
 
     /// Applies the request at the present position. Returns its assignment, or its result if the

@@ -1,12 +1,13 @@
 //! The registered clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
-    ClientId, ClientRecord, ClientTable, Failure, PublicKey, Rules, get_client_partition,
+    ClientId, ClientRecord, ClientTable, Failure, KeyAccess, PublicKey, RequestBody, Rules,
+    get_client_partition,
 };
 
 use crate::RandomHashMap;
@@ -21,6 +22,8 @@ pub struct Registry {
     /// Includes the revoked ones.
     administrators: Vec<ClientId>,
     administrator_keys: Vec<PublicKey>,
+    /// It lets [`Self::get_account`] skip the lookup of a record for most clients.
+    read_only_key_owners: BTreeSet<ClientId>,
 }
 
 struct Partition {
@@ -45,6 +48,10 @@ impl Registry {
                 .map(|(&client, _)| client)
                 .collect(),
             names,
+            read_only_key_owners: (tables.iter().flatten())
+                .filter(|(_, record)| record.additional_keys.iter().any(|key| key.is_read_only))
+                .map(|(&client, _)| client)
+                .collect(),
             records: tables.into_iter().flatten().collect(),
             administrator_keys: Vec::new(),
         };
@@ -62,6 +69,27 @@ impl Registry {
 
     pub fn get(&self, client: ClientId) -> Option<&ClientRecord> {
         self.records.get(&client).map(Arc::as_ref)
+    }
+
+    /// Returns what the key of `body` may do, unless it is refused.
+    pub fn find_access(&self, body: &RequestBody) -> Option<KeyAccess> {
+        self.get(body.id.client)?.find_access(body.key)
+    }
+
+    pub fn has_read_only_key(&self, body: &RequestBody) -> bool {
+        self.read_only_key_owners.contains(&body.id.client)
+            && self.find_access(body).is_some_and(|access| access.is_read_only)
+    }
+
+    /// Returns the identifier under which a replica counts `body` against its limits per client. The
+    /// read-only keys have an account of their own, so they use no share of the client's other keys.
+    pub fn get_account(&self, body: &RequestBody) -> ClientId {
+        let client = body.id.client;
+        if self.has_read_only_key(body) { client.get_paired_account() } else { client }
+    }
+
+    pub(super) fn add_read_only_key_owner(&mut self, client: ClientId) {
+        self.read_only_key_owners.insert(client);
     }
 
     pub(super) fn has_name(&self, name: &str) -> bool {
@@ -156,7 +184,8 @@ impl Registry {
     pub(super) fn index_administrators(&mut self) {
         self.administrator_keys = (self.administrators.iter().map(|client| &self.records[client]))
             .filter(|record| !record.is_revoked)
-            .map(|record| record.profile.key)
+            .flat_map(|record| record.iter_keys())
+            .filter_map(|(key, access)| access.is_administrator.then_some(key))
             .collect();
     }
 }

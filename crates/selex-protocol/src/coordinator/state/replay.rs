@@ -13,6 +13,7 @@ use selex_types::{
 };
 
 use super::ReplicatedState;
+use super::access::is_authorized;
 use crate::coordinator::PlannedRequest;
 
 /// The replicated state from one checkpoint on.
@@ -44,15 +45,19 @@ impl RecordReplayer {
         record: &HistoryRecord,
     ) -> Result<Option<ReplayTask>, String> {
         let (state, body) = (&mut self.state, &record.request.body);
-        let client = state.registry.get(body.id.client);
-        let caller =
-            client.map(|client| Caller { client: body.id.client, roles: client.profile.roles });
-        if caller != Some(record.caller) || body.command == Command::Acknowledge {
+        let (client, key) = (body.id.client, body.key);
+        let access = (state.registry.find_access(body))
+            .ok_or_else(|| format!("key {key} is not valid for client {client} at its position"))?;
+        let caller = Caller { client, roles: access.roles };
+        if caller != record.caller || body.command == Command::Acknowledge {
             return Err(format!("the caller is {caller:?}; expected {:?}", record.caller));
         }
         let mut planned = PlannedRequest::new(service, record.request.clone())
             .map(Arc::new)
             .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
+        if !is_authorized(access, &planned) {
+            return Err(format!("key {key} of client {client} may not send it"));
+        }
         // The replicas derived the running time of an upgrade from blocks and sessions.
         (state.position.sequence, state.position.time) = (record.sequence, record.running_time);
         state.control.rules.running_time = record.running_time;

@@ -20,6 +20,7 @@ use selex_types::{
 
 use self::eviction::{answer_below_floor, prune_eviction_records};
 use self::quota::ReplyDemand;
+use super::access::check_key;
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
@@ -106,16 +107,16 @@ pub(crate) fn classify_request(
     ordering_time: Timestamp,
 ) -> Disposition {
     let body = &request.request.body;
-    let is_authorized =
-        |record: &ClientRecord| !record.is_revoked && record.profile.key == body.key;
+    let (record, key_disposition) = check_key(record, request);
     let (deadline, revision) = (body.get_deadline(), body.get_revision());
     match find_in_revision(record, body.id, request.digest, deadline, time, revision) {
         settled @ (Disposition::Duplicate(..) | Disposition::Answered(Answer::Expired { .. })) => {
             settled
         }
-        _ if !record.is_some_and(is_authorized) => Disposition::Refused(Refusal::Unauthorized),
-        _ if is_premature(rules, body, ordering_time) => Disposition::Refused(Refusal::NotReady),
-        disposition => disposition,
+        _ if key_disposition.is_none() && is_premature(rules, body, ordering_time) => {
+            Disposition::Refused(Refusal::NotReady)
+        }
+        disposition => key_disposition.unwrap_or(disposition),
     }
 }
 

@@ -172,7 +172,7 @@ impl RequestTracker {
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
         outbox.progress.execution_costs.push(ExecutionCost {
-            client: stored.caller.client,
+            client: stored.account,
             declared_us: stored.charge.cost_us,
             measured_us: selex_types::compute_cost_us(usage.cpu_us.into(), usage.acquired_bytes),
         });

@@ -77,6 +77,7 @@ def add_run_options(parser):
     add_list_option(parser, "--faults", "KIND:REPLICAS@AT+SECONDS", "replaces faults", parse_fault)
     add_list_option(parser, "--set", "KEY=VALUE", "as in `selex bench`")
     add("--max-waiting-count", type=int, metavar="COUNT", help="as in `selex bench`")
+    add("--shared-connections", action="store_true", help="as in `selex bench`")
     add("--all-machines", action="store_true", help="every machine joins, and waits for the end")
     add("--timeout", type=float, default=60, metavar="SECONDS", help="for machines and for health")
     add("--unhealthy-count", type=int, default=0, metavar="COUNT", help="tolerated at the start")

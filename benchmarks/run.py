@@ -17,9 +17,9 @@ from rendezvous import Collector, Participant
 from summary import print_seconds, print_summary
 
 # A generator connects its clients, and reads its keys and the replicas' clocks, in this time.
-START_DELAY_S = 10
+START_DELAY_S = 20
 # It first waits for unhealthy replicas, and for its queries to them to time out.
-UNHEALTHY_START_DELAY_S = 30
+UNHEALTHY_START_DELAY_S = 40
 
 
 def format_toml(value):
@@ -142,6 +142,8 @@ class Run:
         """Returns the summary of the generator's threads."""
         share = f"{index}/{len(self.cluster.generator_hosts)}"
         flags = [*self.flags, f"--generator={share}", f"--start-at={start_time}"]
+        if self.options.shared_connections:
+            flags.append("--shared-connections")
         command = self.cluster.get_command("generator", index, self.workload_path, *flags)
         report_path = self.directory / f"share-{index}.json"
         environment = {**self.cluster.environment, "REPORT": str(report_path)}

@@ -2,7 +2,7 @@
 
 **Problem.** `Aborted` was a second agreement beside the order, and "I never had a result" was inferred from a clock, unsynced fingerprints and the
 workers' files. Five cases on real processes contradicted a result (K3, K4, K5, K32, K33), and one left a deposit undecided for good (execution-6).
-[The manual](../docs/poison-requests.md#why-an-abort-contradicts-no-result) has the new rules and their argument. The options below were rejected by argument, not by measurement.
+[The module](../crates/selex-types/src/abort_vote.rs) has the new rules and their argument. The options below were rejected by argument, not by measurement.
 
 ## The decision
 

@@ -17,7 +17,7 @@ so what follows was not observed.
 in its answer to a search, which let a replica reject a later request without any statement, and a receipt for only some peers.
 
 **Fix.** The statements are now part of the signed votes that [decide an abort](../ordered-aborts.md), and the first block with a quorum decides. The thresholds are unchanged.
-[The manual](../../docs/poison-requests.md#requests-with-a-lost-input) has the rules and their argument. These options were rejected by argument:
+[The module](../../crates/selex-protocol/src/coordinator/tracker/loss_votes.rs) has the rules and their argument. These options were rejected by argument:
 
 | Option | Why not |
 |---|---|

@@ -7,7 +7,7 @@ no checkpoint followed, and `selex abort` refused, until the fourth replica retu
 
 **Cause.** A rejection needed 2f + 1 promises, and a replica promised only if it knew the loss. It knew that only in memory. After a start, only maintainers searched for the object, and a later search needed answers from all replicas.
 
-**Fix.** The replicated state [lists the lost objects](../../docs/poison-requests.md#ordered-losses). No replica executes a request on a listed object, so f + 1 votes can reject it, and a replica can
+**Fix.** The replicated state [lists the lost objects](../../crates/selex-types/src/ordered_losses.rs). No replica executes a request on a listed object, so f + 1 votes can reject it, and a replica can
 confirm a listed loss without the answers of all. The quorum of 2f + 1 promises is gone, which also closes verdicts-1.
 
 | Other option | Why not |

@@ -3,6 +3,19 @@
 //! A table is a trie whose nodes are [`crate::RetentionTable`] objects. A request reads the nodes
 //! that exist on its key's path, and inserts into the last one, or into a new child if that is full.
 //! Entries never move and nodes are never removed, so no result depends on when a table grew.
+//!
+//! | Property | Value |
+//! |---|---|
+//! | Entry | 18 bytes plus its value, in pages that are about 70% full. A key's value is 29 bytes plus the reply |
+//! | Growth | Decided by the order, from a hint of the block's proposer. The history records it, so an audit or a restore builds the same nodes |
+//! | Expiry | An insertion is appended to its page, and removes the page's expired entries once they are a quarter of it. Run `selex compact` daily: it rewrites each node of an object's table that would shrink to half. Nodes are never removed |
+//! | Omitted node | A restore replaces a lost node by one with a single entry of the engine under the key 0: the sequence number, the running time, and the expiry of the lost idempotency keys |
+//! | Key index | Each client has 256 further tables, which list all its idempotency keys and do not count against its object quota. Their nodes are full at 64 KiB. They hold every result that no object's table has, and 16 bytes for each other one (34 before revision 4) |
+//! | Expired nodes | A request does not read an inner node of a key index whose keys have all expired. The order knows that from the node's version, one to two days after its last write |
+//! | Bound on a key index | A node below a root has at most 512 KiB, and then merges sparse pages or refuses new keys. The depth is 2 for a weight of 1, 3 up to 16, 4 up to 256, and else 5. That holds the quota with the longest replies, in at most 36 GiB, 548 GiB or 8.5 TiB for the first three depths |
+//! | Replies | An object's table takes them while it has under 6 KiB, and the key index afterwards |
+//! | Keys of release 0.3 | Stay in their tables, which are read for 24 hours after the upgrade: the first object's, up to 4,096 per client for absent objects, and 8 shared objects per client for shared writes |
+//! | Keys of release 0.2 | Stay in their 256 tables per client. Requests read those for 24 hours of running time after the upgrade, which can cost a fetch |
 
 use crate::{Access, AccessMode, ObjectId, Plan};
 

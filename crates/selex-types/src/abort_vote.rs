@@ -1,5 +1,43 @@
 //! The votes with which a block ends a request that cannot be executed. docs/poison-requests.md has
-//! the protocol.
+//! the quorums.
+//!
+//! # Why an abort contradicts no result
+//!
+//! Four rules hold on a correct replica:
+//!
+//! 1. **An abort is one final block.** A vote is signed, and counts only in a block up to its
+//!    deadline, under that block's membership. Whoever has the request and no checkpoint after it
+//!    applies the same blocks, so all decide alike.
+//! 2. **A vote is a promise until its deadline.** The coordinator syncs the deadline to
+//!    `abort-votes` before the vote leaves. Until it has applied a later block, it starts no
+//!    execution of the request. If a worker still delivers a result, then or after the abort, the
+//!    coordinator exits before anything leaves.
+//! 3. **After a start, a replica executes no request without a trusted outcome until it has applied
+//!    the block with its start nonce.** So it knows every earlier abort, even on an empty disk.
+//! 4. **A request is unanswered only if it is in or after that block, or `abort-votes` lists it.**
+//!    The coordinator lists such requests while one has had no receipt for 1 s. It takes a result,
+//!    and any later one that may be computed from it, only once the disk no longer lists the
+//!    request. When the service ends a process, its coordinator stops taking results, and lists
+//!    every request that it has not answered, including all future ones. The process waits up to 2
+//!    s for that.
+//!
+//! A client accepts a result from f + 1 replicas. One is correct, so some correct replica X took
+//! that result from its own worker.
+//!
+//! | Votes | Why there is no such X |
+//! |---|---|
+//! | All, unanswered | X has voted. It took no result before the vote (4), and takes none until it has applied the aborting block (2), nor afterwards (2, 3) |
+//! | All but the excluded | The same, as long as the excluded and the faulty replicas together are at most f |
+//! | 2f + 1, reproducible | The service itself has failed on f + 1 correct replicas. It is deterministic, so no execution of the request returns |
+//!
+//! A crash of all replicas can lose only what was not synced, which makes a request count as
+//! possibly answered. Workers hold no promise, so they may be wiped, added and removed. Deadlines
+//! are positions in the order, so a wrong clock only changes how long a vote lasts. A coordinator
+//! with an old disk may be wrong about rules 2 and 4, but it counts as faulty until a stable
+//! checkpoint covers the request.
+//!
+//! Without a replica, a deadlock cannot be aborted automatically: to the others, it looks like a
+//! stall of their own machines after that replica and f liars have answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,34 @@
-//! The lost objects in the replicated state. docs/poison-requests.md has the rules.
+//! The lost objects in the replicated state.
+//!
+//! A replica forgets a loss when it restarts, and a copy can return with a disk. So the replicated
+//! state lists the lost objects, and the order decides whether a request may use one:
+//!
+//! | A block has votes that | Effect |
+//! |---|---|
+//! | 2f + 1 replicas know that an object's newest version is lost, apart from writes without a receipt | The object is listed. Each later request that names it is *suspended*: no replica executes it, even with a copy |
+//! | f + 1 replicas have read and verified a stored copy of a listed object | The entry is removed, and the undecided requests are executed. A maintainer fetches a returned copy after its own restart. The votes name the block of the listing, so they remove no later one |
+//!
+//! Rejecting a suspended request contradicts no result, whatever its voters state. A correct
+//! replica executes it only after the block that removes the entry, and so after every block that
+//! can reject it as suspended. The rejection treats the listed inputs as lost on every replica.
+//!
+//! A replica that does not know a listed loss searches for the object. If a request waits for it,
+//! 2f + 1 replicas without a copy suffice after 2 s. After 4 s, a replica without a copy votes to
+//! reject the request although its search has not ended. That vote counts only while the request is
+//! suspended. So each correct replica votes for the rejection or for the return, and any 2f + 1
+//! decide.
+//!
+//! A failed write raises an object's version and keeps its digest. So a search for a version of the
+//! stable checkpoint also accepts an older one with that digest, and stores it as the new version.
+//! An empty version needs no copy. A replica that knows the loss, or has voted on a request for the
+//! object that was not suspended, does so only once a checkpoint covers the listing. It then
+//! searches its own workers again, and whenever one joins.
+//!
+//! Every replica clears a loss when its entry is removed. If a copy returns before the listing, a
+//! replica that knows the loss exits once a request has succeeded with that copy. The list has up
+//! to 65,536 objects. Requests for further lost objects wait for the votes of all replicas, and get
+//! an unknown outcome. A vote names up to 256 lost and 256 returned objects: first those that
+//! requests name, then others in an order that changes every 2 s of block time.
 
 use std::collections::BTreeMap;
 use std::ops::RangeFrom;

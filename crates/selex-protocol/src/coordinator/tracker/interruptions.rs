@@ -1,7 +1,36 @@
 //! Alternates between voting to abort and retrying a request that has ended a process of this replica.
 //!
 //! A vote expires, so no replica is left with a promise that the others have not made: either a
-//! block aborts the request for all, or all retry it. docs/poison-requests.md has the argument.
+//! block aborts the request for all, or all retry it. `abort_vote.rs` has the argument.
+//!
+//! # Timeouts and retries
+//!
+//! An execution times out after 10 s of CPU time, or after 20 s in all. The machine may only have
+//! stalled, so a vote expires after 5 s of block time, and the replica then tries again. Each retry
+//! doubles both limits, and the vote's duration up to 80 s. A stall that ends therefore needs no
+//! operator. An endless loop that gets only a fifth of a core is aborted after four attempts, or
+//! about 6 minutes, while a replica is down.
+//!
+//! A failure is reproducible once the service itself has ended two executions on the replica. With
+//! an embedded worker, a crash in the request's first execution suffices. After any other first
+//! crash, a replica retries at once, unless it can vote that the request is unanswered. A retry
+//! counts only once its execution starts.
+//!
+//! | Counts as the service's own failure | Does not count |
+//! |---|---|
+//! | A fatal signal, `exit` or `_exit` on the execution thread | A signal from another process, including a kill by the kernel for lack of memory |
+//! | The same on another thread, while only this request runs. A retry after a crash runs alone | SIGBUS from a device, or a failed allocation while the process cannot get 1 GiB |
+//! | A timeout after at least 10 s of CPU time | A timeout after less |
+//!
+//! A crash on another thread while several requests run is attributed to none of them. The worker
+//! executes each again, alone, and its replica votes only on one that then ends a process too.
+//!
+//! A killed process records nothing. But a worker notes in `running-requests` what it executes
+//! again after a restart, and reports a request in which two further processes have ended.
+//!
+//! While enough replicas announce their votes, or its own failure is reproducible, a replica renews
+//! its vote for as long as its next retry may take. So the votes of replicas that time out at
+//! different times overlap, and a false announcement only delays a retry.
 
 use std::collections::BTreeMap;
 

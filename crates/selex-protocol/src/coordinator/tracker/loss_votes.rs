@@ -6,7 +6,39 @@
 //! If only the key index is lost, f + 1 equal fingerprints show what the request did to its objects.
 //!
 //! A faulty replica can sign several votes, but all replicas decide from those in one block.
-//! docs/poison-requests.md has the argument.
+//! The numbered rules are those of `selex_types`'s `abort_vote.rs`.
+//!
+//! A vote states what its replica knows about earlier results of up to 32 such requests. The first
+//! block with one of these quorums decides:
+//!
+//! | Votes | Outcome |
+//! |---|---|
+//! | f + 1, for a request that an ordered loss suspends | `ObjectLost`, which names a listed key table, or else the first listed input |
+//! | All replicas, and none ever had a result or has a receipt | `InputLost`. Nothing changes |
+//! | All replicas, of which f + 1 lack only the key index and have equal fingerprints of a certified outcome | The objects are kept |
+//! | All replicas, in any other case | `OutcomeLost` |
+//!
+//! If f + 1 have a result, no block decides, and their receipts certify it. With up to f liars, the
+//! correct replicas agree:
+//!
+//! - No replica gives such a failure before a block has decided it, and all apply the same blocks
+//!   (rule 1). A liar's different votes only change which decision all get.
+//! - In the first two rows, no correct replica has a result: none executes a suspended request, or
+//!   each has said so. Otherwise at most f have one, and every other voter has synced a promise
+//!   (rule 2) to take no result and to count no receipt until its deadline. So no checkpoint with
+//!   the replaced result gets 2f + 1 new votes.
+//! - After the decision, a replica ignores the receipts that a correct peer may have sent for the
+//!   replaced result. One that has that result exits, and discards it.
+//! - Of f + 1 equal fingerprints, one is a correct replica's. The service is called only for a
+//!   success, whose key was new, and the outcome counts only if it has that checksum.
+//!
+//! Within f faults no input is lost, so no correct replica casts such a vote, and every quorum
+//! needs one.
+//!
+//! A rejection reads the request's key tables, because its key may already have an outcome. If one
+//! of them is lost and not listed, the rejection waits for the votes of all replicas, and becomes
+//! `InputLost`. If a replica may have had the rejection before, the key index then lists the key as
+//! unresolved, so that no repeat applies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -19,6 +19,8 @@ pub trait Application: Api {
     const GENERATOR: GeneratorFactory;
     /// The name and the bit of each role. `client add` gives the first by default.
     const ROLES: &[(&str, u32)];
+    /// The bits of those roles that restrict a client. They apply to each of its keys.
+    const RESTRICTION_ROLES: u32 = 0;
     /// The workload file that `demo` runs.
     const DEMO_WORKLOAD: &str;
     /// The workload file whose state `init` generates by default.

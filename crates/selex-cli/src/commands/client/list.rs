@@ -1,5 +1,6 @@
-//! `selex client list`: prints the registry as of a verified checkpoint.
+//! `selex client list` and `selex client keys`: print the registry as of a verified checkpoint.
 
+use anyhow::Context;
 use comfy_table::{Table, presets};
 use selex_types::{ClientId, ClientRecord};
 use serde_json::{Value, json};
@@ -8,14 +9,24 @@ use crate::Application;
 use crate::connection::AdministratorArguments;
 use crate::output::print_line;
 
-const COLUMNS: [&str; 8] =
-    ["id", "name", "roles", "administrator", "weight", "object_count", "object_quota", "revoked"];
+const COLUMNS: [&str; 9] = [
+    "id",
+    "name",
+    "roles",
+    "key_count",
+    "administrator",
+    "weight",
+    "object_count",
+    "object_quota",
+    "revoked",
+];
+const KEY_COLUMNS: [&str; 4] = ["public_key", "roles", "read_only", "administrator"];
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     administrator: AdministratorArguments,
-    /// Print one JSON object per line, with the public key
+    /// Print one JSON object per line
     #[arg(long)]
     json: bool,
 }
@@ -36,29 +47,59 @@ async fn fetch_clients(
 
 pub async fn list_clients<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let clients = fetch_clients(&arguments.administrator).await?;
-    let mut rows = clients.iter().map(|(id, record)| describe_client::<A>(*id, record));
-    if arguments.json {
+    let rows = clients.iter().map(|(id, record)| describe_client::<A>(*id, record));
+    print_rows(rows, COLUMNS, arguments.json)
+}
+
+pub async fn list_keys<A: Application>(id: ClientId, arguments: Arguments) -> anyhow::Result<()> {
+    let clients = fetch_clients(&arguments.administrator).await?;
+    let (_, record) = (clients.iter().find(|(other, _)| *other == id))
+        .with_context(|| format!("client {id} is not registered; see `client list`"))?;
+    if record.is_revoked {
+        eprintln!("warning: client {id} is revoked, so the cluster refuses all its keys");
+    }
+    let rows = record.iter_keys().map(|(key, access)| {
+        json!({
+            "public_key": key,
+            "roles": list_role_names::<A>(access.roles),
+            "read_only": access.is_read_only,
+            "administrator": access.is_administrator,
+        })
+    });
+    print_rows(rows, KEY_COLUMNS, arguments.json)
+}
+
+fn list_role_names<A: Application>(roles: u32) -> Vec<&'static str> {
+    A::ROLES.iter().filter(|(_, bit)| roles & bit != 0).map(|(name, _)| *name).collect()
+}
+
+fn print_rows<const N: usize>(
+    mut rows: impl Iterator<Item = Value>,
+    columns: [&str; N],
+    is_json: bool,
+) -> anyhow::Result<()> {
+    if is_json {
         return rows.try_for_each(print_line);
     }
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(COLUMNS);
-    table.add_rows(rows.map(|row| COLUMNS.map(|column| format_cell(&row[column]))));
+    table.load_preset(presets::NOTHING).set_header(columns);
+    table.add_rows(rows.map(|row| columns.map(|column| format_cell(&row[column]))));
     print_line(table.trim_fmt())
 }
 
 fn describe_client<A: Application>(id: ClientId, record: &ClientRecord) -> Value {
     let profile = &record.profile;
-    let roles = A::ROLES.iter().filter(|(_, bit)| profile.roles & bit != 0);
     json!({
         "id": id,
         "name": profile.name,
-        "roles": Vec::from_iter(roles.map(|(name, _)| name)),
+        "roles": list_role_names::<A>(profile.roles),
         "administrator": profile.is_administrator,
         "weight": profile.weight,
         "object_count": record.created_object_count,
         "object_quota": profile.object_quota,
         "revoked": record.is_revoked,
         "public_key": profile.key,
+        "key_count": record.iter_keys().count(),
     })
 }
 

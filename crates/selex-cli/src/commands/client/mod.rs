@@ -9,7 +9,7 @@ use anyhow::Context;
 use selex_client::{Accepted, CallError};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
 use selex_operations::RemoteCluster;
-use selex_types::{AdminCommand, ClientId, PublicKey, SecretKey};
+use selex_types::{AdditionalKey, AdminCommand, ClientId, KeyRoles, PublicKey, SecretKey};
 
 use super::keygen::check_key_file_absent;
 use crate::connection::{CallerArguments, ClusterArgument};
@@ -28,6 +28,13 @@ pub struct Arguments {
 enum Action {
     /// Print every client with its roles, weight and quota
     List(list::Arguments),
+    /// Print a client's keys with their roles
+    Keys {
+        /// The client's identifier
+        id: ClientId,
+        #[command(flatten)]
+        arguments: list::Arguments,
+    },
     #[command(flatten)]
     Change(Change),
 }
@@ -58,7 +65,29 @@ enum Change {
         #[command(flatten)]
         target: Target,
     },
-    /// Replace a client's key
+    /// Give a client one more key, which works beside its others
+    AddKey {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        key: NewKey,
+        /// Limit the key to these of the client's roles, separated by commas. Restrictions of the
+        /// client apply too [default: all that the client has]
+        #[arg(long, value_delimiter = ',')]
+        roles: Option<Vec<String>>,
+        /// Refuse every write with this key
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Refuse all further requests with one key of a client
+    RemoveKey {
+        #[command(flatten)]
+        target: Target,
+        /// The key, as `client keys` prints it
+        #[arg(long, value_name = "HEX")]
+        public_key: PublicKey,
+    },
+    /// Replace all keys of a client by one
     Rekey {
         #[command(flatten)]
         target: Target,
@@ -180,6 +209,7 @@ impl NewKey {
 pub fn run_command<A: Application>(Arguments { action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::List(arguments) => block_on(list::list_clients::<A>(arguments)),
+        Action::Keys { id, arguments } => block_on(list::list_keys::<A>(id, arguments)),
         Action::Change(change) => block_on(change_registry::<A>(change)),
     }
 }
@@ -188,11 +218,18 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
     let (Change::Add { target, .. }
     | Change::Update { target, .. }
     | Change::Revoke { target }
+    | Change::AddKey { target, .. }
+    | Change::RemoveKey { target, .. }
     | Change::Rekey { target, .. }) = &change;
     let (id, directory) = (target.id, target.cluster.get_directory());
     let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
     let (client, timeout) = (&connection.client, target.caller.get_timeout());
     let administrator_key = target.caller.load_key(&connection.directory, ADMINISTRATOR_NAME)?.key;
+    let submit_change = async |command, description: &str| {
+        let accepted = client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
+        println!("Client {id} {description} from sequence {} on.", accepted.sequence);
+        Ok(())
+    };
     match change {
         Change::Add { key, profile, adopt, .. } => {
             let name = profile.client_name.as_deref();
@@ -231,17 +268,25 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
         Change::Update { update: UpdateArguments { roles, weight, object_quota }, .. } => {
             let roles = roles.as_deref().map(parse_roles::<A>).transpose()?;
             let command = AdminCommand::UpdateClient { client: id, roles, weight, object_quota };
-            let accepted =
-                client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
-            println!("Client {id} is updated from sequence {} on.", accepted.sequence);
-            Ok(())
+            submit_change(command, "is updated").await
         }
         Change::Revoke { .. } => {
-            let command = AdminCommand::RevokeClient { client: id };
-            let accepted =
-                client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
-            println!("Client {id} is revoked from sequence {} on.", accepted.sequence);
-            Ok(())
+            submit_change(AdminCommand::RevokeClient { client: id }, "is revoked").await
+        }
+        Change::AddKey { key, roles, read_only, .. } => {
+            let bits = roles.as_deref().map(parse_roles::<A>).transpose()?;
+            let roles = bits.map(|bits| KeyRoles { bits, restriction_mask: A::RESTRICTION_ROLES });
+            key.submit_command(id, async |key| {
+                let key = AdditionalKey { key, roles, is_read_only: read_only };
+                Ok(client
+                    .call_admin(&identity, AdminCommand::AddClientKey { client: id, key })
+                    .await)
+            })
+            .await
+        }
+        Change::RemoveKey { public_key: key, .. } => {
+            let command = AdminCommand::RemoveClientKey { client: id, key };
+            submit_change(command, &format!("no longer has the key {key}")).await
         }
     }
 }

@@ -426,8 +426,11 @@ impl<'a> Replay<'a> {
         let sequence = state.sequence;
         self.pass_gap(sequence);
         let all_ids = self.objects.iter_object_ids().chain(state.digests.iter().map(|&(id, _)| id));
-        // `table_roots` has the expected bytes of the engine's tables.
-        let is_checked = |&id: &ObjectId| self.shard.contains_object(id) && !id.is_key_table();
+        // `table_roots` has the expected bytes of the engine's tables. The registry decides which
+        // owner index a request writes.
+        let is_checked = |&id: &ObjectId| {
+            self.shard.contains_object(id) && !id.is_key_table() && !id.is_owner_index()
+        };
         let mut ids: Vec<ObjectId> = all_ids.filter(is_checked).collect();
         ids.par_sort_unstable();
         ids.dedup();

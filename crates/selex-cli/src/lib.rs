@@ -10,6 +10,7 @@ mod commands;
 pub mod connection;
 mod init_process;
 mod logging;
+pub mod objects;
 mod outcome;
 mod pipe;
 pub mod progress;

@@ -22,6 +22,7 @@ use crate::datasets::get_dataset_path;
 use crate::error::{OperationError, Result};
 use crate::executor::VersionStore;
 use crate::file::{ValueReader, ValueWriter};
+use crate::restore::iter_object_ids;
 use crate::{OmittedObject, RecoveredState};
 
 /// The directory within a restored cluster's directory.
@@ -64,7 +65,11 @@ impl<'a> Changes<'a> {
         replacements: HashMap<ObjectId, Object>,
     ) -> Self {
         let (snapshot, sequence) = (&state.backup.checkpoint().snapshot, state.get_sequence());
-        let omitted_ids = BTreeSet::from_iter(omitted_objects.iter().map(|it| it.object));
+        let mut omitted_ids = BTreeSet::from_iter(omitted_objects.iter().map(|it| it.object));
+        // The remaining owner indexes would list an absent object, or look complete.
+        if omitted_ids.iter().any(|id| id.is_ordinary() || id.is_owner_index()) {
+            omitted_ids.extend(iter_object_ids(state).filter(|id| id.is_owner_index()));
+        }
         let versions = state.versions.as_ref();
         let written = versions.into_iter().flat_map(VersionStore::list_newest_entries);
         let replaced = replacements.iter().map(|(&id, it)| ObjectEntry::new(id, sequence, it));

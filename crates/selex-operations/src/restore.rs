@@ -163,7 +163,7 @@ fn find_parents(state: &RecoveredState, objects: Vec<ObjectId>) -> Vec<OmittedOb
 }
 
 /// Includes the lost objects, and repeats those that archived requests have changed.
-fn iter_object_ids(state: &RecoveredState) -> impl Iterator<Item = ObjectId> {
+pub(crate) fn iter_object_ids(state: &RecoveredState) -> impl Iterator<Item = ObjectId> {
     let stored = state.backup.checkpoint().snapshot.iter_objects().map(|entry| entry.object);
     stored.chain(state.replayer.list_changed_versions().into_iter().map(|(object, _)| object))
 }

@@ -102,10 +102,10 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Checks the clients that `payload` names, such as an owner, against the registry at the request's
-    /// position in the order. It is called if the plan has [`AccessMode::Create`]. An error is the request's
-    /// outcome, and it creates nothing. A returned payload, which has identifiers in place of names and
-    /// the same accesses, is executed instead. Like a plan, this is the same in every build, and must not
-    /// crash or hang.
+    /// position in the order. It is called if the plan has [`AccessMode::Create`] or an
+    /// [`ObjectId::owner_index`]. An error is the request's outcome, and it creates nothing. A returned
+    /// payload, which has identifiers in place of names, is executed instead. Its plan may differ only in
+    /// its owner indexes. Like a plan, this is the same in every build, and must not crash or hang.
     fn resolve_clients(
         &self,
         _caller: Caller,

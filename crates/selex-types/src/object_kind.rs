@@ -6,7 +6,8 @@
 //! | `10000` | shared | its index |
 //! | `10001` | dataset | 27 bits of its name's hash, then the number of a version or 0 |
 //! | `1001` | table of the idempotency keys of shared writes | the client and the shard |
-//! | `1010` | table of the other idempotency keys of [`crate::Revision::R1`] | the client and the shard |
+//! | `10100` | table of the other idempotency keys of [`crate::Revision::R1`] | the client and the shard |
+//! | `10101` | owner index | the client and the shard |
 //! | `1011` | node of a growing table | 35 bits of its parent's hash, then `1` and its path |
 //! | `1011` | node of a client's key index | 35 bits of a hash of the client and the shard, then `10` and its path |
 //! | `11` | companion | 58 bits of its parent's hash, then its index |
@@ -21,6 +22,7 @@ const SHARED_PREFIX: u64 = 0b1000 << 60;
 const DATASET_PREFIX: u64 = 0b10001 << 59;
 const SHARED_KEY_TABLE_PREFIX: u64 = 0b1001 << 60;
 const KEY_TABLE_PREFIX: u64 = 0b1010 << 60;
+const OWNER_INDEX_PREFIX: u64 = 0b10101 << 59;
 const TABLE_NODE_PREFIX: u64 = 0b1011 << 60;
 /// A node has up to 2 to the power of this many children.
 const LEVEL_BITS: u32 = 4;
@@ -169,6 +171,24 @@ impl ObjectId {
         Self(SHARED_KEY_TABLE_PREFIX | (client.0 as u64) << 8 | shard as u64)
     }
 
+    /// Returns one of the objects in which a service lists the objects of `owner`.
+    ///
+    /// It starts empty and needs no creation. Its contents must be derivable from the ordinary objects:
+    /// a restore that omits one of those, or an owner index, omits all owner indexes.
+    pub const fn owner_index(owner: ClientId, shard: u8) -> Self {
+        Self(OWNER_INDEX_PREFIX | (owner.0 as u64) << 8 | shard as u64)
+    }
+
+    /// Returns whether [`Self::owner_index`] made the identifier.
+    pub const fn is_owner_index(self) -> bool {
+        self.0 >> 40 == OWNER_INDEX_PREFIX >> 40
+    }
+
+    /// The inverse of [`Self::owner_index`].
+    pub fn split_owner_index(self) -> Option<(ClientId, u8)> {
+        self.is_owner_index().then_some((ClientId((self.0 >> 8) as u32), self.0 as u8))
+    }
+
     /// Returns whether every replica maintains the object.
     pub const fn is_shared(self) -> bool {
         self.0 >> 61 == SHARED_PREFIX >> 61
@@ -238,17 +258,17 @@ impl ObjectId {
 
     /// Returns whether [`Self::key_table`] made the identifier.
     pub const fn is_legacy_key_table(self) -> bool {
-        self.0 >> 60 == KEY_TABLE_PREFIX >> 60
+        self.0 >> 59 == KEY_TABLE_PREFIX >> 59
     }
 
     /// Returns whether the object may hold idempotency keys, which a node of a growing table may.
     pub const fn is_key_table(self) -> bool {
-        self.0 >= SHARED_KEY_TABLE_PREFIX && self.0 < COMPANION_PREFIX
+        self.0 >= SHARED_KEY_TABLE_PREFIX && self.0 < COMPANION_PREFIX && !self.is_owner_index()
     }
 
     /// Returns whether the object counts as empty, and not as absent, before its first write.
     pub const fn exists_implicitly(self) -> bool {
-        self.is_key_table() || self.is_companion() || self.is_dataset()
+        self.is_key_table() || self.is_companion() || self.is_dataset() || self.is_owner_index()
     }
 
     /// Returns whether checkpoints record the object's [`crate::SizeClass`].

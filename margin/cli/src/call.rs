@@ -2,8 +2,8 @@
 
 use anyhow::Context;
 use selex_margin::{
-    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Decimal, ExpiryDate, Leg, Name, Operation,
-    PriceUpdate,
+    DEFAULT_LISTED_LOT_COUNT, DEFAULT_LISTED_PORTFOLIO_COUNT, DEFAULT_RESERVATION_MS, Decimal,
+    ExpiryDate, Leg, Name, Operation, PriceUpdate,
 };
 
 /// A positive quantity is long or a purchase. In a book with a currency, prices are as quoted and an
@@ -13,6 +13,17 @@ use selex_margin::{
 pub enum OperationArguments {
     /// Print a portfolio's requirement, equity and excess
     GetMargin { portfolio: Name },
+    /// Print one page of an owner's portfolios; `selex portfolios` prints all
+    ListPortfolios {
+        /// A client's name or identifier [default: the caller, unless it is the clearing house]
+        #[arg(long)]
+        owner: Option<Name>,
+        /// The next_cursor of the previous page
+        #[arg(long, default_value_t = 0)]
+        cursor: u32,
+        #[arg(long, default_value_t = DEFAULT_LISTED_PORTFOLIO_COUNT)]
+        limit: u32,
+    },
     /// Print the margin as if an order filled, and whether it would pass
     CheckOrder {
         portfolio: Name,
@@ -318,6 +329,9 @@ impl From<OperationArguments> for Operation {
         use OperationArguments::*;
         match arguments {
             GetMargin { portfolio } => Self::GetMargin { portfolio },
+            ListPortfolios { owner, cursor, limit } => {
+                Self::ListPortfolios { owner, cursor, limit }
+            }
             CheckOrder { portfolio, position: Position { instrument, quantity }, price } => {
                 Self::CheckOrder { portfolio, instrument, quantity, price }
             }

@@ -29,8 +29,12 @@ enum Command {
     Export(CheckpointArguments),
     /// Convert a CSV file of risk arrays to the file that `dataset upload risk_arrays` takes
     ConvertArrays(arrays::Arguments),
-    /// List all portfolios in deficit, with the capacity that live traffic leaves
-    Deficits(sweep::Arguments),
+    /// List a firm's portfolios
+    Portfolios(sweep::portfolios::ListArguments),
+    /// Index the portfolios of a release before 0.5 by owner, so that firms can list them
+    IndexPortfolios(sweep::ConnectionArguments),
+    /// List a firm's or the book's portfolios in deficit, with the capacity that live traffic leaves
+    Deficits(sweep::deficits::DeficitArguments),
     /// Settle all portfolios at one version of the prices, and print the amounts
     Settle(sweep::settlement::SettlementArguments),
 }
@@ -39,13 +43,15 @@ impl Application for Margin {
     const SERVICE: ServiceFactory = selex_margin::create_service;
     const GENERATOR: GeneratorFactory = model::create_generator;
     const ROLES: &[(&str, u32)] = &selex_margin::ROLES;
+    const RESTRICTION_ROLES: u32 = selex_margin::ROLE_REDUCE_ONLY | selex_margin::ROLE_SUSPENDED;
     const DEMO_WORKLOAD: &str = include_str!("demo.toml");
     const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
     const SAMPLE_CALL: &str = "get_market";
     const OBJECT_NOUN: &str = "portfolio";
     const REQUIRED_OBJECTS: &[(ObjectId, &str)] = &[(selex_margin::MARKET_OBJECT, "market data")];
-    const READ_OWNER: Option<ReadOwner> =
-        Some(|id, object| Portfolio::read_owner(id, object).map_err(|error| error.to_string()));
+    const READ_OWNER: Option<ReadOwner> = Some(|id, object| {
+        Ok(Portfolio::read_identity(id, object).map_err(|error| error.to_string())?.0)
+    });
 
     type CallArguments = call::OperationArguments;
     type Import = import::ImportArguments;
@@ -67,7 +73,9 @@ impl Application for Margin {
         match command {
             Command::Export(arguments) => export::run_command(arguments),
             Command::ConvertArrays(arguments) => arrays::run_command(arguments),
-            Command::Deficits(arguments) => sweep::deficits::run_command(&arguments),
+            Command::Portfolios(arguments) => sweep::portfolios::print_portfolios(arguments),
+            Command::IndexPortfolios(arguments) => sweep::portfolios::index_portfolios(&arguments),
+            Command::Deficits(arguments) => sweep::deficits::run_command(arguments),
             Command::Settle(arguments) => sweep::settlement::run_command(&arguments),
         }
     }

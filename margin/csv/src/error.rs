@@ -17,6 +17,8 @@ pub enum CsvError {
     InvalidFiles(#[from] ErrorReport),
     #[error("object {object} is not of the margin service: {cause}")]
     InvalidObject { object: ObjectId, cause: MarginError },
+    #[error("an owner has too many portfolios: {0}")]
+    OwnerIndex(MarginError),
     #[error("the checkpoint's client table is invalid")]
     InvalidClients(#[from] DecodeError),
     #[error("cannot start threads")]

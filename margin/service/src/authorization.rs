@@ -37,6 +37,7 @@ pub(crate) fn check_roles(
         Operation::AdjustCollateral { .. } if operation.is_deposit() => clearing_house,
         // A name is checked again once the order has resolved it.
         Operation::OpenPortfolio { owner: Some(owner), .. }
+        | Operation::ListPortfolios { owner: Some(owner), .. }
             if convert_owner(owner).is_ok_and(|owner| owner != client) =>
         {
             clearing_house
@@ -61,6 +62,7 @@ pub(crate) fn check_roles(
         | Operation::SettlePortfolio { .. }
         | Operation::ReportSettlement { .. }
         | Operation::StartSettlement { .. }
+        | Operation::IndexPortfolios { .. }
         | Operation::FinishSettlement { .. } => clearing_house,
         Operation::GetMargin { .. }
         | Operation::CheckOrder { .. }
@@ -73,6 +75,7 @@ pub(crate) fn check_roles(
         | Operation::OpenPortfolio { .. }
         | Operation::GetPositions { .. }
         | Operation::GetTrade { .. }
+        | Operation::ListPortfolios { .. }
         | Operation::ReserveMargin { .. }
         | Operation::ReleaseMargin { .. } => ("firm", ROLE_FIRM | ROLE_CLEARING_HOUSE),
     };

@@ -161,6 +161,8 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         | Operation::GetTrade { .. }
         | Operation::GetInstrument { .. }
         | Operation::GetMarket {}
+        | Operation::ListPortfolios { .. }
+        | Operation::IndexPortfolios { .. }
         | Operation::UpdatePrices { .. }
         | Operation::ListInstrument { .. }
         | Operation::SetPriceFloor { .. }

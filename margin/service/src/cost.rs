@@ -47,6 +47,12 @@ pub(crate) fn estimate_cost_us(operation: &Operation, settings: &Settings, paylo
         | Operation::FinishSettlement { .. } => {
             5 * QUOTE_PAGE_COST_NS + u64::from(instrument_count) * INSTRUMENT_COST_NS
         }
+        Operation::ListPortfolios { limit, .. } => {
+            PORTFOLIO_COST_NS + u64::from(*limit) * LISTED_LOT_COST_NS
+        }
+        Operation::IndexPortfolios { portfolios, .. } => {
+            PORTFOLIO_COST_NS + portfolios.len() as u64 * LISTED_LOT_COST_NS
+        }
         _ if portfolios.is_empty() => 5 * QUOTE_PAGE_COST_NS,
         _ if settings.max_cost_us > 0 => {
             return Filler::new(settings, payload).get_target_us().max(1);

@@ -195,6 +195,17 @@ pub enum MarginError {
     UnknownOwner(Name),
     #[error("invalid owner: {0}")]
     UnresolvedOwner(String),
+    #[error("the clearing house must name the owner whose portfolios it lists")]
+    MissingOwner,
+    #[error(
+        "the book has portfolios that are not indexed by owner, as after an upgrade; the clearing \
+         house must run `selex index-portfolios` once"
+    )]
+    IncompleteOwnerIndex,
+    #[error("the index of the portfolios of client {0} is full; use another owner")]
+    OwnerIndexFull(ClientId),
+    #[error("cursor {0} is not a next_cursor of this owner's listing; start again without one")]
+    InvalidCursor(u32),
     #[error(
         "the lots of portfolio {portfolio} take {record_count} records; the limit is \
          {MAX_IMPORTED_RECORD_COUNT}"

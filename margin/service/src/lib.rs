@@ -26,6 +26,7 @@ mod operation;
 mod optional_margin;
 mod order_table;
 mod owner;
+mod owner_index;
 mod payload;
 mod plan;
 mod portfolio;
@@ -54,8 +55,10 @@ pub use market::{
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use new_name::check_visible_ends;
 pub use operation::{
-    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Leg, Operation, PriceUpdate,
+    DEFAULT_LISTED_LOT_COUNT, DEFAULT_LISTED_PORTFOLIO_COUNT, DEFAULT_RESERVATION_MS, Leg,
+    Operation, PriceUpdate,
 };
+pub use owner_index::{COMPLETION_MARKER, create_completion_marker, encode_owner_index};
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};
 pub use risk::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};

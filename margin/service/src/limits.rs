@@ -52,6 +52,8 @@ pub const RETAINED_SETTLEMENT_COUNT: u32 = 8;
 pub const MAX_GROUP_SIZE: usize = 16;
 /// A year of monthly contracts. The reply to `get_trade` then fits an idempotency key.
 pub const MAX_LEG_COUNT: usize = 12;
+/// The most portfolios in one `list_portfolios` or `index_portfolios`.
+pub const MAX_LISTED_PORTFOLIO_COUNT: u32 = 10_000;
 /// The most trades in one `check_trades`.
 pub const MAX_CHECKED_TRADE_COUNT: usize = 1_000;
 pub const MAX_PRICE_UPDATE_COUNT: usize = 5_000;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::check_range;
 use crate::limits::{
     MAX_CHECKED_TRADE_COUNT, MAX_GROUP_SIZE, MAX_LEG_COUNT, MAX_LISTED_LOT_COUNT,
-    MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS, SCENARIO_COUNT,
+    MAX_LISTED_PORTFOLIO_COUNT, MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS,
+    SCENARIO_COUNT,
 };
 use crate::portfolio::{check_portfolio_name, check_quantity};
 use crate::{
@@ -16,6 +17,8 @@ use crate::{
 
 /// The default `limit` of `get_positions`.
 pub const DEFAULT_LISTED_LOT_COUNT: u32 = 100;
+/// The default `limit` of `list_portfolios`.
+pub const DEFAULT_LISTED_PORTFOLIO_COUNT: u32 = 1000;
 /// The default `duration_ms` of `reserve_margin`.
 pub const DEFAULT_RESERVATION_MS: u32 = 60_000;
 
@@ -247,6 +250,27 @@ pub enum Operation {
         #[serde(default)]
         confirm: bool,
     },
+    /// Lists up to `limit` of one owner's portfolios, as far as they fit in one reply.
+    ListPortfolios {
+        /// A registered client's name or identifier, or `id:N`. Defaults to the caller, unless that
+        /// has the clearing-house role.
+        owner: Option<Name>,
+        /// The `next_cursor` of the previous page.
+        #[serde(default)]
+        cursor: u32,
+        #[serde(default = "get_default_portfolio_limit")]
+        limit: u32,
+    },
+    /// Adds portfolios of a release before 0.5 to the listing of `owner`, without checking them. Use
+    /// `selex index-portfolios`, which sends it. It needs the clearing-house role.
+    IndexPortfolios {
+        #[cfg_attr(feature = "openapi", schema(format = Int64))]
+        owner: u32,
+        portfolios: Vec<Name>,
+        /// States that every portfolio of the book is now listed. Later requests change nothing.
+        #[serde(default)]
+        is_last: bool,
+    },
 }
 
 /// A purchase or a sale of one instrument.
@@ -270,6 +294,10 @@ pub struct PriceUpdate {
 
 fn get_default_limit() -> u32 {
     DEFAULT_LISTED_LOT_COUNT
+}
+
+fn get_default_portfolio_limit() -> u32 {
+    DEFAULT_LISTED_PORTFOLIO_COUNT
 }
 
 fn get_default_duration() -> u32 {
@@ -313,6 +341,8 @@ macro_rules! list_portfolios {
             | Self::SetPriceFloor { .. }
             | Self::SetScenarios { .. }
             | Self::StartSettlement { .. }
+            | Self::ListPortfolios { .. }
+            | Self::IndexPortfolios { .. }
             | Self::FinishSettlement { .. } => Vec::new(),
         }
     };
@@ -365,6 +395,7 @@ impl Operation {
                 | Self::GetGroupMargin { .. }
                 | Self::GetPositions { .. }
                 | Self::GetTrade { .. }
+                | Self::ListPortfolios { .. }
                 | Self::GetInstrument { .. }
                 | Self::GetMarket {}
         )
@@ -430,6 +461,14 @@ impl Operation {
             }
             Self::GetPositions { limit, .. } => {
                 check_range("limit", *limit, 1..=MAX_LISTED_LOT_COUNT)
+            }
+            Self::ListPortfolios { limit, .. } => {
+                check_range("limit", *limit, 1..=MAX_LISTED_PORTFOLIO_COUNT)
+            }
+            Self::IndexPortfolios { portfolios, .. } => {
+                let limit = MAX_LISTED_PORTFOLIO_COUNT as usize;
+                check_range("the number of portfolios", portfolios.len(), 0..=limit)?;
+                portfolios.iter().try_for_each(check_portfolio_name)
             }
             Self::ListInstrument { instrument_type, .. } => {
                 is_option_type(instrument_type).map(|_| ())

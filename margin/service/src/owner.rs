@@ -1,4 +1,4 @@
-//! The owner that `open_portfolio` names. The order replaces it with a registered client's identifier.
+//! The owner that an operation names. The order replaces it with a registered client's identifier.
 
 use selex_service::{Caller, ClientId, FindClient};
 

@@ -4,7 +4,7 @@
 //! data and then, if it names a portfolio, the risk arrays. If the operation has a
 //! trade identifier, each portfolio's trade table is between them, and then each one's table of
 //! revision 1. A request of that revision names only the latter. The tables of the orders follow,
-//! except for one that is also the trade's.
+//! except for one that is also the trade's. The objects of the owners' index precede the market data.
 
 use selex_service::{Access, AccessMode, Plan, Revision};
 
@@ -12,7 +12,7 @@ use crate::order_table::OrderKey;
 use crate::revision::MarginRevision;
 use crate::risk_arrays::RISK_ARRAYS_OBJECT;
 use crate::trade_table::TradeKey;
-use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object};
+use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object, owner_index};
 
 pub(crate) fn create_plan(
     operation: &Operation,
@@ -27,7 +27,7 @@ pub(crate) fn create_plan(
         _ => AccessMode::Write,
     };
     let mut accesses: Vec<Access> = portfolios.map(|object| Access { object, mode }).collect();
-    let market_mode = if accesses.is_empty() { mode } else { AccessMode::Read };
+    let has_portfolios = !accesses.is_empty();
     if let Some(trade_id) = operation.get_trade_id() {
         let portfolio_count = accesses.len();
         for index in 0..portfolio_count {
@@ -51,8 +51,12 @@ pub(crate) fn create_plan(
             accesses.push(Access { object, mode });
         }
     }
+    if revision.indexes_owners() {
+        accesses.extend(owner_index::list_accesses(operation));
+    }
+    let market_mode = if accesses.is_empty() { mode } else { AccessMode::Read };
     accesses.push(Access { object: MARKET_OBJECT, mode: market_mode });
-    if accesses.len() > 1 && revision.plans_risk_arrays() {
+    if has_portfolios && revision.plans_risk_arrays() {
         accesses.push(Access { object: RISK_ARRAYS_OBJECT, mode: AccessMode::Read });
     }
     let cost_us = cost::estimate_cost_us(operation, settings, payload);

@@ -12,6 +12,7 @@ use crate::limits::{
 use crate::optional_margin::{
     read_margin, read_trailing_margin, write_margin, write_trailing_margin,
 };
+use crate::owner_index::MAX_PAGE_BYTES;
 use crate::revision::MarginRevision;
 use crate::trailing::{read_trailing, write_trailing};
 use crate::{
@@ -273,6 +274,17 @@ pub enum ReplyBody {
         margin: Margin,
         counterparty_margin: Option<Margin>,
     },
+    ListPortfolios {
+        #[cfg_attr(feature = "openapi", schema(format = Int64))]
+        owner: u32,
+        /// In no particular order.
+        portfolios: Vec<Name>,
+        /// The `cursor` of the next page. Null after the last one.
+        next_cursor: Option<u32>,
+    },
+    IndexPortfolios {
+        status: Status,
+    },
 }
 
 /// A portfolio is covered if `excess` is not negative, and in deficit if `equity` is below
@@ -366,6 +378,11 @@ impl Status {
 }
 
 impl Margin {
+    /// Returns by how many minor units the equity is below the requirement, if it is.
+    pub fn compute_deficit(&self) -> Option<i128> {
+        Some(self.requirement.get_mantissa() - self.equity.get_mantissa()).filter(|&it| it > 0)
+    }
+
     pub fn is_covered(&self) -> bool {
         self.excess.get_mantissa() >= 0
     }
@@ -387,6 +404,7 @@ impl ReplyBody {
             | Self::ListInstrument { status }
             | Self::SetPriceFloor { status }
             | Self::SetScenarios { status }
+            | Self::IndexPortfolios { status }
             | Self::PortPortfolio { status, .. }
             | Self::CloseOut { status, .. }
             | Self::SettlePortfolio { status, .. }
@@ -404,6 +422,7 @@ impl ReplyBody {
             | Self::GetGroupMargin { .. }
             | Self::GetPositions { .. }
             | Self::GetTrade { .. }
+            | Self::ListPortfolios { .. }
             | Self::GetInstrument { .. }
             | Self::GetMarket { .. } => None,
         }
@@ -490,6 +509,9 @@ impl Reply {
             }
             Operation::GetPositions { limit, .. } => {
                 DECIMAL_BYTES + MAX_LISTING_BYTES.min(*limit as usize * LOT_BYTES)
+            }
+            Operation::ListPortfolios { limit, .. } => {
+                MAX_PAGE_BYTES.min(*limit as usize * NAME_BYTES)
             }
             Operation::GetInstrument { .. } => 2 * SYMBOL_BYTES + 3 * DECIMAL_BYTES,
             Operation::GetMarket {} => {

@@ -50,6 +50,8 @@ define_predicates! {
     has_position_subtotals: R4,
     /// An owner may be given by name.
     has_named_owners: R4,
+    /// `open_portfolio` adds to its owner's index.
+    indexes_owners: R4,
     /// An operation on portfolios reads the risk arrays, and a reply has space for their version.
     plans_risk_arrays: R4,
 }

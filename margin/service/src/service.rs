@@ -6,7 +6,7 @@ use selex_service::{
     Caller, ClientId, Context, FindClient, LogicVersion, ObjectView, Plan, Revision, Service,
 };
 
-use crate::authorization::{check_roles, check_watch_roles};
+use crate::authorization::{check_roles, check_watch_roles, is_clearing_house};
 use crate::changes::describe_changes;
 use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
@@ -136,13 +136,21 @@ impl Service for MarginService {
     ) -> Result<Option<Vec<u8>>, String> {
         // `authorize_creation` and `execute` refuse a payload of release 0.1.
         let operation = Operation::decode(payload).ok().filter(|_| !is_legacy_payload(payload));
-        let Some(Operation::OpenPortfolio { portfolio, owner: Some(owner) }) = operation else {
-            return Ok(None);
+        let Some(mut operation) = operation else { return Ok(None) };
+        let owner = match &mut operation {
+            // An empty listing of its own portfolios could pass for one of the whole book.
+            Operation::ListPortfolios { owner: None, .. } if is_clearing_house(caller) => {
+                return Err(MarginError::MissingOwner.to_string());
+            }
+            Operation::OpenPortfolio { owner, .. } | Operation::ListPortfolios { owner, .. } => {
+                owner
+            }
+            _ => return Ok(None),
         };
         let client =
-            resolve_owner(caller, &owner, find_client).map_err(|error| error.to_string())?;
-        let owner = Some(Name::Number(client.0.into()));
-        Ok(Some(Operation::OpenPortfolio { portfolio, owner }.encode().into()))
+            owner.as_ref().map_or(Ok(caller.client), |it| resolve_owner(caller, it, find_client));
+        *owner = Some(Name::Number(client.map_err(|error| error.to_string())?.0.into()));
+        Ok(Some(operation.encode().into()))
     }
 
     fn is_access_denial(&self, caller: Caller, error: &str) -> bool {

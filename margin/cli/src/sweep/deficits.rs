@@ -6,28 +6,46 @@ use std::time::Instant;
 use anyhow::Context;
 use selex_cli::output::{escape_invisible_characters, print_line};
 use selex_cli::runtime::block_on_until_signal;
-use selex_margin::{Operation, Reply, ReplyBody};
+use selex_margin::{Name, Operation, Reply, ReplyBody};
 
-use super::{Arguments, Sweep, check_failure_count};
+use super::portfolios::is_owner_missing;
+use super::{Arguments, Sweep, check_failure_count, list_book};
 
-pub fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
+#[derive(clap::Args)]
+pub struct DeficitArguments {
+    #[command(flatten)]
+    arguments: Arguments,
+    /// Only the portfolios of this client [default: the caller's, or for the clearing house all]
+    #[arg(long)]
+    owner: Option<Name>,
+}
+
+pub fn run_command(DeficitArguments { arguments, owner }: DeficitArguments) -> anyhow::Result<()> {
     let started_at = Instant::now();
     let (mut deficits, mut price_versions, mut reply_count) = (Vec::new(), BTreeSet::new(), 0);
     let handle_reply = |reply: Reply| {
         reply_count += 1;
         price_versions.insert(reply.price_version);
         if let ReplyBody::GetMargin { margin, .. } = reply.body
-            && let deficit @ 1.. = margin.requirement.get_mantissa() - margin.equity.get_mantissa()
+            && let Some(deficit) = margin.compute_deficit()
         {
             deficits.push((deficit, reply));
         }
         Ok(())
     };
     let result = block_on_until_signal(async {
-        let sweep = Sweep::connect(arguments)?;
-        let min_sequence = sweep.fetch_latest_sequence().await?;
+        let sweep = Sweep::from_arguments(&arguments.connection)?;
+        let portfolios = match sweep.list_portfolios(owner).await {
+            Err(error) if is_owner_missing(&error) => {
+                let min_sequence = sweep.fetch_latest_sequence().await?;
+                list_book(&sweep.connect_administrator()?, min_sequence).await?
+            }
+            result => result?,
+        };
         let create_operation = |portfolio| Operation::GetMargin { portfolio };
-        sweep.call_portfolios(min_sequence, create_operation, handle_reply).await
+        sweep
+            .call_portfolios(portfolios, arguments.concurrency, create_operation, handle_reply)
+            .await
     });
     deficits.sort_by_key(|&(deficit, _)| -deficit);
     if !arguments.json && !deficits.is_empty() {

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::TryStreamExt;
+use selex_cli::objects::list_ordinary_objects;
 use selex_cli::output::escape_invisible_characters;
 use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
@@ -15,11 +16,11 @@ use selex_margin::{
     Decimal, MARKET_OBJECT, Name, Operation, Reply, ReplyBody, Settlement, SettlementPreview,
     Status,
 };
-use selex_operations::CheckpointReader;
+use selex_operations::{CheckpointReader, RemoteCluster};
 use selex_types::Sequence;
 use serde_json::json;
 
-use super::{Sweep, check_failure_count, list_portfolios};
+use super::{Sweep, check_failure_count, list_book};
 
 #[derive(clap::Args)]
 pub struct SettlementArguments {
@@ -38,15 +39,23 @@ pub fn run_command(arguments: &SettlementArguments) -> anyhow::Result<()> {
     let mut settlement_id = None;
     let result = block_on_until_signal(async {
         let report = Report::new(arguments.sweep.json);
-        let sweep = Sweep::connect(&arguments.sweep)?;
+        let sweep = Sweep::from_arguments(&arguments.sweep.connection)?;
+        let cluster = sweep.connect_administrator()?;
         if arguments.dry_run {
-            return preview_settlement(&sweep, arguments.id, report).await;
+            return preview_settlement(&sweep, &cluster, arguments.id, report).await;
         }
         let id = match arguments.id {
             Some(id) => id,
             None => fetch_default_id(&sweep).await?,
         };
-        run_settlement(&sweep, *settlement_id.insert(id), report).await
+        run_settlement(
+            &sweep,
+            &cluster,
+            arguments.sweep.concurrency,
+            *settlement_id.insert(id),
+            report,
+        )
+        .await
     });
     let result = result.and_then(|completion| completion.context("interrupted"));
     // The finish may have been ordered, after which a repeat needs the identifier.
@@ -68,7 +77,13 @@ async fn fetch_default_id(sweep: &Sweep) -> anyhow::Result<u32> {
     Ok(pending_id)
 }
 
-async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::Result<()> {
+async fn run_settlement(
+    sweep: &Sweep,
+    cluster: &RemoteCluster,
+    concurrency: u16,
+    id: u32,
+    mut report: Report,
+) -> anyhow::Result<()> {
     // A delayed `start_settlement` without an identifier could start the next settlement instead.
     let start =
         sweep.call_operation(Operation::StartSettlement { settlement_id: Some(id) }).await?;
@@ -85,8 +100,9 @@ async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::R
         }
         _ => anyhow::bail!("unexpected reply to report_settlement: {reply:?}"),
     };
+    let portfolios = list_book(cluster, Sequence(start.sequence)).await?;
     let failure_count =
-        sweep.call_portfolios(Sequence(start.sequence), create_operation, handle_reply).await?;
+        sweep.call_portfolios(portfolios, concurrency, create_operation, handle_reply).await?;
     report.print_totals("Settled", settlement_id, start.price_version)?;
     // Finish last: until one run has printed everything, the next must repeat this settlement.
     check_failure_count(failure_count)?;
@@ -102,13 +118,14 @@ async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::R
 /// Reads one checkpoint, so the amounts are of one position in the order without any write.
 async fn preview_settlement(
     sweep: &Sweep,
+    cluster: &RemoteCluster,
     id: Option<u32>,
     mut report: Report,
 ) -> anyhow::Result<()> {
     let min_sequence = sweep.fetch_latest_sequence().await?;
-    let reader = CheckpointReader::open(&sweep.cluster, min_sequence).await?;
+    let reader = CheckpointReader::open(cluster, min_sequence).await?;
     let snapshot = &reader.checkpoint().snapshot;
-    let portfolios = list_portfolios(snapshot);
+    let portfolios = list_ordinary_objects(snapshot);
     let (progress, total_count) = (Progress::new("portfolios"), portfolios.len() as u64);
     let entries = snapshot.find_object(MARKET_OBJECT).into_iter().chain(portfolios);
     let mut objects = pin!(reader.read_objects(entries));

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod earlier_keys;
+mod owner_index;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;

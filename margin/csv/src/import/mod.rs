@@ -29,8 +29,8 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
 use selex_margin::{
-    MARKET_OBJECT, MarketView, Portfolio, RISK_ARRAYS_DATASET, ROLE_FIRM, RiskArrays, Settings,
-    estimate_array_cost_us,
+    COMPLETION_MARKER, MARKET_OBJECT, MarketView, Portfolio, RISK_ARRAYS_DATASET, ROLE_FIRM,
+    RiskArrays, Settings, create_completion_marker, encode_owner_index, estimate_array_cost_us,
 };
 use selex_types::{
     ClientId, DatasetContent, DatasetEntry, DatasetVersion, Digest, Object, ObjectId, Rules,
@@ -219,6 +219,7 @@ impl Import {
         let dataset = risk_arrays.as_ref().filter(|_| uses_arrays).map(|(_, bytes)| &bytes[..]);
         let view = view.with_risk_arrays(dataset).map_err(CsvError::for_object(MARKET_OBJECT))?;
         add_object(MARKET_OBJECT, market)?;
+        write_owner_indexes(&portfolios, &add_object)?;
         let encoder = Encoder::new(&source, &view, errors, totals);
         let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
         let portfolios = portfolios.into_iter().zip(0..).map(|(portfolio, index)| {
@@ -257,6 +258,23 @@ impl Import {
             .try_for_each(|(id, object)| add_object(*id, object))?;
         Ok(encoder.finish().map_err(CsvError::from)?)
     }
+}
+
+fn write_owner_indexes<E: From<CsvError>>(
+    portfolios: &[Portfolio],
+    add_object: impl Fn(ObjectId, &Object) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut names_by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for portfolio in portfolios {
+        names_by_owner.entry(portfolio.owner).or_default().push(&portfolio.name);
+    }
+    for (owner, mut names) in names_by_owner {
+        // The state must not depend on the order of the rows.
+        names.sort_unstable();
+        let shards = encode_owner_index(owner, &names).map_err(CsvError::OwnerIndex)?;
+        shards.iter().try_for_each(|(id, object)| add_object(*id, object))?;
+    }
+    add_object(COMPLETION_MARKER, &create_completion_marker())
 }
 
 /// Returns the dataset of `table`, or else the converted one of the directory, if it is valid.

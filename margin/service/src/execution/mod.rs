@@ -23,7 +23,7 @@ use crate::revision::MarginRevision;
 use crate::risk::{Balance, Funds, Valuation};
 use crate::{
     Lot, Margin, MarginError, MarketView, Name, Operation, RISK_ARRAYS_LOGIC_VERSION, Reply,
-    ReplyBody, Settings, cost,
+    ReplyBody, Settings, cost, owner_index,
 };
 
 /// Executes a validated `operation`, for which the caller has the roles, on the objects of its plan.
@@ -59,6 +59,10 @@ pub(crate) fn execute_operation(
             detail: has_settlement.then_some(ReplyDetail::Settlement(market.header.settlement)),
             ..reply
         });
+    }
+    if let Some(body) = owner_index::execute_operation(operation, others) {
+        let price_version = MarketView::from_view(market)?.header.price_version;
+        return Ok(create_reply(price_version, 0, Vec::new(), body?));
     }
     let execution = Execution::new(context, market, dataset)?;
     let mut accounts = execution.open_accounts(operation, others)?;
@@ -194,6 +198,9 @@ impl<'m> Execution<'m> {
             let owner = owner.as_ref().map_or(Ok(self.caller.client), convert_owner)?;
             objects[0]
                 .append(&Summary::new(portfolio.clone(), owner, Funds::default(), 0).encode());
+            if let Some(shard) = objects.iter_mut().find(|object| object.id().is_owner_index()) {
+                owner_index::append_names(owner, shard, std::iter::once(portfolio))?;
+            }
         }
         let names = operation.list_portfolios();
         let (portfolios, tables) = objects.split_at_mut(names.len());

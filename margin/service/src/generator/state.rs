@@ -14,16 +14,20 @@ use crate::error::check_range;
 use crate::limits::{
     MAX_ARRAY_SCENARIO_COUNT, MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT,
 };
+use crate::owner_index::{count_initial_shards, encode_shard};
 use crate::portfolio::{RECORD_BYTES, encode_settled_portfolio};
 use crate::{
-    Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
-    MarketView, Name, ROLE_TRADE_SOURCE, RiskClass, get_firm_client, list_standard_clients,
+    COMPLETION_MARKER, Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError,
+    MarketData, MarketView, Name, ROLE_TRADE_SOURCE, RiskClass, create_completion_marker,
+    get_firm_client, list_standard_clients,
 };
 
 const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
 /// The size of a generated portfolio's summary, in records.
 const SUMMARY_RECORD_COUNT: u64 = 3;
 const MAX_PORTFOLIO_COUNT: u64 = u32::MAX as u64;
+/// The index of a firm has space for this many numbers of any length.
+const MAX_PORTFOLIO_COUNT_PER_FIRM: u64 = 10_000_000;
 /// Collateral beyond the proportional cushion, so that small portfolios can trade too.
 const BASE_COLLATERAL: i128 = 100_000_000;
 /// This share of portfolios starts with no excess, so that small trades are rejected too.
@@ -52,7 +56,9 @@ impl StateDescription {
     pub fn validate(&self) -> Result<(), MarginError> {
         let max_firm_count = MAX_CLIENT_COUNT as u32 - FIRST_FIRM_CLIENT.0;
         check_range("firm_count", self.firm_count, 1..=max_firm_count)?;
-        check_range("portfolio_count", self.portfolio_count, 0..=MAX_PORTFOLIO_COUNT)?;
+        let max_count =
+            MAX_PORTFOLIO_COUNT.min(u64::from(self.firm_count) * MAX_PORTFOLIO_COUNT_PER_FIRM);
+        check_range("portfolio_count", self.portfolio_count, 0..=max_count)?;
         check_range("instrument_count", self.instrument_count, 1..=MAX_INSTRUMENT_COUNT)?;
         check_range("portfolio_bytes_mean", self.portfolio_bytes_mean, 1..=MAX_PORTFOLIO_BYTES)?;
         if self.scenario_count > 0 {
@@ -75,6 +81,19 @@ impl StateDescription {
     /// Returns the firm that owns generated `portfolio`.
     pub fn get_owner(&self, portfolio: u64) -> ClientId {
         get_firm_client((portfolio % u64::from(self.firm_count)) as u32)
+    }
+
+    /// Returns the number of index shards of firm number `firm`.
+    fn count_index_shards(&self, firm: u32) -> u8 {
+        let later_count = self.portfolio_count.saturating_sub(firm.into());
+        count_initial_shards(later_count.div_ceil(self.firm_count.into()))
+    }
+
+    /// Returns the firm's number and the shard, if the state has the owner index `object`.
+    fn find_index_shard(&self, object: ObjectId) -> Option<(u32, u8)> {
+        let (owner, shard) = object.split_owner_index()?;
+        let firm = owner.0.checked_sub(FIRST_FIRM_CLIENT.0).filter(|&it| it < self.firm_count)?;
+        (shard < self.count_index_shards(firm)).then_some((firm, shard))
     }
 }
 
@@ -104,13 +123,15 @@ impl StateGenerator {
         &self.market
     }
 
-    /// Iterates over the market-data object and all portfolios.
+    /// Iterates over the market-data object, all portfolios and their index.
     pub fn iter_object_ids(&self) -> impl Iterator<Item = ObjectId> + Send + use<> {
-        [MARKET_OBJECT].into_iter().chain((0..self.description.portfolio_count).map(ObjectId))
-    }
-
-    pub fn contains_object(&self, object: ObjectId) -> bool {
-        object == MARKET_OBJECT || object.0 < self.description.portfolio_count
+        let description = self.description;
+        let shards = (0..description.firm_count).flat_map(move |firm| {
+            let shards = 0..description.count_index_shards(firm);
+            shards.map(move |shard| ObjectId::owner_index(get_firm_client(firm), shard))
+        });
+        let portfolios = (0..description.portfolio_count).map(ObjectId);
+        [MARKET_OBJECT].into_iter().chain(portfolios).chain(shards).chain([COMPLETION_MARKER])
     }
 
     /// Returns the initial contents of `object`, or `None` if the state does not have it.
@@ -118,7 +139,17 @@ impl StateGenerator {
         if object == MARKET_OBJECT {
             return Some(self.market_object.clone());
         }
-        let bytes = self.contains_object(object).then(|| self.generate_portfolio(object.0))?;
+        if object == COMPLETION_MARKER {
+            return Some(create_completion_marker());
+        }
+        let StateDescription { firm_count, portfolio_count, .. } = self.description;
+        if let Some((firm, shard)) = self.description.find_index_shard(object) {
+            let portfolios = (u64::from(firm)..portfolio_count).step_by(firm_count as usize);
+            let shard_count = self.description.count_index_shards(firm);
+            let names = portfolios.skip(shard.into()).step_by(shard_count.into());
+            return Some(encode_shard(get_firm_client(firm), names).expect("the count is valid"));
+        }
+        let bytes = (object.0 < portfolio_count).then(|| self.generate_portfolio(object.0))?;
         Some(Object::from_bytes(bytes).expect("generated objects are within the size limit"))
     }
 

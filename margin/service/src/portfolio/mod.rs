@@ -240,10 +240,11 @@ impl Portfolio {
         encode_records(summary, records, max_record_count)
     }
 
-    /// Returns the owner of object `id`, which must not be empty.
-    pub fn read_owner(id: ObjectId, object: Object) -> Result<ClientId, MarginError> {
+    /// Returns the owner and the name of object `id`, which must not be empty.
+    pub fn read_identity(id: ObjectId, object: Object) -> Result<(ClientId, Name), MarginError> {
         let object = ObjectView::new(Access { object: id, mode: AccessMode::Read }, object);
-        Ok(Summary::read(&object)?.summary.owner)
+        let Summary { owner, name, .. } = Summary::read(&object)?.summary;
+        Ok((owner, name))
     }
 
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and

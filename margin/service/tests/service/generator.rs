@@ -36,7 +36,9 @@ fn sizes_have_the_described_mean_and_the_cap() {
 #[test]
 fn generated_state_never_changes() {
     let generator = create_generator(1_000, 0.8);
-    let objects = generator.iter_object_ids().map(|id| generator.generate_object(id).unwrap());
+    // The checker ignores the owner indexes.
+    let ids = generator.iter_object_ids().filter(|id| !id.is_owner_index());
+    let objects = ids.map(|id| generator.generate_object(id).unwrap());
     let digests: Vec<Digest> = objects.map(|object| object.digest()).collect();
     assert_eq!(format!("{:?}", Digest::of_value("state", &digests)), "baa5153c2238");
     assert_eq!(generator.generate_object(ObjectId(200)), None);

@@ -17,6 +17,7 @@ mod migration;
 mod model;
 mod names;
 mod omissions;
+mod owner_index;
 mod release_1;
 mod release_2;
 mod requests;

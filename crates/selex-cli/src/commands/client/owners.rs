@@ -1,17 +1,15 @@
 //! Finds the unregistered identifiers for which an earlier release created objects.
 
 use std::collections::{BTreeMap, HashSet};
-use std::pin::pin;
 
 use anyhow::{Context, bail};
-use futures::TryStreamExt;
 use selex_client::{Accepted, CallError, Rejection};
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::{ClientId, Failure, Object, ObjectEntry, Sequence, UNCHECKED_OWNERS_ERROR};
+use selex_types::{ClientId, Failure, Sequence, UNCHECKED_OWNERS_ERROR};
 
 use crate::Application;
 use crate::application::ReadOwner;
-use crate::progress::Progress;
+use crate::objects::read_ordinary_objects;
 
 /// Returns the sequence number of a registration that was refused until the sender calls [`check_owners`].
 pub(super) fn find_refusal_sequence(result: &Result<Accepted, CallError>) -> Option<Sequence> {
@@ -64,22 +62,14 @@ async fn count_unregistered_objects(
     let snapshot = &reader.checkpoint().snapshot;
     let tables = snapshot.decode_client_tables()?;
     let registered: HashSet<_> = tables.iter().flat_map(|table| table.keys()).collect();
-    let empty_digest = Object::default().digest();
-    let has_owner =
-        |entry: &ObjectEntry| entry.object.is_ordinary() && entry.digest != empty_digest;
-    let mut entries: Vec<_> = snapshot.iter_objects().filter(has_owner).collect();
-    // In the order of the buckets, one set of replicas at a time would serve them.
-    entries.sort_unstable_by_key(|entry| entry.object);
-    let (progress, total_count) = (Progress::new("objects"), entries.len() as u64);
-    let mut objects = pin!(reader.read_objects(entries.into_iter()));
-    let (mut object_counts, mut read_count) = (BTreeMap::new(), 0);
-    while let Some((entry, object)) = objects.try_next().await? {
-        let owner = read_owner(entry.object, object).map_err(anyhow::Error::msg)?;
+    let mut object_counts = BTreeMap::new();
+    read_ordinary_objects(&reader, |id, object| {
+        let owner = read_owner(id, object).map_err(anyhow::Error::msg)?;
         if !registered.contains(&owner) {
             *object_counts.entry(owner).or_default() += 1;
         }
-        read_count += 1;
-        progress.set_counts(read_count, total_count);
-    }
+        Ok(())
+    })
+    .await?;
     Ok(object_counts)
 }

@@ -178,6 +178,7 @@ fn describe_omission(OmittedObject { object, parent }: OmittedObject, noun: &str
             format!("table {object}, with idempotency keys of a client; {CONSEQUENCE}")
         }
         None if object.is_ordinary() => format!("{noun} {object}"),
+        None if object.is_owner_index() => format!("index {object} of an owner's {noun}s"),
         None if object.is_shared() => format!("shared object {object}"),
         None => format!("companion object {object}"),
     }

@@ -196,7 +196,7 @@ impl ReplicatedState {
         )
     }
 
-    /// Sets [`PlannedRequest::resolved_payload`].
+    /// Sets [`PlannedRequest::resolved_payload`], and adds its owner indexes to the plan.
     fn resolve_clients(
         &self,
         service: &dyn Service,
@@ -207,10 +207,11 @@ impl ReplicatedState {
         let Command::Service(payload) = &body.command else { return Ok(()) };
         let (revision, find_client) =
             (body.get_revision(), |text: &str| self.registry.find_client(text));
-        if let Some(payload) =
+        if let Some((payload, plan)) =
             resolve_clients(service, caller, payload, &request.plan, revision, &find_client)?
         {
-            Arc::make_mut(request).resolved_payload = Some(payload.into());
+            let request = Arc::make_mut(request);
+            (request.resolved_payload, request.plan) = (Some(payload.into()), plan);
         }
         Ok(())
     }

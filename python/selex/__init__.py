@@ -12,6 +12,7 @@ from selex.errors import (
     ExpiredError,
     ForeignPositionError,
     HistoryDiscardedError,
+    InvalidProofError,
     OutcomeUnknownError,
     OverloadedError,
     RejectedError,
@@ -55,6 +56,7 @@ from selex.operations import (
     TransferPosition,
     UpdatePrices,
 )
+from selex.proofs import Demotion, ProvenResult, WrongReceipt, verify_proof
 from selex.replies import (
     AmendmentReply,
     Amount,
@@ -111,6 +113,7 @@ __all__ = [
     "CorrectTrade",
     "Dataset",
     "DatasetVersion",
+    "Demotion",
     "ExpireInstruments",
     "ExpiredError",
     "FinishSettlement",
@@ -123,6 +126,7 @@ __all__ = [
     "GetTrade",
     "HistoryDiscardedError",
     "InstrumentReply",
+    "InvalidProofError",
     "Leg",
     "ListInstrument",
     "Lot",
@@ -143,6 +147,7 @@ __all__ = [
     "PreparedRequest",
     "PriceUpdate",
     "PricesReply",
+    "ProvenResult",
     "RejectedError",
     "ReleaseMargin",
     "Reply",
@@ -168,4 +173,6 @@ __all__ = [
     "UnauthorizedError",
     "UpdatePrices",
     "WriteReply",
+    "WrongReceipt",
+    "verify_proof",
 ]

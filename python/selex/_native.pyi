@@ -3,7 +3,22 @@ from typing import final
 
 from typing_extensions import Self
 
-__all__ = ["Call", "Completions", "Connection", "Deadline", "Request"]
+__all__ = [
+    "Call",
+    "Completions",
+    "Connection",
+    "Deadline",
+    "Request",
+    "convert_risk_arrays",
+    "verify_proof",
+]
+
+def convert_risk_arrays(
+    source_path: str | PathLike[str], output_path: str | PathLike[str], parameters: dict[str, str]
+) -> list[str]: ...
+def verify_proof(
+    cluster_directory: str | PathLike[str], proof: bytes, program: str | PathLike[str] | None
+) -> tuple[str, str | None, str | None]: ...
 
 @final
 class Request: ...
@@ -44,5 +59,11 @@ class Connection:
         timeout: float,
         completions: Completions,
         call_id: int,
+    ) -> Call: ...
+    def start_proof_fetch(
+        self, sequence: int, timeout: float, completions: Completions, call_id: int
+    ) -> Call: ...
+    def start_evidence_fetch(
+        self, timeout: float, completions: Completions, call_id: int
     ) -> Call: ...
     def close(self) -> None: ...

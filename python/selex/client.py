@@ -9,12 +9,20 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from os import PathLike
+from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
 from selex.changes import Change, ChangeBatch, decode_batch, select_position
-from selex.datasets import Dataset, DatasetVersion, decode_datasets, decode_result
+from selex.datasets import (
+    Dataset,
+    DatasetVersion,
+    convert_risk_arrays,
+    decode_datasets,
+    decode_result,
+)
 from selex.operations import Operation, ReplyT
+from selex.proofs import Demotion, decode_demotions
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
 _T = TypeVar("_T")
@@ -273,6 +281,25 @@ class Client(_BaseClient):
         outcome = _block_for_outcome(self._bind_dataset_call(name, path, timeout))
         return DatasetVersion(**decode_result(outcome))
 
+    def upload_risk_arrays(
+        self,
+        path: str | PathLike[str],
+        timeout: float | None = None,
+        *,
+        currency: str | None = None,
+        tail_count: int | None = None,
+        row_count: int | None = None,
+    ) -> DatasetVersion:
+        """Converts the CSV file at `path` like `selex convert-arrays`, and uploads the result.
+
+        With `row_count`, a file with another number of rows raises `RejectedError`.
+        """
+        with TemporaryDirectory() as directory:
+            dataset_path = convert_risk_arrays(
+                path, directory, currency=currency, tail_count=tail_count, row_count=row_count
+            )
+            return self.upload_dataset("risk_arrays", dataset_path, timeout)
+
     def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
         """Returns the datasets, with every change that was accepted before this call."""
         return decode_datasets(_block_for_outcome(self._bind_dataset_call(None, None, timeout)))
@@ -280,6 +307,20 @@ class Client(_BaseClient):
     def remove_dataset(self, name: str, timeout: float | None = None) -> None:
         """Removes the dataset `name`. It needs an administrator's key."""
         decode_result(_block_for_outcome(self._bind_dataset_call(name, None, timeout)))
+
+    def fetch_proof(self, sequence: int, timeout: float | None = None) -> bytes:
+        """Returns the proof of this client's request `sequence`, for `verify_proof`.
+
+        It raises `UnauthorizedError` for another client's request, `HistoryDiscardedError` if
+        the replicas no longer retain it, and `TimeoutError` if no checkpoint covers it in time.
+        """
+        start = partial(self._connection.start_proof_fetch, sequence, self._get_timeout(timeout))
+        return bytes.fromhex(decode_result(_block_for_outcome(start)))
+
+    def list_wrong_results(self, timeout: float | None = None) -> list[Demotion]:
+        """Returns the latest demotions for wrong results, oldest first."""
+        start = partial(self._connection.start_evidence_fetch, self._get_timeout(timeout))
+        return decode_demotions(_block_for_outcome(start))
 
 
 class _Dispatcher:
@@ -404,6 +445,21 @@ class AsyncClient(_BaseClient):
         outcome = await _wait_for_outcome(self._bind_dataset_call(name, path, timeout))
         return DatasetVersion(**decode_result(outcome))
 
+    async def upload_risk_arrays(
+        self,
+        path: str | PathLike[str],
+        timeout: float | None = None,
+        *,
+        currency: str | None = None,
+        tail_count: int | None = None,
+        row_count: int | None = None,
+    ) -> DatasetVersion:
+        """Like `Client.upload_risk_arrays`."""
+        parameters = {"currency": currency, "tail_count": tail_count, "row_count": row_count}
+        with TemporaryDirectory() as directory:
+            converted = await asyncio.to_thread(convert_risk_arrays, path, directory, **parameters)
+            return await self.upload_dataset("risk_arrays", converted, timeout)
+
     async def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
         """Like `Client.list_datasets`."""
         outcome = await _wait_for_outcome(self._bind_dataset_call(None, None, timeout))
@@ -412,6 +468,16 @@ class AsyncClient(_BaseClient):
     async def remove_dataset(self, name: str, timeout: float | None = None) -> None:
         """Like `Client.remove_dataset`."""
         decode_result(await _wait_for_outcome(self._bind_dataset_call(name, None, timeout)))
+
+    async def fetch_proof(self, sequence: int, timeout: float | None = None) -> bytes:
+        """Like `Client.fetch_proof`."""
+        start = partial(self._connection.start_proof_fetch, sequence, self._get_timeout(timeout))
+        return bytes.fromhex(decode_result(await _wait_for_outcome(start)))
+
+    async def list_wrong_results(self, timeout: float | None = None) -> list[Demotion]:
+        """Like `Client.list_wrong_results`."""
+        start = partial(self._connection.start_evidence_fetch, self._get_timeout(timeout))
+        return decode_demotions(await _wait_for_outcome(start))
 
     async def __aenter__(self) -> "AsyncClient":
         return self

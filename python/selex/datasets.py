@@ -1,12 +1,16 @@
 """The versions of datasets."""
 
 import json
+import warnings
 from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
 from typing import Any
 
-from selex import errors
+from selex import _native, errors
 
 _ERRORS: dict[str, type[Exception]] = {
+    "discarded": errors.HistoryDiscardedError,
     "rejected": errors.RejectedError,
     "unauthorized": errors.UnauthorizedError,
 }
@@ -28,6 +32,21 @@ class Dataset:
     name: str
     active: DatasetVersion | None
     staged: DatasetVersion | None
+
+
+def convert_risk_arrays(
+    path: str | PathLike[str], output_directory: str, **parameters: str | int | None
+) -> Path:
+    """Converts the CSV file at `path`, and returns the path of the dataset."""
+    output_path = Path(output_directory, "risk_arrays.bin")
+    texts = {name: str(value) for name, value in parameters.items() if value is not None}
+    try:
+        messages = _native.convert_risk_arrays(path, output_path, texts)
+    except ValueError as error:
+        raise errors.RejectedError(str(error)) from None
+    for message in messages:
+        warnings.warn(message, stacklevel=3)
+    return output_path
 
 
 def decode_result(outcome: str) -> Any:

@@ -34,7 +34,11 @@ class ForeignPositionError(SelexError):
 
 
 class HistoryDiscardedError(SelexError):
-    """The replicas no longer retain the changes from the requested sequence number on."""
+    """The replicas no longer retain the requested part of the history."""
+
+
+class InvalidProofError(SelexError):
+    """A proof is truncated, changed, forged or of another cluster."""
 
 
 class OutcomeUnknownError(SelexError):

@@ -78,6 +78,20 @@ impl Codec {
     }
 
     /// Returns JSON.
+    pub fn decode_operation(&self, payload: &[u8]) -> Result<String, CodecError> {
+        match self {
+            Self::Margin => {
+                let operation = Operation::decode(payload).map_err(describe_error)?;
+                serde_json::to_string(&operation).map_err(describe_error)
+            }
+            Self::Program(process) => run_conversion(
+                process,
+                &json!({"decode_operation": hex::encode(payload)}).to_string(),
+            ),
+        }
+    }
+
+    /// Returns JSON.
     pub fn decode_reply(&self, payload: &[u8], reply: &[u8]) -> Result<String, CodecError> {
         match self {
             Self::Margin => {

@@ -1,10 +1,29 @@
 //! The operations on datasets, whose outcomes cross as JSON.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use pyo3::prelude::*;
 use selex_client::{Client, DatasetCallError, Identity};
+use selex_margin_csv::ConvertedArrays;
 use serde_json::json;
+
+/// Converts the CSV file at `source_path` to the dataset at `output_path`, and returns the warnings.
+#[pyfunction]
+pub fn convert_risk_arrays(
+    python: Python<'_>,
+    source_path: PathBuf,
+    output_path: PathBuf,
+    parameters: BTreeMap<String, String>,
+) -> PyResult<Vec<String>> {
+    python.detach(|| {
+        let arrays = ConvertedArrays::read_upload(&source_path, &parameters)
+            .map_err(crate::convert_error)?;
+        std::fs::write(output_path, arrays.bytes)?;
+        Ok(arrays.skipped_rows)
+    })
+}
 
 /// Uploads `path` as the dataset `name`. Without `path` it removes that dataset, and without `name` it
 /// lists all. Returns an object with `result`, or one with `error` and `message`.

@@ -8,6 +8,7 @@ mod changes;
 mod codec;
 mod completions;
 mod datasets;
+mod proofs;
 mod request;
 
 use std::path::PathBuf;
@@ -169,6 +170,38 @@ impl Connection {
         })
     }
 
+    /// Fetches the proof of the request `sequence` in the background, like [`Self::start_fetch`].
+    fn start_proof_fetch(
+        &self,
+        sequence: u64,
+        timeout: f64,
+        completions: &Completions,
+        call_id: u64,
+    ) -> PyResult<Call> {
+        let timeout = convert_timeout(timeout)?;
+        self.use_session(|session @ Session { client, identity, .. }| {
+            let fetch = proofs::fetch_proof(client.clone(), identity.clone(), sequence, timeout);
+            session.start_task(fetch, completions, call_id)
+        })
+    }
+
+    /// Lists the demotions for wrong results in the background, like [`Self::start_fetch`].
+    fn start_evidence_fetch(
+        &self,
+        timeout: f64,
+        completions: &Completions,
+        call_id: u64,
+    ) -> PyResult<Call> {
+        let timeout = convert_timeout(timeout)?;
+        self.use_session(|session| {
+            session.start_task(
+                proofs::list_wrong_results(session.client.clone(), timeout),
+                completions,
+                call_id,
+            )
+        })
+    }
+
     fn close(&self) {
         let session = self.session.try_lock().ok().and_then(|mut session| session.take());
         if self.process_id == std::process::id() {
@@ -245,4 +278,6 @@ fn convert_error(error: impl ToString) -> PyErr {
 mod _native {
     #[pymodule_export]
     use super::{Call, Completions, Connection, Deadline, Request};
+    #[pymodule_export]
+    use crate::{datasets::convert_risk_arrays, proofs::verify_proof};
 }

@@ -1,11 +1,11 @@
 """Options, risk arrays, expiry and legs, on the example book."""
 
-import subprocess
 from datetime import date
 from decimal import Decimal
 from pathlib import Path
 
-from harness import SELEX, start_cluster
+import pytest
+from harness import start_cluster
 
 import selex
 
@@ -13,15 +13,16 @@ BOOK_DIRECTORY = Path(__file__).parents[2] / "examples" / "options"
 
 
 def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
-    source, dataset = tmp_path / "arrays.csv", tmp_path / "arrays.bin"
+    source = tmp_path / "arrays.csv"
     source.write_text(
         (BOOK_DIRECTORY / "risk_arrays.csv").read_text() + "NEW,USD" + ",-1" * 80 + "\n"
     )
-    subprocess.run([SELEX, "convert-arrays", source, "--output", dataset], check=True)
     with start_cluster(tmp_path, 4, "--import", BOOK_DIRECTORY) as cluster:
         house = selex.Client(cluster.directory, cluster.get_key_path())
         administrator = selex.Client(cluster.directory, cluster.get_key_path("administrator"))
-        administrator.upload_dataset("risk_arrays", dataset)
+        with pytest.raises(selex.RejectedError, match="rows"):
+            administrator.upload_risk_arrays(source, row_count=9)
+        administrator.upload_risk_arrays(source, row_count=8)
         expiry = date(2035, 12, 21)
         house.call(
             selex.ListInstrument(

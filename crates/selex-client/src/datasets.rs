@@ -12,8 +12,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
 use selex_transport::Endpoint;
 use selex_types::{
-    AdminCommand, DatasetEntry, DatasetProgress, DatasetTable, DatasetVersion, Query,
-    QueryResponse, Quorums, ReplicaId, ReplicaStatus, Sequence,
+    AdminCommand, DatasetEntry, DatasetProgress, DatasetStatement, DatasetTable, DatasetVersion,
+    Query, QueryResponse, Quorums, ReplicaId, ReplicaStatus, Sequence, Signed,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -87,15 +87,15 @@ impl Client {
             last_error: Mutex::default(),
         };
         let report_transfer = |done, total| report_progress(UploadStep::Transfer, done, total);
-        let (version, is_active) = tokio::select! {
+        let (version, statements) = tokio::select! {
             result = upload.wait_for_quorum(staged_at, report_transfer) => result?,
             error = upload.send_chunks() => return Err(error),
         };
-        let command = AdminCommand::ActivateDataset { name: name.into(), version };
-        let sequence = match is_active {
-            true => staged_at,
-            false => self.order_command(identity, command, idle_timeout).await?,
+        let Some(statements) = statements else {
+            return Ok(ActiveDataset { version, sequence: staged_at });
         };
+        let command = AdminCommand::ActivateDataset { name: name.into(), version, statements };
+        let sequence = self.order_command(identity, command, idle_timeout).await?;
         Ok(ActiveDataset { version, sequence })
     }
 
@@ -180,15 +180,16 @@ struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    /// Returns the version once 2f + 1 replicas have stored it, and whether it is already active.
+    /// Returns the version once 2f + 1 replicas have stored it, with their statements unless it is active.
     async fn wait_for_quorum(
         &self,
         staged_at: Sequence,
         report_progress: impl Fn(u64, u64),
-    ) -> Result<(DatasetVersion, bool)> {
+    ) -> Result<(DatasetVersion, Option<Vec<Signed<DatasetStatement>>>)> {
         let (quorums, total_bytes) = (self.client.get_quorums(), self.file.content().byte_count);
         let mut statuses = pin!(self.client.poll_statuses(staged_at, self.idle_timeout));
         let (mut reports, mut done_bytes) = (BTreeMap::new(), 0);
+        let mut statements = BTreeMap::new();
         let get_deadline = || sleep(self.idle_timeout).deadline();
         let mut deadline: Instant = get_deadline();
         while let Ok(Some((replica, status))) = timeout_at(deadline, statuses.next()).await {
@@ -197,6 +198,9 @@ impl Upload<'_> {
             let Some((DatasetProgress { version, rejection, .. }, is_active)) = report else {
                 continue;
             };
+            let is_own = |it: &Signed<_>| it.body == DatasetStatement { replica, version };
+            let statement = status.dataset_statements.into_iter().find(is_own);
+            statements.extend(statement.map(|statement| (replica, statement)));
             let matching = (reports.values().flatten())
                 .filter(|other| (other.0.version, other.1) == (version, is_active));
             let mut matching = Vec::from_iter(matching.map(|(progress, _)| progress));
@@ -211,7 +215,20 @@ impl Upload<'_> {
             }
             matching.retain(|progress| progress.is_stored && progress.rejection == rejection);
             match rejection {
-                None if matching.len() >= quorums.strong() => return Ok((version, is_active)),
+                None if matching.len() >= quorums.strong() && is_active => {
+                    return Ok((version, None));
+                }
+                None if matching.len() >= quorums.strong() => {
+                    let (membership, statements) = (
+                        self.client.watch_membership(),
+                        Vec::from_iter(statements.values().cloned()),
+                    );
+                    let signers =
+                        DatasetStatement::find_signers(&statements, version, &membership.borrow());
+                    if signers.len() >= quorums.strong() {
+                        return Ok((version, Some(statements)));
+                    }
+                }
                 Some(cause) if matching.len() >= quorums.weak() => {
                     return Err(DatasetCallError::Invalid(format!(
                         "the service refuses the file: {cause}. The active version is unchanged"

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, BucketSet, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
-    ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
+    BucketId, BucketSet, Demotion, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId,
+    ReplicaSet, ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
 
@@ -76,6 +76,8 @@ pub struct ClusterStatus {
     pub has_unresolved_earlier_calls: bool,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
+    /// The latest demotions for wrong results, oldest first. They outlast restarts and restores.
+    pub wrong_results: Vec<Demotion>,
     /// One per replica, in order.
     pub replicas: Vec<ReplicaReport>,
 }
@@ -268,6 +270,7 @@ impl ClusterStatus {
             has_unresolved_earlier_calls: reports
                 .is_confirmed(|status| status.has_unresolved_earlier_calls),
             events: reports.list_events(),
+            wrong_results: reports.list_wrong_results(),
             replicas,
         }
     }
@@ -450,6 +453,14 @@ impl Reports<'_> {
             self.statuses.iter().all(|status| status.absent_buckets.contains(bucket))
         };
         self.statuses[0].absent_buckets.iter().filter(is_absent).collect()
+    }
+
+    fn list_wrong_results(&self) -> Vec<Demotion> {
+        let mut counts = BTreeMap::<&Demotion, usize>::new();
+        let demotions = self.statuses.iter().flat_map(|it| BTreeSet::from_iter(&it.wrong_results));
+        demotions.for_each(|demotion| *counts.entry(demotion).or_default() += 1);
+        counts.retain(|_, count| *count >= self.quorums.weak());
+        counts.into_keys().cloned().collect()
     }
 
     fn list_events(&self) -> Vec<DemotionEvent> {

@@ -1,7 +1,10 @@
 //! Makes values wrong but well-formed. The same `variant` gives the same wrong value everywhere.
 
 use bytes::Bytes;
-use selex_types::{Digest, HistoryChunk, ObjectDelta, ReceiptContent, RequestResult, SyncResponse};
+use selex_types::{
+    Digest, HistoryChunk, ObjectDelta, ProofRefusal, ProofResponse, ReceiptContent, RequestResult,
+    SyncResponse,
+};
 
 pub(crate) fn corrupt_digest(digest: Digest, variant: u64) -> Digest {
     Digest::of_value("selex corruption", &(digest, variant))
@@ -53,4 +56,15 @@ pub(crate) fn corrupt_sync_response(response: &mut SyncResponse) {
 
 pub(crate) fn corrupt_chunks(chunks: &mut [HistoryChunk], variant: u64) {
     chunks.iter_mut().for_each(|chunk| chunk.records = corrupt_bytes(&chunk.records, variant));
+}
+
+/// The kind of lie depends on the request, so that one replica shows each.
+pub(crate) fn corrupt_proof(response: &mut ProofResponse, variant: u64) {
+    let Ok(proof) = response else { return };
+    match proof.record.sequence.0 % 4 {
+        0 => corrupt_result(&mut proof.record.outcome.result, variant),
+        1 => proof.epoch_checkpoints.clear(),
+        2 => *response = Err(ProofRefusal::OtherClient),
+        _ => *response = Err(ProofRefusal::Discarded),
+    }
 }

@@ -1,5 +1,8 @@
 //! What the command line and the gateway need to know about a service's operations.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+
 use bytes::Bytes;
 use selex_types::Failure;
 use serde::Serialize;
@@ -48,6 +51,16 @@ pub trait Api: 'static {
     /// Returns whether `reply` says that a write was declined, and so changed nothing.
     fn is_rejected(_reply: &Self::Reply) -> bool {
         false
+    }
+
+    /// Converts the CSV file at `path` to the bytes of the dataset `name`, with the upload's query
+    /// `parameters`. It also returns warnings for the caller, and may block.
+    fn convert_csv_dataset(
+        name: &str,
+        _path: &Path,
+        _parameters: &BTreeMap<String, String>,
+    ) -> Result<(Vec<u8>, Vec<String>), String> {
+        Err(format!("dataset {name} has no CSV form; send it as application/octet-stream"))
     }
 
     /// Describes why `operation` failed, in the service's terms.

@@ -1,11 +1,12 @@
 //! The routes under `/v1/datasets`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::{get, put};
 use axum::{Extension, Router};
 use futures::StreamExt;
@@ -16,6 +17,7 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
+use crate::Api;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 
@@ -27,25 +29,20 @@ struct Datasets {
     identity: Identity,
     timeout: Duration,
     /// An upload takes a temporary file, so only one runs at a time.
-    upload_permit: Semaphore,
+    upload_permit: Arc<Semaphore>,
 }
 
-pub(crate) fn create_dataset_routes<S>(
+pub(crate) fn create_dataset_routes<A: Api, S>(
     client: Client,
     identity: Identity,
     timeout: Duration,
 ) -> Router<S> {
-    let state = Arc::new(Datasets { client, identity, timeout, upload_permit: Semaphore::new(1) });
+    let state =
+        Arc::new(Datasets { client, identity, timeout, upload_permit: Semaphore::new(1).into() });
     Router::new()
         .route("/v1/datasets", get(list_datasets))
-        .route("/v1/datasets/{name}", put(upload_dataset).delete(remove_dataset))
+        .route("/v1/datasets/{name}", put(upload_dataset::<A>).delete(remove_dataset))
         .with_state(state)
-}
-
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct UploadParameters {
-    digest: Option<Digest>,
 }
 
 /// Lists the datasets.
@@ -67,16 +64,17 @@ async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonRespons
 /// Uploads a dataset, and makes it the version that all later requests read.
 ///
 /// The gateway's client must be an administrator. A repeat resumes the transfer to the replicas.
+/// The service converts a body of the type `text/csv`, with any further parameters.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{name}",
-    request_body(content_type = "application/octet-stream", description = "The dataset's bytes, up to 2 GiB."),
+    request_body(content(("application/octet-stream"), ("text/csv")), description = "The dataset, up to 2 GiB."),
     params(
         ("name" = String, Path, description = "The name under which the service reads it."),
         ("digest" = Option<String>, Query, nullable = false, description = "The BLAKE3 hash that the body must have."),
     ),
     responses(
-        (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest` and `byte_count`."),
+        (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest`, `byte_count` and `warnings`."),
         (status = 400, body = ErrorBody, description = "The name is invalid, the body is empty, truncated or has another digest, or the service refuses it. The active version is unchanged."),
         (status = 408, body = ErrorBody, description = "The body stalled for 60 s. Nothing changed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 2 GiB. Nothing changed."),
@@ -86,23 +84,44 @@ async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonRespons
         (status = 504, body = ErrorBody, description = "The outcome is unknown. Repeat it."),
     )
 )]
-async fn upload_dataset(
+async fn upload_dataset<A: Api>(
     State(state): State<Arc<Datasets>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-    parameters: Result<Query<UploadParameters>, axum::extract::rejection::QueryRejection>,
+    headers: HeaderMap,
+    parameters: Result<Query<BTreeMap<String, String>>, axum::extract::rejection::QueryRejection>,
     body: Body,
 ) -> Result<JsonResponse, ErrorBody> {
     DatasetTable::check_name(&name).map_err(|cause| ErrorCode::Invalid.with_message(cause))?;
-    let Query(UploadParameters { digest }) =
+    let Query(mut parameters) =
         parameters.map_err(|rejection| ErrorCode::Invalid.with_message(rejection.body_text()))?;
-    let _permit = (state.upload_permit.try_acquire())
+    let digest = parameters.remove("digest").map(|text| text.parse()).transpose();
+    let digest = digest
+        .map_err(|error| ErrorCode::Invalid.with_message(format!("digest is invalid: {error}")))?;
+    let content_type =
+        headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes().to_ascii_lowercase());
+    let is_csv = content_type.is_some_and(|value| value.starts_with(b"text/csv"));
+    if let Some(name) = parameters.keys().next().filter(|_| !is_csv) {
+        return Err(ErrorCode::Invalid
+            .with_message(format!("the parameter {name:?} needs Content-Type: text/csv")));
+    }
+    let permit = (state.upload_permit.clone().try_acquire_owned())
         .map_err(|_| ErrorCode::Busy.with_message("another upload is in progress"))?;
     let upload = async {
         let path = receive_body(body, digest).await?;
+        let dataset_name = name.clone();
+        // The permit lasts as long as the conversion, also if the caller disconnects.
+        let conversion = tokio::task::spawn_blocking(move || {
+            let result = is_csv.then(|| convert_file::<A>(&dataset_name, &path, &parameters));
+            Ok::<_, ErrorBody>((result.transpose()?.unwrap_or_default(), path, permit))
+        });
+        let (warnings, path, _permit) =
+            conversion.await.map_err(|error| ErrorCode::Internal.with_message(error))??;
         let Datasets { client, identity, .. } = &*state;
         let active = client.upload_dataset(identity, &name, &path, IDLE_TIMEOUT, |_, _, _| {});
-        Ok(JsonResponse::new(StatusCode::OK, &active.await?))
+        let mut fields = json!(active.await?);
+        fields["warnings"] = json!(warnings);
+        Ok(JsonResponse::new(StatusCode::OK, &fields))
     };
     caller.run_until_disconnected(upload).await.ok_or_else(ErrorBody::for_disconnect)?
 }
@@ -128,20 +147,35 @@ async fn remove_dataset(
     Ok(JsonResponse::new(StatusCode::OK, &json!({ "sequence": sequence })))
 }
 
+/// Replaces the CSV file at `path` by its dataset, and returns the warnings.
+fn convert_file<A: Api>(
+    name: &str,
+    path: &std::path::Path,
+    parameters: &BTreeMap<String, String>,
+) -> Result<Vec<String>, ErrorBody> {
+    let hide_path = |message: String| message.replace(&*path.to_string_lossy(), "the body");
+    let (bytes, warnings) = A::convert_csv_dataset(name, path, parameters)
+        .map_err(|cause| ErrorCode::Invalid.with_message(hide_path(cause)))?;
+    std::fs::write(path, bytes).map_err(convert_write_error)?;
+    Ok(warnings.into_iter().map(hide_path).collect())
+}
+
+fn convert_write_error(error: std::io::Error) -> ErrorBody {
+    ErrorCode::Internal.with_message(format!("cannot write a temporary file: {error}"))
+}
+
 /// Writes `body` to a temporary file, since its digest is needed before the transfer.
 async fn receive_body(
     body: Body,
     expected_digest: Option<Digest>,
 ) -> Result<tempfile::TempPath, ErrorBody> {
-    let convert_error =
-        |error| ErrorCode::Internal.with_message(format!("cannot write a temporary file: {error}"));
     let check_size = |byte_count| match byte_count > MAX_DATASET_BYTES {
         true => Err(ErrorCode::TooLarge
             .with_message(format!("the dataset exceeds the limit of {MAX_DATASET_BYTES} bytes"))),
         false => Ok(()),
     };
     check_size(axum::body::HttpBody::size_hint(&body).lower())?;
-    let (file, path) = tempfile::NamedTempFile::new().map_err(convert_error)?.into_parts();
+    let (file, path) = tempfile::NamedTempFile::new().map_err(convert_write_error)?.into_parts();
     let (mut file, mut frames) = (tokio::fs::File::from_std(file), body.into_data_stream());
     let mut hasher = blake3::Hasher::new();
     while let Some(frame) =
@@ -153,9 +187,9 @@ async fn receive_body(
             ErrorCode::Invalid.with_message(format!("the body is incomplete: {error}"))
         })?;
         check_size(hasher.update(&frame).count())?;
-        file.write_all(&frame).await.map_err(convert_error)?;
+        file.write_all(&frame).await.map_err(convert_write_error)?;
     }
-    file.flush().await.map_err(convert_error)?;
+    file.flush().await.map_err(convert_write_error)?;
     let digest = Digest(hasher.finalize().into());
     match expected_digest.filter(|&expected| expected != digest) {
         Some(expected) => Err(ErrorCode::Invalid

@@ -19,6 +19,7 @@ use crate::changes::{Changes, get_changes};
 use crate::datasets::create_dataset_routes;
 use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
+use crate::proofs::create_proof_routes;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 use crate::{Api, Server, StartError, Token};
@@ -55,7 +56,9 @@ impl Gateway {
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone(), identity.clone());
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
-        let dataset_routes = create_dataset_routes(client.clone(), identity.clone(), timeout);
+        let dataset_routes =
+            create_dataset_routes::<A, _>(client.clone(), identity.clone(), timeout);
+        let proof_routes = create_proof_routes::<A, _>(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
         let gateway =
             Self { client, identity, timeout, call_permits, monitoring: monitoring.clone() };
@@ -67,6 +70,7 @@ impl Gateway {
             .route("/v1/changes", get(get_changes).with_state(changes))
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .merge(dataset_routes)
+            .merge(proof_routes)
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(middleware::from_fn_with_state(access, check_access))
             .with_state(gateway)

@@ -87,6 +87,8 @@ pub enum OperationError {
     BackupOutsideArchive { backup: Sequence, first: Sequence, last: Sequence },
     #[error("re-executing request {sequence} contradicts the archive: {cause}")]
     OutcomeMismatch { sequence: Sequence, cause: String },
+    #[error("no proof of request {sequence}: {cause}")]
+    NoProof { sequence: Sequence, cause: String },
     #[error("{path} is invalid: {cause}")]
     InvalidFile { path: PathBuf, cause: String },
     #[error(

@@ -102,6 +102,10 @@ impl RecoveredState {
             Ok(())
         })?;
         assert_eq!(state.get_sequence(), last, "the archive's last file ends at its name");
+        // Reports are in no record.
+        if last > start.sequence {
+            state.replayer.set_evidence(options.archive.read_rules(last)?.evidence);
+        }
         state.replayer.upgrade_rules();
         let Executor { versions, losses, .. } = executor;
         state.versions = Some(versions);

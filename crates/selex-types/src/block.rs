@@ -154,7 +154,7 @@ impl BlockPayload {
 }
 
 /// One replica's judgement of another. f + 1 ordered reports demote or restore the subject.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report {
     pub reporter: ReplicaId,
     pub subject: ReplicaId,
@@ -162,6 +162,39 @@ pub struct Report {
     pub fault: Option<FaultKind>,
     /// The time of the reporter's latest block. Reports expire, so they cannot be replayed.
     pub time: Timestamp,
+    /// A recent wrong receipt of the subject. Only a report with a `fault` encodes it.
+    pub evidence: Option<crate::WrongReceipt>,
+}
+
+/// Without evidence, it has the encoding of an `Option<FaultKind>`, as before release 0.5.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Judgement {
+    Recovered,
+    Fault(FaultKind),
+    FaultWithEvidence(FaultKind, crate::WrongReceipt),
+}
+
+impl BorshSerialize for Report {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let judgement = match (self.fault, self.evidence) {
+            (None, _) => Judgement::Recovered,
+            (Some(fault), None) => Judgement::Fault(fault),
+            (Some(fault), Some(receipt)) => Judgement::FaultWithEvidence(fault, receipt),
+        };
+        BorshSerialize::serialize(&(self.reporter, self.subject, judgement, self.time), writer)
+    }
+}
+
+impl BorshDeserialize for Report {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (reporter, subject, judgement, time) = BorshDeserialize::deserialize_reader(reader)?;
+        let (fault, evidence) = match judgement {
+            Judgement::Recovered => (None, None),
+            Judgement::Fault(fault) => (Some(fault), None),
+            Judgement::FaultWithEvidence(fault, receipt) => (Some(fault), Some(receipt)),
+        };
+        Ok(Self { reporter, subject, fault, time, evidence })
+    }
 }
 
 impl Signable for Report {

@@ -155,6 +155,12 @@ pub enum Query {
     KeyAccess {
         client: ClientId,
     },
+    /// Asks for the proof of the request `sequence`. It needs a connection authenticated with the key of
+    /// `client`, who has sent the request or is an administrator.
+    Proof {
+        client: ClientId,
+        sequence: Sequence,
+    },
     /// The queries from this one on need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
     /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
@@ -231,6 +237,7 @@ pub enum QueryResponse {
         request_number: u64,
     },
     KeyAccess(crate::KeyAccess),
+    Proof(crate::ProofResponse),
     /// Replaces a refusal while the replica catches up, since its state may be outdated.
     NotReady,
 }

@@ -95,26 +95,24 @@ pub struct RecordProof {
 }
 
 impl RecordProof {
-    /// Returns the proof from the record `sequence` in `chunk` to the end of `later_chunks`, which
-    /// follow it. Returns `None` if `chunk` lacks the record or has no tree.
-    pub fn create(
-        chunk: &HistoryChunk,
-        sequence: Sequence,
-        later_chunks: &[HistoryChunk],
-    ) -> Option<Self> {
-        let mut index = chunk.iter_encoded().position(|(other, _)| other == sequence)?;
+    /// Returns the record `sequence`, and its proof up to the end of `chunk`. Returns `None` if `chunk`
+    /// lacks the record or has no tree.
+    pub fn create(chunk: &HistoryChunk, sequence: Sequence) -> Option<(HistoryRecord, Self)> {
+        let mut records = chunk.iter_encoded().enumerate();
+        let (mut index, (_, record)) = records.find(|(_, (other, _))| *other == sequence)?;
         let mut siblings = Vec::new();
         let tree = compute_tree(&chunk.records, |level| {
             siblings.extend(level.get(index ^ 1));
             index /= 2;
         })?;
-        let later_trees = later_chunks.iter().map(|later| compute_tree(&later.records, |_| {}));
-        has_tree(&chunk.records).then_some(Self {
-            base: chunk.range.base,
-            record_count: tree.record_count,
-            siblings,
-            later_trees: later_trees.collect::<Option<_>>()?,
-        })
+        let (base, record_count) = (chunk.range.base, tree.record_count);
+        let proof = Self { base, record_count, siblings, later_trees: Vec::new() };
+        has_tree(&chunk.records).then_some((decode(record).ok()?, proof))
+    }
+
+    /// Extends the proof to the end of `chunk`, which follows the chunks that it covers.
+    pub fn append_chunk(&mut self, chunk: &HistoryChunk) {
+        self.later_trees.extend(compute_tree(&chunk.records, |_| {}));
     }
 
     /// Returns the position to which the proof leads from `record`. If that position is certified,
@@ -131,6 +129,9 @@ impl RecordProof {
                 digest = compute_parent(digest, *siblings.next()?);
             }
             (index, node_count) = (index / 2, node_count.div_ceil(2));
+        }
+        if siblings.next().is_some() {
+            return None;
         }
         let end = self.base.append_tree(TreeRoot { record_count: self.record_count, digest })?;
         self.later_trees.iter().copied().try_fold(end, HistoryPosition::append_tree)

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::STATE_VERSION;
-use crate::{ControlState, Digest, Height, Revision, Rules, Sequence, Timestamp};
+use crate::{ControlState, Digest, Height, Membership, Revision, Rules, Sequence, Timestamp};
 
 /// A checkpoint's position in the order: the end of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,7 +29,23 @@ impl PartitionInfo {
     }
 }
 
-/// Its digest is a checkpoint's root.
+/// What a proof needs of a manifest. From [`Revision::R4`] on, its digest is the checkpoint's root, so
+/// a proof does not show the sizes of other clients' tables.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ManifestSummary {
+    pub history: crate::HistoryPosition,
+    pub membership: Membership,
+    pub next_membership: Option<Membership>,
+    manifest_digest: Digest,
+}
+
+impl ManifestSummary {
+    pub fn compute_root(&self) -> Digest {
+        Digest::of_value("selex checkpoint summary", self)
+    }
+}
+
+/// All that a checkpoint's root covers directly.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     pub position: Position,
@@ -47,6 +63,20 @@ impl Manifest {
     }
 
     pub fn compute_root(&self) -> Digest {
+        self.summarize().map_or_else(|| self.compute_digest(), |summary| summary.compute_root())
+    }
+
+    /// Returns `None` for a state of a release before 0.5.
+    pub fn summarize(&self) -> Option<ManifestSummary> {
+        self.control.rules.revision.has_manifest_summary().then(|| ManifestSummary {
+            history: crate::HistoryPosition::from_manifest(self),
+            membership: self.control.membership.clone(),
+            next_membership: self.control.next_membership.clone(),
+            manifest_digest: self.compute_digest(),
+        })
+    }
+
+    fn compute_digest(&self) -> Digest {
         Digest::of_value("selex checkpoint", self)
     }
 

@@ -294,11 +294,13 @@ pub enum AdminCommand {
         name: String,
         content: crate::DatasetContent,
     },
-    /// Makes all later requests read the staged `version`. The sender has seen 2f + 1 replicas report
-    /// it as stored since it was staged. Requests that read it wait until their workers have it.
+    /// Makes all later requests read the staged `version`, if 2f + 1 members state that they have stored
+    /// it. Requests that read it wait until their workers have it.
     ActivateDataset {
         name: String,
         version: crate::DatasetVersion,
+        #[serde(skip)]
+        statements: Vec<Signed<crate::DatasetStatement>>,
     },
     /// Removes the active and the staged version of the dataset `name`.
     RemoveDataset {

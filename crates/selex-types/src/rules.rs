@@ -4,6 +4,7 @@
 //! Each feeds the checkpoint root. As replicated state, they are the same on every replica whatever
 //! its build's defaults, so a release can change a default without breaking a rolling upgrade.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -53,6 +54,8 @@ pub struct Rules {
     pub selection: SelectionRules,
     /// When reports demote and restore a replica.
     pub demotion: DemotionRules,
+    /// `None` until a report has evidence. It is shared, since each block copies the rules.
+    pub evidence: Option<Arc<crate::EvidenceLog>>,
 }
 
 /// Tells by an object's version alone that all its idempotency keys have expired.
@@ -222,7 +225,13 @@ impl Rules {
             max_demotion_count: 6,
             backoff_reset_ms: 60_000,
         },
+        evidence: None,
     };
+
+    /// Returns the latest demotions for wrong results, oldest first.
+    pub fn get_demotions(&self) -> &[crate::Demotion] {
+        self.evidence.as_ref().map_or(&[], |log| &log.demotions)
+    }
 
     /// Counts the `interval` of block time between two consecutive blocks.
     pub fn advance_running_time(&mut self, interval: Duration) {

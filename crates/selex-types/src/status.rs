@@ -28,6 +28,9 @@ pub struct ReplicaStatus {
     pub datasets: Vec<crate::DatasetEntry>,
     /// For each version in `datasets`, the progress of the worker that has the least.
     pub dataset_progress: Vec<crate::DatasetProgress>,
+    /// One for each staged version that may be activated.
+    #[serde(skip)]
+    pub dataset_statements: Vec<crate::Signed<crate::DatasetStatement>>,
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,
@@ -55,6 +58,8 @@ pub struct ReplicaStatus {
     /// Those of `interrupted_requests` of which this replica has never had a result.
     pub unanswered_requests: Vec<Sequence>,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
+    /// See [`crate::Rules::get_demotions`].
+    pub wrong_results: Vec<crate::Demotion>,
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.
     pub incomplete_bucket_count: u32,

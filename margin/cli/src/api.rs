@@ -1,8 +1,12 @@
 //! The JSON forms of the margin service's operations and replies.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+
 use bytes::Bytes;
 use selex_cli::Api;
-use selex_margin::{Operation, Reply, normalize_json_numbers};
+use selex_margin::{Operation, RISK_ARRAYS_DATASET, Reply, normalize_json_numbers};
+use selex_margin_csv::ConvertedArrays;
 use selex_types::Failure;
 
 use crate::Margin;
@@ -38,6 +42,17 @@ impl Api for Margin {
 
     fn is_rejected(reply: &Reply) -> bool {
         reply.is_rejected()
+    }
+
+    fn convert_csv_dataset(
+        name: &str,
+        path: &Path,
+        parameters: &BTreeMap<String, String>,
+    ) -> Result<(Vec<u8>, Vec<String>), String> {
+        if name != RISK_ARRAYS_DATASET {
+            return Err(format!("only the dataset {RISK_ARRAYS_DATASET} has a CSV form"));
+        }
+        ConvertedArrays::read_upload(path, parameters).map(|it| (it.bytes, it.skipped_rows))
     }
 
     fn describe_failure(operation: &Operation, failure: &Failure) -> String {

@@ -49,6 +49,7 @@ pub fn run_command(
             "No execution gave the outcome of request {sequence}: {failure}."
         ))?;
     }
+    super::status::print_demotions(&audit.wrong_results)?;
     let Some(backup) = backup else { return Ok(()) };
     let backup = source.open_archived_backup(archive, &backup)?;
     backup.read_objects(|_, _| Ok(()))?;

@@ -5,9 +5,9 @@ use std::marker::PhantomData;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use selex_gateway::RecordDescription;
 use selex_service::{Service, plan_request_for_revision};
-use selex_types::{AdminCommand, ClientId, Command, Failure, HistoryRecord, ObjectId, Sequence};
-use serde::Serialize;
+use selex_types::{ClientId, Command, HistoryRecord, ObjectId, Sequence};
 
 use super::recovery::{SourceArgument, default_to_selected_cluster};
 use crate::Application;
@@ -40,37 +40,6 @@ pub struct Arguments<A: Application> {
     application: PhantomData<A>,
 }
 
-/// One line of output. Absent fields are left out.
-#[derive(Serialize)]
-#[serde(bound = "")]
-struct Line<'a, A: Application> {
-    sequence: Sequence,
-    /// The block time, in microseconds since 1970.
-    time_us: u64,
-    /// The running time, by which retention and reservations end.
-    running_time_us: u64,
-    client: ClientId,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    operation: Option<A::Operation>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    command: Option<EngineCommand<'a>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reply: Option<A::Reply>,
-    /// The earlier request with the same idempotency key, whose reply this one got.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    repeats_sequence: Option<Sequence>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<String>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "command", rename_all = "snake_case")]
-enum EngineCommand<'a> {
-    Barrier,
-    #[serde(untagged)]
-    Admin(&'a AdminCommand),
-}
-
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
     let Arguments {
         archive, source, client, object, sequence, from_sequence, until_sequence, ..
@@ -98,7 +67,7 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
         if client.is_none_or(|client| record.caller.client == client)
             && object.is_none_or(|object| is_object_named(&*service, &record, object))
         {
-            let line = create_line::<A>(&record).map_err(anyhow::Error::msg);
+            let line = RecordDescription::<A>::new(&record).map_err(anyhow::Error::msg);
             let line =
                 line.with_context(|| format!("cannot decode request {}", record.sequence))?;
             writeln!(output, "{}", escape_invisible_characters(serde_json::to_string(&line)?))?;
@@ -135,36 +104,4 @@ fn is_object_named(service: &dyn Service, record: &HistoryRecord, object: Object
     let Command::Service(payload) = &record.request.body.command else { return false };
     let plan = plan_request_for_revision(service, payload, record.request.body.get_revision());
     plan.is_ok_and(|plan| plan.accesses.iter().any(|access| access.object == object))
-}
-
-fn create_line<A: Application>(record: &HistoryRecord) -> Result<Line<'_, A>, String> {
-    let result = &record.outcome.result;
-    let mut line = Line {
-        sequence: record.sequence,
-        time_us: record.time.0,
-        running_time_us: record.running_time.0,
-        client: record.caller.client,
-        operation: None,
-        command: None,
-        reply: None,
-        repeats_sequence: None,
-        error: None,
-    };
-    match &record.request.body.command {
-        Command::Service(payload) => {
-            let operation = line.operation.insert(A::decode_operation(payload)?);
-            match result {
-                Ok(reply) => line.reply = Some(A::decode_reply(payload, reply)?),
-                Err(Failure::Repeated { sequence, .. }) => line.repeats_sequence = Some(*sequence),
-                Err(failure) => line.error = Some(A::describe_failure(operation, failure)),
-            }
-        }
-        Command::Admin(command) => {
-            line.command = Some(EngineCommand::Admin(command));
-            line.error = result.as_ref().err().map(Failure::to_string);
-        }
-        Command::Barrier => line.command = Some(EngineCommand::Barrier),
-        Command::Acknowledge => {}
-    }
-    Ok(line)
 }

@@ -23,6 +23,7 @@ mod keygen;
 mod load;
 mod logic;
 mod migrate;
+mod proof;
 mod recovery;
 mod replace;
 mod restore;
@@ -100,6 +101,8 @@ pub enum Command<A: Application> {
     Audit(audit::Arguments),
     /// Print an archive's requests and outcomes as JSON lines
     History(history::Arguments<A>),
+    /// Fetch the proof of one result, or verify one offline
+    Proof(proof::Arguments),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
     /// Convert JSON lines to payloads, and replies to JSON lines, for the Python package
@@ -148,6 +151,7 @@ impl<A: Application> Command<A> {
             Self::Archive(arguments) => archive::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::History(arguments) => history::run_command(arguments),
+            Self::Proof(arguments) => proof::run_command::<A>(arguments),
             Self::Keygen(arguments) => keygen::run_command(arguments),
             Self::Codec => codec::run_command::<A>(),
             Self::Application(command) => A::run_command(command),

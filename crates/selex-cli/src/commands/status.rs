@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use selex_client::{ClusterStatus, Health, ReplicaReport};
-use selex_types::{Progress, ReplicaStatus};
+use selex_types::{Demotion, Progress, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::{print_line, print_table};
@@ -72,6 +72,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
     }
+    print_demotions(&status.wrong_results)?;
     if let (Some(sequence), Some(age_ms)) = (status.stable_sequence, status.checkpoint_age_ms) {
         let age = Duration::from_millis(age_ms);
         print_line(format_args!(
@@ -102,6 +103,15 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
         print_line(format_args!("Buckets without a holder: {}.", buckets.join(", ")))?;
     }
     print_line(status.describe_health())
+}
+
+/// Prints the evidence of `demotions`.
+pub(super) fn print_demotions(demotions: &[Demotion]) -> anyhow::Result<()> {
+    for demotion in demotions {
+        let time = jiff::Timestamp::from_microsecond(demotion.time.0 as i64)?;
+        format!("{time:.0}  {demotion}").lines().try_for_each(print_line)?;
+    }
+    Ok(())
 }
 
 fn format_clock_warning(report: &ReplicaReport) -> Option<String> {

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 
-use crate::{Api, StartError, batch, changes, datasets, gateway};
+use crate::{Api, StartError, batch, changes, datasets, gateway, proofs};
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +50,9 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
         datasets::list_datasets,
         datasets::upload_dataset,
         datasets::remove_dataset,
+        proofs::fetch_proof,
+        proofs::verify_proof,
+        proofs::list_wrong_results,
     ),
     security(("token" = []))
 )]

@@ -80,8 +80,8 @@ impl HistoryReader {
         self.position
     }
 
-    /// Returns the records of the next link. They are verified only once this has returned `None`.
-    pub fn read_link(&mut self) -> Result<Option<Vec<HistoryRecord>>> {
+    /// Returns the next link. It is verified only once this has returned `None`.
+    pub fn read_encoded_link(&mut self) -> Result<Option<HistoryChunk>> {
         let end = self.header.get_end();
         if self.position == end {
             return self.file.check_end().map(|()| None);
@@ -97,6 +97,13 @@ impl HistoryReader {
         };
         let link = HistoryChunk::from_records(self.position, encoded);
         let link = link.ok_or_else(|| self.file.reject_file("it has a malformed record"))?;
+        self.position = link.range.end;
+        Ok(Some(link))
+    }
+
+    /// Like [`Self::read_encoded_link`], but decodes the records.
+    pub fn read_link(&mut self) -> Result<Option<Vec<HistoryRecord>>> {
+        let Some(link) = self.read_encoded_link()? else { return Ok(None) };
         let records: Vec<_> = (link.iter_records().collect::<Result<_, _>>()).map_err(|error| {
             self.file.reject_file(format!("it has a malformed record ({error})"))
         })?;
@@ -108,7 +115,6 @@ impl HistoryReader {
                 return Err(self.file.reject_file(cause));
             }
         }
-        self.position = link.range.end;
         Ok(Some(records))
     }
 }

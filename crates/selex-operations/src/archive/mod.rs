@@ -3,6 +3,7 @@
 mod archiver;
 mod attachment;
 mod history_file;
+mod proving;
 mod reader;
 
 pub use archiver::Archiver;

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use selex_config::ClusterConfig;
 use selex_types::{
-    CheckpointHeader, ClusterId, Digest, Failure, HistoryPosition, HistoryRecord, Parameters,
-    Sequence, TrustError,
+    CheckpointHeader, ClusterId, Demotion, Digest, Failure, HistoryPosition, HistoryRecord,
+    Parameters, Rules, Sequence, TrustError,
 };
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
+use super::proving::read_header;
 use crate::Backup;
 use crate::datasets::{find_activated_content, verify_dataset};
 use crate::error::{OperationError, Result};
@@ -23,10 +24,10 @@ use crate::trust::{TrustAnchor, select_trusted_cluster};
 pub struct Archive {
     directory: PathBuf,
     /// The trusted cluster file, or else the archive's own.
-    config: ClusterConfig,
+    pub(super) config: ClusterConfig,
     is_config_trusted: bool,
     /// Each file with its last request, in order. There is at least one.
-    files: Vec<(Sequence, PathBuf)>,
+    pub(super) files: Vec<(Sequence, PathBuf)>,
     base_sequence: Sequence,
 }
 
@@ -43,6 +44,8 @@ pub struct AuditSummary {
     pub last_epoch: u64,
     /// The outcomes that no execution gave, so that none can check them.
     pub imposed_failures: Vec<(Sequence, Failure)>,
+    /// The demotions for wrong results that the last checkpoint lists.
+    pub wrong_results: Vec<Demotion>,
 }
 
 /// The end of the files that have been verified so far.
@@ -136,7 +139,15 @@ impl Archive {
             file_count: self.files.len(),
             last_epoch: cursor.anchor.epoch(),
             imposed_failures,
+            wrong_results: self.read_rules(end.sequence)?.get_demotions().to_vec(),
         })
+    }
+
+    /// Returns the rules at the end of the file that has the request `sequence`. The caller has verified
+    /// that file.
+    pub(crate) fn read_rules(&self, sequence: Sequence) -> Result<Rules> {
+        let index = self.files.partition_point(|&(last, _)| last < sequence);
+        Ok(read_header(&self.files[index].1)?.manifest.control.rules)
     }
 
     /// Passes each record after `after` up to `through` to `handle_record`, once its file is
@@ -218,7 +229,7 @@ impl Archive {
     }
 
     /// Returns the index of the first file that ends after `sequence`.
-    fn find_file_after(&self, sequence: Sequence) -> usize {
+    pub(super) fn find_file_after(&self, sequence: Sequence) -> usize {
         self.files.partition_point(|&(last, _)| last <= sequence)
     }
 

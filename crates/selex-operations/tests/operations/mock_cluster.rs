@@ -282,6 +282,7 @@ impl MockState {
             }
             Query::Changes { .. }
             | Query::KeyAccess { .. }
+            | Query::Proof { .. }
             | Query::Status
             | Query::Membership
             | Query::Clock

@@ -52,6 +52,19 @@ impl TrackingHalf {
             Query::HistoryCheckpoint { after } => {
                 self.history.serve_checkpoint(&mut self.outbox, requester, after)?
             }
+            Query::Proof { client, sequence } => {
+                let keys = &self.context.administrator_keys;
+                let is_administrator = requester.key.is_some_and(|key| keys.contains(&key));
+                let access = selex_types::KeyAccess {
+                    roles: 0,
+                    is_read_only: false,
+                    is_limited: false,
+                    is_administrator,
+                };
+                let query = super::history::ProofQuery { requester, client, access, sequence };
+                self.history.serve_proof(&mut self.outbox, query);
+                return None;
+            }
             Query::AcknowledgeArchive(range) => {
                 self.history.acknowledge_archive(range);
                 self.history.confirm_archived_sequence(requester)?
@@ -141,6 +154,7 @@ impl TrackingHalf {
             dataset_progress: (rules.datasets.iter_versions())
                 .map(|version| self.replicator.datasets.get_progress(&self.context, version))
                 .collect(),
+            dataset_statements: self.replicator.datasets.sign_statements(&self.context),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),
@@ -163,6 +177,7 @@ impl TrackingHalf {
             unanswered_requests: self.tracker.list_unanswered_requests(),
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
+            wrong_results: rules.get_demotions().to_vec(),
             suspected: self.context.suspicion.suspected,
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(self.context.now)
                 as u32,

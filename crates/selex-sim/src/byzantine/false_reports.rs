@@ -1,6 +1,8 @@
 use bytes::Bytes;
 use rand::Rng;
-use selex_types::{BlockPayload, FaultKind, PeerMessage, ReplicaId, Report, Signed};
+use selex_types::{
+    BlockPayload, Digest, FaultKind, PeerMessage, ReplicaId, Report, Sequence, Signed, WrongReceipt,
+};
 
 use super::{Behavior, Sender};
 
@@ -16,7 +18,8 @@ fn create_report(sender: &mut Sender) -> Signed<Report> {
     let reporter = if sender.random.random_bool(0.8) { sender.replica } else { other };
     let fault = sender.random.random_bool(0.8).then_some(FaultKind::WrongOutcome);
     let time = sender.chain.last().map_or(sender.now, |block| block.time);
-    sender.sign(Report { reporter, subject, fault, time })
+    let receipt = WrongReceipt::new(Sequence(1), Digest::ZERO, None, Default::default());
+    sender.sign(Report { reporter, subject, fault, time, evidence: fault.and(Some(receipt)) })
 }
 
 impl Behavior for FalseReports {

@@ -10,7 +10,13 @@ const MAX_REPORTS_PER_REPORTER: usize = 2;
 
 fn create_report(sender: &Sender, subject: ReplicaId) -> Signed<Report> {
     let time = sender.chain.last().map_or(sender.now, |block| block.time);
-    sender.sign(Report { reporter: sender.replica, subject, fault: Some(FaultKind::Silent), time })
+    sender.sign(Report {
+        reporter: sender.replica,
+        subject,
+        fault: Some(FaultKind::Silent),
+        time,
+        evidence: None,
+    })
 }
 
 /// Sends a new, valid report of this subject at every tick.

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{
     MAX_DATASET_BYTES, MAX_DATASET_COUNT, MAX_DATASET_NAME_BYTES, MAX_FORMER_DATASET_COUNT,
 };
-use crate::{Digest, ObjectId, Plan, Sequence};
+use crate::{
+    ClusterId, Digest, Membership, ObjectId, Plan, ReplicaId, ReplicaSet, SecretKey, Sequence,
+    Signable, Signed,
+};
 
 /// Identifies the bytes of a dataset.
 #[derive(
@@ -250,6 +253,40 @@ impl DatasetProgress {
     /// Returns the progress of a worker that has none of `version`.
     pub fn new(version: DatasetVersion) -> Self {
         Self { version, received_bytes: 0, is_stored: false, rejection: None }
+    }
+}
+
+/// A replica's statement that each of its workers has stored a staged version, which the service accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DatasetStatement {
+    pub replica: ReplicaId,
+    pub version: DatasetVersion,
+}
+
+impl Signable for DatasetStatement {
+    const DOMAIN: &'static str = "selex dataset statement";
+}
+
+impl DatasetStatement {
+    /// The replicated state does not have the cluster's identifier. A member's key is in one cluster only.
+    const CLUSTER: ClusterId = ClusterId([0; 16]);
+
+    pub fn sign_with(self, key: &SecretKey) -> Signed<Self> {
+        key.sign(Self::CLUSTER, self)
+    }
+
+    /// Returns the members that have signed one of `statements` for `version`.
+    pub fn find_signers(
+        statements: &[Signed<Self>],
+        version: DatasetVersion,
+        membership: &Membership,
+    ) -> ReplicaSet {
+        let valid = statements.iter().take(membership.members.len()).filter(|signed| {
+            let member = membership.get_member(signed.body.replica);
+            signed.body.version == version
+                && member.is_some_and(|it| signed.is_signed_by(Self::CLUSTER, it.key))
+        });
+        valid.map(|signed| signed.body.replica).collect()
     }
 }
 

@@ -133,4 +133,8 @@ define_predicates! {
     signs_request_digest: R4,
     /// A chunk of the history is hashed as a Merkle tree.
     has_history_tree: R4,
+    /// A checkpoint's root is the digest of a [`crate::ManifestSummary`].
+    has_manifest_summary: R4,
+    /// The state keeps the evidence of demotions for wrong results.
+    has_evidence_log: R4,
 }

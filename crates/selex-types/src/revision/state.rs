@@ -95,12 +95,14 @@ impl Rules {
         }
         if self.revision >= Revision::R4 {
             let has_datasets = self.datasets.last_number > 0;
-            (u8::from(self.has_unchecked_owners) | u8::from(has_datasets) << 1)
-                .serialize(writer)?;
+            let flags =
+                [self.has_unchecked_owners, has_datasets, self.evidence.is_some()].map(u8::from);
+            (flags[0] | flags[1] << 1 | flags[2] << 2).serialize(writer)?;
             self.are_earlier_calls_resolved.serialize(writer)?;
             if has_datasets {
                 self.datasets.serialize(writer)?;
             }
+            self.evidence.iter().try_for_each(|log| log.serialize(writer))?;
             (self.key_horizon, self.sessions.limits).serialize(writer)?;
         }
         Ok(())
@@ -142,7 +144,10 @@ impl Rules {
             if flags & 2 != 0 {
                 rules.datasets = DatasetTable::deserialize_reader(reader)?;
             }
-            if flags >> 1 != u8::from(rules.datasets.last_number > 0) {
+            if flags & 4 != 0 {
+                rules.evidence = Some(BorshDeserialize::deserialize_reader(reader)?);
+            }
+            if flags & !5 != u8::from(rules.datasets.last_number > 0) << 1 {
                 return Err(io::Error::other(format!("the rules have the invalid flags {flags}")));
             }
             (rules.key_horizon, rules.sessions.limits) =

@@ -1,10 +1,10 @@
 use bytes::Bytes;
 use selex_types::*;
 
-const ORIGIN: HistoryPosition = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
+pub const ORIGIN: HistoryPosition = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
 
 /// Returns the chunk after `base` with `old_count` records of revision 0, then `new_count` current ones.
-fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> HistoryChunk {
+pub fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> HistoryChunk {
     let (key, mut builder) = (SecretKey::from_seed([1; 32]), ChunkBuilder::default());
     for index in 0..old_count + new_count {
         let (client, time) = (ClientId(1), Timestamp(index));
@@ -59,7 +59,8 @@ fn proof_leads_to_the_certified_position_only_from_its_record() {
         let later = [create_chunk(chunk.range.end, 0, 3)];
         let records = Vec::from_iter(chunk.iter_records().flatten());
         for record in &records {
-            let proof = RecordProof::create(&chunk, record.sequence, &later).unwrap();
+            let (_, mut proof) = RecordProof::create(&chunk, record.sequence).unwrap();
+            later.iter().for_each(|chunk| proof.append_chunk(chunk));
             let is_proven =
                 |other: &HistoryRecord| proof.compute_end(other) == Some(later[0].range.end);
             assert_eq!(Vec::from_iter(records.iter().filter(|it| is_proven(it))), [record]);

@@ -5,6 +5,7 @@ mod decoding;
 mod history;
 mod object;
 mod placement;
+mod proof;
 mod snapshot;
 
 use selex_testing::create_config;

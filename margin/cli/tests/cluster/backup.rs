@@ -242,18 +242,7 @@ fn archive_continues_after_every_replica_was_replaced_while_the_archiver_was_awa
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
     workspace.run_command("archive --output archive --until-sequence 0");
-    workspace.wait_until_healthy();
-    let _replacements = [0, 1, 2, 3].map(|index| {
-        workspace.run_command(&format!("replace --replica {index} --output new-{index}"));
-        let process =
-            workspace.start_process(&format!("replica --cluster new-{index} --replica {index}"));
-        workspace.wait_for_status("a healthy new member", |status| {
-            status["epoch"] == index + 1
-                && status["faulty_count"] == 0
-                && status["replicas"][index]["status"]["history"]["is_complete"] == true
-        });
-        process
-    });
+    let _replacements = workspace.replace_all_replicas();
     complete_archive(&workspace);
     let output = workspace.run_command("audit --archive archive");
     assert!(output.contains("after request 0 up"), "{output}");

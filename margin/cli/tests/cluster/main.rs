@@ -19,6 +19,7 @@ mod import_export;
 mod lifecycle;
 mod lost_requests;
 mod owners;
+mod proofs;
 mod recovery;
 mod repetition;
 mod restore;

@@ -33,6 +33,34 @@ fn calendar_spread_needs_only_its_net_margin() {
     assert_eq!(gateway.post_operation(&other_notation, &[("Idempotency-Key", "spread")]).1, reply);
 }
 
+#[test]
+fn gateway_converts_risk_arrays_and_a_bad_file_changes_nothing() {
+    let workspace =
+        Workspace::with_cluster(&format!("--replicas 4 --import {EXAMPLES_DIRECTORY}/options"));
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "administrator", "");
+    let upload_text = |query: &str, text: &str| {
+        let path = format!("/v1/datasets/risk_arrays?{query}");
+        let (status, body) = gateway.send_bytes("PUT", &path, "text/csv", text.as_bytes());
+        (status, String::from_utf8(body).unwrap())
+    };
+    let text = fs::read_to_string(format!("{EXAMPLES_DIRECTORY}/options/risk_arrays.csv")).unwrap();
+    let without_last_row = &text[..=text.trim_end().rfind('\n').unwrap()];
+    for (query, text, expected) in [
+        ("", &text[..text.len() - 40], "the body"),
+        ("row_count=7", without_last_row, "rows"),
+        ("", &text.replace("USD", "EUR"), "EUR"),
+        ("tail=1", &text, "unknown parameter"),
+    ] {
+        let (status, body) = upload_text(query, text);
+        assert!(status == 400 && body.contains(expected), "{status} {body}");
+    }
+    assert_eq!(workspace.call_operation("get_margin GSI-HOUSE-01")["risk_array_version"], 1);
+    assert_eq!(upload_text("tail_count=1&row_count=7", &text).0, 200);
+    let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
+    assert_eq!(reply["margin"]["requirement"], "211179.00");
+}
+
 /// Returns what every copy of the cluster must answer alike.
 fn read_book(workspace: &Workspace) -> Value {
     let get_field = |(call, field): (&str, &str)| workspace.call_operation(call)[field].take();

@@ -78,6 +78,23 @@ impl Gateway {
         response.headers()["date"].to_str().unwrap().into()
     }
 
+    /// Returns the status and the body of the response to any request.
+    pub fn send_bytes(
+        &self,
+        method: &str,
+        path: &str,
+        content_type: &str,
+        body: &[u8],
+    ) -> (u16, Vec<u8>) {
+        let request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.address))
+            .header("Authorization", &self.authorization)
+            .header("Content-Type", content_type);
+        let response = create_agent().run(request.body(body).unwrap()).unwrap();
+        (response.status().as_u16(), response.into_body().read_to_vec().unwrap())
+    }
+
     pub fn get_page(&self, path: &str) -> (u16, String) {
         let request = create_agent().get(format!("http://{}{path}", self.address));
         read_response(request.header("Authorization", &self.authorization).call().unwrap())

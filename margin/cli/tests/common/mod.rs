@@ -123,6 +123,22 @@ impl Workspace {
         cluster
     }
 
+    /// Replaces each of four replicas in turn, and returns the new processes.
+    pub fn replace_all_replicas(&self) -> [ChildGuard; 4] {
+        self.wait_until_healthy();
+        [0, 1, 2, 3].map(|index| {
+            self.run_command(&format!("replace --replica {index} --output new-{index}"));
+            let process =
+                self.start_process(&format!("replica --cluster new-{index} --replica {index}"));
+            self.wait_for_status("a healthy new member", |status| {
+                status["epoch"] == index + 1
+                    && status["faulty_count"] == 0
+                    && status["replicas"][index]["status"]["history"]["is_complete"] == true
+            });
+            process
+        })
+    }
+
     /// Starts a `replica` or `worker` command that the returned guard kills.
     pub fn start_process(&self, arguments: &str) -> ChildGuard {
         let log_path = self.get_path("cluster/unsupervised/process.log");

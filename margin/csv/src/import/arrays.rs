@@ -1,5 +1,6 @@
 //! Reads risk arrays: from `risk_arrays.csv`, or as the dataset that an export has.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use selex_margin::{Currency, Instrument, MarginError, Name, RiskArrayEncoder, RiskArrays};
@@ -19,6 +20,35 @@ pub struct ConvertedArrays {
 }
 
 impl ConvertedArrays {
+    /// Like [`Self::read`], with the `parameters` of an upload: `currency`, `tail_count` and `row_count`.
+    pub fn read_upload(path: &Path, parameters: &BTreeMap<String, String>) -> Result<Self, String> {
+        let (mut currency, mut options) = (None, ImportOptions::default());
+        for (name, value) in parameters {
+            let parse_count = || {
+                value
+                    .parse::<u32>()
+                    .map_err(|_| format!("{name} is {value:?}; expected a whole number"))
+            };
+            match name.as_str() {
+                "currency" => {
+                    currency = Some(Currency::from_code(value).map_err(|it| it.to_string())?)
+                }
+                "tail_count" => options.tail_count = Some(parse_count()?),
+                "row_count" => {
+                    let total = format!("{}:rows={}", RISK_ARRAYS.file_name, parse_count()?);
+                    options.expected_totals.push(total.parse()?);
+                }
+                _ => {
+                    return Err(format!(
+                        "unknown parameter {name:?}; expected currency, tail_count or row_count"
+                    ));
+                }
+            }
+        }
+        Self::read(path, currency.as_ref(), options, |_, _| Ok(()))
+            .map_err(|error: CsvError| error.to_string())
+    }
+
     /// Reads the CSV file at `path`. `currency` is the book's, which the file need not state.
     /// `report_progress` is that of [`crate::Import::read`].
     pub fn read<E: From<CsvError>>(

@@ -13,9 +13,15 @@ const BATCH_POSITION_COUNT: usize = 512;
 const STREAM_COUNT: usize = 8;
 
 type NarrowPosition<'a> = (RiskArray<'a>, i32);
+type Kernel = fn(&mut [i64], &[NarrowPosition]);
 
 /// Adds each position's quantity times its array to `totals`, which has one amount per scenario.
 pub(crate) fn add_profits(totals: &mut [i128], positions: &[(RiskArray, i64)]) {
+    let kernel = iter_kernels().next().expect("the last kernel runs on any processor");
+    add_with_kernel(kernel, totals, positions);
+}
+
+fn add_with_kernel(kernel: Kernel, totals: &mut [i128], positions: &[(RiskArray, i64)]) {
     let mut narrow_positions = Vec::with_capacity(positions.len());
     for &(array, quantity) in positions {
         if quantity.unsigned_abs() <= MAX_NARROW_QUANTITY {
@@ -28,18 +34,19 @@ pub(crate) fn add_profits(totals: &mut [i128], positions: &[(RiskArray, i64)]) {
     }
     for batch in narrow_positions.chunks(BATCH_POSITION_COUNT) {
         let mut sums = vec![0; batch[0].0.len()];
-        dispatch_batch(&mut sums, batch);
+        kernel(&mut sums, batch);
         totals.iter_mut().zip(sums).for_each(|(total, sum)| *total += i128::from(sum));
     }
 }
 
+/// Iterates over the kernels that this processor can run, fastest first. The last is for any processor.
 #[cfg_attr(
     target_arch = "x86_64",
     expect(unsafe_code, reason = "it selects instructions at run time")
 )]
-fn dispatch_batch(sums: &mut [i64], positions: &[NarrowPosition]) {
+fn iter_kernels() -> impl Iterator<Item = Kernel> {
     #[cfg(target_arch = "x86_64")]
-    {
+    let vectorized = {
         #[target_feature(enable = "avx512f")]
         fn add_with_avx512(sums: &mut [i64], positions: &[NarrowPosition]) {
             add_batch(sums, positions);
@@ -48,16 +55,16 @@ fn dispatch_batch(sums: &mut [i64], positions: &[NarrowPosition]) {
         fn add_with_avx2(sums: &mut [i64], positions: &[NarrowPosition]) {
             add_batch(sums, positions);
         }
-        if is_x86_feature_detected!("avx512f") {
-            // SAFETY: the processor has the function's target feature.
-            return unsafe { add_with_avx512(sums, positions) };
-        }
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the processor has the function's target feature.
-            return unsafe { add_with_avx2(sums, positions) };
-        }
-    }
-    add_batch(sums, positions);
+        // SAFETY: each is returned only if the processor has the function's target feature.
+        let avx512: Kernel = |sums, positions| unsafe { add_with_avx512(sums, positions) };
+        // SAFETY: as above.
+        let avx2: Kernel = |sums, positions| unsafe { add_with_avx2(sums, positions) };
+        let avx512 = is_x86_feature_detected!("avx512f").then_some(avx512);
+        avx512.into_iter().chain(is_x86_feature_detected!("avx2").then_some(avx2))
+    };
+    #[cfg(not(target_arch = "x86_64"))]
+    let vectorized = std::iter::empty();
+    vectorized.chain([add_batch as Kernel])
 }
 
 #[inline(always)]
@@ -102,12 +109,15 @@ mod tests {
         let encode_array = |array: &[i32]| Vec::from_iter(array.iter().map(|it| it.to_le_bytes()));
         let arrays = Vec::from_iter(positions.iter().map(|(array, _)| encode_array(array)));
         let pairs = arrays.iter().zip(positions).map(|(array, position)| (&array[..], position.1));
-        let mut totals = [0; SCENARIO_COUNT];
-        add_profits(&mut totals, &Vec::from_iter(pairs));
+        let pairs = Vec::from_iter(pairs);
         let expected = std::array::from_fn(|index| {
             positions.iter().map(|it| i128::from(it.0[index]) * i128::from(it.1)).sum::<i128>()
         });
-        assert_eq!(totals, expected);
+        for (index, kernel) in iter_kernels().enumerate() {
+            let mut totals = [0; SCENARIO_COUNT];
+            add_with_kernel(kernel, &mut totals, &pairs);
+            assert_eq!(totals, expected, "kernel {index}");
+        }
     }
 
     #[test]
@@ -118,7 +128,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn sums_equal_those_in_128_bits(positions in prop::collection::vec(
+        fn sums_of_every_kernel_equal_those_in_128_bits(positions in prop::collection::vec(
             (
                 prop::collection::vec(any::<i32>(), SCENARIO_COUNT),
                 prop_oneof![4 => -5_000_000..5_000_000i64, 1 => -(1i64 << 58)..1 << 58],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, LocalTime};
+use selex_types::{FaultKind, LocalTime, WrongReceipt};
 
 use crate::Tuning;
 
@@ -15,6 +15,8 @@ const REFILL_PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct FaultRecord {
     proof: Option<(FaultKind, LocalTime)>,
+    /// The first since `proof` was last expired, so that all reporters tend to name the same request.
+    wrong_receipt: Option<WrongReceipt>,
     /// The slot's new member has not been ready yet, so any evidence may concern the replaced key.
     is_member_new: bool,
     /// When the peer last said that it was ready.
@@ -38,9 +40,21 @@ impl FaultRecord {
     }
 
     pub fn record_proof(&mut self, kind: FaultKind, now: LocalTime) {
+        self.wrong_receipt = self.find_wrong_receipt(now);
         if !self.is_member_new {
             self.proof = Some((kind, now));
         }
+    }
+
+    pub fn record_wrong_receipt(&mut self, receipt: WrongReceipt, now: LocalTime) {
+        self.record_proof(FaultKind::WrongOutcome, now);
+        if self.wrong_receipt.is_none_or(|first| first.certified_digest.is_none()) {
+            self.wrong_receipt = Some(receipt);
+        }
+    }
+
+    pub fn find_wrong_receipt(&self, now: LocalTime) -> Option<WrongReceipt> {
+        self.find_proof(now).and(self.wrong_receipt)
     }
 
     pub fn record_checkpoint_vote(&mut self, is_complete: bool) {

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use selex_types::{
     FaultKind, LocalTime, ReplicaId, ReplicaSet, Report, Sequence, Signed, WorkerAddress, WorkerId,
+    WrongReceipt,
 };
 
 use super::Context;
@@ -52,6 +53,8 @@ pub(crate) enum Observation {
     Overdue { worker: WorkerId },
     /// It sent something that is provably wrong.
     Fault(FaultKind),
+    /// Its receipt is impossible, or contradicts the certified outcome.
+    WrongReceipt(WrongReceipt),
     /// Its vote for a stable checkpoint. A complete one matched, and claimed the replica's buckets.
     CheckpointVote { is_complete: bool, incomplete_bucket_count: usize },
 }
@@ -150,6 +153,7 @@ impl FailureDetector {
             }
             Observation::Overdue { worker } => lateness.record_overdue(worker, now),
             Observation::Fault(kind) => faults.record_proof(kind, now),
+            Observation::WrongReceipt(receipt) => faults.record_wrong_receipt(receipt, now),
             Observation::CheckpointVote { is_complete, incomplete_bucket_count } => {
                 faults.record_checkpoint_vote(is_complete);
                 faults.record_incomplete_buckets(incomplete_bucket_count, now);

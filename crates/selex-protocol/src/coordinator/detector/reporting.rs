@@ -37,7 +37,8 @@ impl FailureDetector {
         for subject in context.get_peer_ids().iter() {
             let record = &self.faults[subject.index()];
             let fault = record.find_fault(tuning, context.now);
-            let report = Report { reporter, subject, fault, time };
+            let evidence = record.find_wrong_receipt(context.now);
+            let report = Report { reporter, subject, fault, time, evidence };
             let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
                 previous.body.fault.is_some() == fault.is_some()
                     && time < previous.body.time + REPORT_INTERVAL

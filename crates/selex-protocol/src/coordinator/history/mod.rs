@@ -16,6 +16,7 @@ mod index;
 mod inventories;
 mod limiting;
 mod metadata;
+mod proving;
 mod reading;
 mod refilling;
 mod releasing;
@@ -49,6 +50,8 @@ use index::HistoryIndex;
 use inventories::PeerInventories;
 pub(super) use limiting::HistoryLimits;
 use limiting::Limiter;
+pub(super) use proving::ProofQuery;
+use proving::{ProofQueue, measure_checkpoint_distance};
 pub use reading::{HistoryRead, HistoryReadOutput};
 use releasing::Releases;
 use replacing::CheckpointReplacer;
@@ -138,6 +141,7 @@ pub(super) struct History {
     read_limits: ReadLimits,
     read_retries: ReadRetries,
     feed: ChangeFeed,
+    proofs: ProofQueue,
     next_tick_at: LocalTime,
     shares: ClientShares,
     limiter: Limiter,
@@ -198,6 +202,7 @@ impl History {
             read_limits: ReadLimits::default(),
             read_retries: ReadRetries::default(),
             feed: ChangeFeed::new(service),
+            proofs: ProofQueue::new(config.cluster),
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
             limiter: Limiter::default(),
@@ -206,7 +211,7 @@ impl History {
 
     /// Writes the records up to a checkpoint that this replica has built.
     pub fn append_chunks(&mut self, outbox: &mut Outbox, chunks: Vec<HistoryChunk>) {
-        self.bytes_since_checkpoint += count_bytes(&chunks);
+        self.bytes_since_checkpoint += measure_checkpoint_distance(&chunks);
         if let Some(last) = chunks.last() {
             self.appended_sequence = last.range.end.sequence;
         }
@@ -271,6 +276,7 @@ impl History {
 
     pub fn handle_tick(&mut self, outbox: &mut Outbox, now: LocalTime) {
         self.feed.handle_tick(outbox, &self.index, now);
+        self.start_proof_read(outbox);
         if now < self.next_tick_at {
             return;
         }

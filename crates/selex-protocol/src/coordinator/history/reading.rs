@@ -12,6 +12,7 @@ use selex_types::{
 
 use super::certificates::FetchedCheckpoint;
 use super::feed::ChunkChanges;
+use super::proving::{ProofBuilder, ProofProgress};
 use crate::coordinator::Requester;
 
 /// Who needs the items, and in which form.
@@ -26,6 +27,8 @@ pub(super) enum Reader {
     Verifier { cluster: ClusterId, trusted: Option<Membership>, fetched: FetchedCheckpoint },
     /// A peer that lacks the outcomes of requests that the stable checkpoint covers.
     Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
+    /// A client who asked for a proof.
+    Proof(Box<ProofBuilder>),
     /// The change feed, for its cache.
     Changes(Arc<dyn Service>),
     /// This replica, to find out whether an item is readable again.
@@ -41,6 +44,7 @@ pub(super) enum Response {
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Vec<ChunkChanges>),
+    Proof(ProofProgress),
     Retried { entry: HistoryEntry, is_lost: bool },
     Calls { base: Sequence, last: Sequence, calls: Vec<(ClientId, Sequence)> },
 }
@@ -123,6 +127,10 @@ impl HistoryRead {
                 let base = chunks.last().map_or(last, |chunk| chunk.range.base.sequence);
                 Response::Calls { base, last, calls: list_calls(&chunks) }
             }
+            Reader::Proof(builder) => Response::Proof(match damaged_entry {
+                None => builder.add_items(&chunks, checkpoint.as_deref()),
+                Some(_) => Err(selex_types::ProofRefusal::Unavailable),
+            }),
             Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
                 Response::Changes(chunks.iter().map(describe_chunk).collect())

@@ -9,6 +9,7 @@ use super::backfill::MAX_RESPONSE_BYTES;
 use super::certificates::FetchedCheckpoint;
 use super::index::Gap;
 use super::inventories::INVENTORY_INTERVAL;
+use super::proving::measure_checkpoint_distance;
 use super::{CHECKPOINT_INTERVAL_BYTES, FetchedHistory, History, count_bytes};
 use crate::PeerError;
 use crate::coordinator::Outbox;
@@ -56,7 +57,7 @@ impl History {
     pub fn handle_fetched(&mut self, outbox: &mut Outbox, fetched: FetchedHistory, now: LocalTime) {
         let chunks = self.backfill.handle_fetched(outbox, fetched, now);
         self.queued_fetched_bytes += count_bytes(&chunks);
-        self.fetched_bytes_since_checkpoint += count_bytes(&chunks);
+        self.fetched_bytes_since_checkpoint += measure_checkpoint_distance(&chunks);
         self.next_write.fetched_items.extend(chunks.into_iter().map(HistoryItem::Chunk));
         self.start_write(outbox);
         self.request_chunks(outbox, now);

@@ -184,6 +184,7 @@ impl History {
             }
             Response::Calls { base, last, calls } => self.finish_call_read(base, last, calls),
             Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
+            Response::Proof(progress) => self.proofs.finish_read(outbox, progress),
             Response::Peer(peer, messages) => {
                 self.read_limits.get_peer_limits(peer).read_count -= 1;
                 messages.into_iter().for_each(|message| outbox.send_to_peer(peer, message));

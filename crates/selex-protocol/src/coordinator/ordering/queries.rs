@@ -32,6 +32,9 @@ impl OrderingHalf {
                     })
                 })
             }
+            Query::Proof { client, .. } => (find_access(client)
+                .filter(|access| !access.is_limited))
+            .map(|_| OrderingEvent::Query(requester, query)),
             _ => (requester.key)
                 .is_some_and(|key| state.registry.get_administrator_keys().contains(&key))
                 .then_some(OrderingEvent::Query(requester, query)),

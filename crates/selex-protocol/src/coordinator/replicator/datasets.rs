@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    DatasetAssignment, DatasetProgress, DatasetTable, DatasetVersion, Sequence, WorkerCommand,
-    WorkerId,
+    DatasetAssignment, DatasetProgress, DatasetStatement, DatasetTable, DatasetVersion, Sequence,
+    Signed, WorkerCommand, WorkerId,
 };
 
 use crate::coordinator::history::History;
@@ -124,6 +124,17 @@ impl DatasetKeeper {
             .min_by_key(|report| (report.received_bytes, report.is_stored))
             .unwrap_or(&absent)
             .clone()
+    }
+
+    /// Returns a statement for each staged version that every worker has stored and accepted.
+    pub fn sign_statements(&self, context: &Context) -> Vec<Signed<DatasetStatement>> {
+        let staged = context.state.control.rules.datasets.entries.iter().filter_map(|it| it.staged);
+        let stored = staged.filter(|&version| {
+            let progress = self.get_progress(context, version);
+            progress.is_stored && progress.rejection.is_none()
+        });
+        let (replica, key) = (context.config.replica, &context.config.key);
+        stored.map(|version| DatasetStatement { replica, version }.sign_with(key)).collect()
     }
 
     /// Returns whether each worker has every version that was active since the stable checkpoint,

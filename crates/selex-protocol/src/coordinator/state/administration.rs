@@ -124,7 +124,20 @@ pub fn apply_admin_command(
         AdminCommand::StageDataset { ref name, content } => {
             control.rules.datasets.stage_version(name, content)?
         }
-        AdminCommand::ActivateDataset { ref name, version } => {
+        AdminCommand::ActivateDataset { ref name, version, ref statements } => {
+            let signers = selex_types::DatasetStatement::find_signers(
+                statements,
+                version,
+                &control.membership,
+            );
+            let (count, required) = (signers.len(), control.membership.quorums().strong());
+            if count < required {
+                return Err(format!(
+                    "{count} members state that they have stored version {} of dataset {name}, and \
+                     {required} are required; repeat the upload",
+                    version.number
+                ));
+            }
             control.rules.datasets.activate_version(name, version, sequence)?
         }
         AdminCommand::RemoveDataset { ref name } => {

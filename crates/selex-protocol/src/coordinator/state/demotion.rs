@@ -3,6 +3,7 @@
 //! Reports from f + 1 replicas include a correct one. At most f replicas are demoted, and a new
 //! demotion displaces the oldest, so faulty replicas cannot fill the slots with correct ones.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
@@ -37,6 +38,10 @@ pub(crate) fn is_expired(rules: &DemotionRules, report_time: Timestamp, time: Ti
 
 pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Timestamp) {
     let (quorums, rules) = (control.membership.quorums(), control.rules.demotion);
+    if report.evidence.is_some() && control.rules.revision.has_evidence_log() {
+        control.rules.evidence.get_or_insert_default();
+    }
+    control.rules.evidence.iter_mut().for_each(|log| Arc::make_mut(log).add_report(report));
     let reports = &mut control.replicas[report.subject.index()].reports;
     reports.retain(|_, &mut report_time| !is_expired(&rules, report_time, time));
     reports.insert(report.reporter, report.time);
@@ -50,7 +55,12 @@ pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Ti
             None => return,
         }
     }
-    set_demotion(&rules, &mut control.replicas[report.subject.index()], report.fault, time);
+    let record = &mut control.replicas[report.subject.index()];
+    if let Some(log) = &mut control.rules.evidence {
+        let member = (report.subject, control.membership.members[report.subject.index()].key);
+        Arc::make_mut(log).add_demotion(time, member, record.reports.keys().copied());
+    }
+    set_demotion(&rules, record, report.fault, time);
 }
 
 /// Removes what is recorded about and by the slot's former member. The new one holds nothing, so it

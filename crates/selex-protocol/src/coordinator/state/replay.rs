@@ -65,6 +65,15 @@ impl RecordReplayer {
         (state.position.time, state.control.rules.running_time) =
             (record.time, record.running_time);
         state.selector.full_nodes = Vec::from_iter(record.full_node);
+        // Its statements count under the membership, which a replay does not follow.
+        if let Command::Admin(command) = &body.command
+            && let AdminCommand::ActivateDataset { name, version, .. } = &**command
+        {
+            if record.outcome.result.is_ok() {
+                state.control.rules.datasets.activate_version(name, *version, record.sequence)?;
+            }
+            return Ok(None);
+        }
         let decision = state.decide_request(service, record.caller, &mut planned);
         state.control.rules.check_revision()?;
         let logic_version = state.control.rules.logic_version;
@@ -103,6 +112,11 @@ impl RecordReplayer {
     /// Adopts this release's rules after the last record, for a cluster that continues the state.
     pub fn upgrade_rules(&mut self) {
         self.state.upgrade_rules(Revision::CURRENT);
+    }
+
+    /// Replaces [`Rules::evidence`], which no record changes.
+    pub fn set_evidence(&mut self, evidence: Option<Arc<selex_types::EvidenceLog>>) {
+        self.state.control.rules.evidence = evidence;
     }
 
     pub fn get_rules(&self) -> &Rules {

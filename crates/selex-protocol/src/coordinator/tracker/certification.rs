@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
-    Answer, Failure, FaultKind, Outcome, OutcomeDigest, Plan, ReceiptBatch, ReceiptContent,
-    ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
+    Answer, Failure, Outcome, OutcomeDigest, Plan, ReceiptBatch, ReceiptContent, ReplicaId,
+    ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId, WrongReceipt,
 };
 
 use super::RequestTracker;
@@ -81,7 +81,15 @@ impl RequestTracker {
         };
         if !is_possible {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
-            return self.record_wrong_receipts(outbox, ReplicaSet::single(sender));
+            let digest = match &receipt.content {
+                ReceiptContent::Abbreviated(digest) => *digest,
+                ReceiptContent::Full { outcome, .. } => OutcomeDigest::compute(
+                    stored.descriptor.get_block_digest(),
+                    receipt.sequence,
+                    outcome,
+                ),
+            };
+            return self.report_wrong_receipt(outbox, receipt.sequence, sender, digest);
         }
         let Some(receipt) = self.admit_receipt(context, outbox, sender, receipt) else { return };
         self.count_receipt(
@@ -157,7 +165,10 @@ impl RequestTracker {
             );
         }
 
-        self.record_wrong_receipts(outbox, wrong_senders);
+        for sender in wrong_senders.iter() {
+            let digest = self.log[sequence].tally.find_digest(sender).unwrap_or_default();
+            self.report_wrong_receipt(outbox, sequence, sender, digest);
+        }
         if is_trusted && !was_trusted {
             self.handle_trusted_outcome(context, outbox, sequence);
         }
@@ -294,11 +305,18 @@ impl RequestTracker {
         }
     }
 
-    fn record_wrong_receipts(&mut self, outbox: &mut Outbox, senders: ReplicaSet) {
-        for sender in senders.iter() {
-            outbox.counters.wrong_receipt_count += 1;
-            outbox.observe(sender, Observation::Fault(FaultKind::WrongOutcome));
-        }
+    fn report_wrong_receipt(
+        &self,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        sender: ReplicaId,
+        digest: OutcomeDigest,
+    ) {
+        let stored = &self.log[sequence];
+        let certified = stored.tally.get_trusted_digest().filter(|_| stored.tally.is_certified());
+        let receipt = WrongReceipt::new(sequence, stored.request.digest, certified, digest);
+        outbox.counters.wrong_receipt_count += 1;
+        outbox.observe(sender, Observation::WrongReceipt(receipt));
     }
 }
 

@@ -138,6 +138,11 @@ impl Tally {
         self.senders.difference(self.claims[0].senders)
     }
 
+    /// Returns the digest of the first outcome that `sender` has stated.
+    pub fn find_digest(&self, sender: ReplicaId) -> Option<OutcomeDigest> {
+        self.claims.iter().find(|claim| claim.senders.contains(sender)).map(|claim| claim.digest)
+    }
+
     pub fn has_mismatch(&self) -> bool {
         self.claims.len() > 1
     }

@@ -2,7 +2,8 @@
 
 use selex_sim::Operation;
 use selex_types::{
-    Access, AccessMode, AdminCommand, Answer, ArchivedRange, DatasetVersion, Failure, Sequence,
+    Access, AccessMode, AdminCommand, Answer, ArchivedRange, DatasetStatement, DatasetVersion,
+    Failure, Sequence, Signed,
 };
 
 use super::run_command;
@@ -31,9 +32,21 @@ fn upload_version(cluster: &mut Cluster, number: u32) -> DatasetVersion {
     version
 }
 
+fn list_statements(cluster: &Cluster) -> Vec<Signed<DatasetStatement>> {
+    let replicas = cluster.get_replicas().iter();
+    replicas.flat_map(|replica| cluster.get_status(replica).dataset_statements).collect()
+}
+
+fn create_activation(
+    version: DatasetVersion,
+    statements: &[Signed<DatasetStatement>],
+) -> AdminCommand {
+    AdminCommand::ActivateDataset { name: NAME.into(), version, statements: statements.into() }
+}
+
 fn replace_version(cluster: &mut Cluster, number: u32) {
     let version = upload_version(cluster, number);
-    let command = AdminCommand::ActivateDataset { name: NAME.into(), version };
+    let command = create_activation(version, &list_statements(cluster));
     run_command(cluster, ADMINISTRATOR, command).unwrap();
 }
 
@@ -66,7 +79,7 @@ fn each_request_reads_the_version_at_its_position_also_across_power_losses() {
                 };
                 requests.push(cluster.submit_operation(CLIENT, operation));
                 if index == 30 {
-                    let command = AdminCommand::ActivateDataset { name: NAME.into(), version };
+                    let command = create_activation(version, &list_statements(&cluster));
                     activations.push(cluster.submit_admin(ADMINISTRATOR, command));
                 }
                 cluster.run_for(MILLISECOND);
@@ -105,13 +118,49 @@ fn replica_without_the_version_delays_no_other_request_and_is_not_complete() {
 }
 
 #[test]
+fn administrator_activates_no_version_without_the_statements_of_2f_plus_1_members() {
+    let mut cluster = start_cluster(1);
+    upload_version(&mut cluster, 1);
+    let outdated = list_statements(&cluster);
+    let version = Cluster::create_dataset_version(2);
+    let stage = AdminCommand::StageDataset { name: NAME.into(), content: version.content };
+    run_command(&mut cluster, ADMINISTRATOR, stage).unwrap();
+    [2, 3]
+        .into_iter()
+        .for_each(|replica| cluster.block_dataset_transfers(ReplicaId(replica), true));
+    cluster.upload_dataset(ReplicaId(0), version);
+    cluster.run_for(SECOND);
+    let statements = list_statements(&cluster);
+    assert_eq!(statements.len(), 2);
+    let mut forged = statements[0].clone();
+    forged.body.replica = ReplicaId(2);
+    for third in [statements[0].clone(), forged, outdated[2].clone()] {
+        let command = create_activation(version, &[&statements[..], &[third]].concat());
+        let result = run_command(&mut cluster, ADMINISTRATOR, command);
+        assert!(
+            matches!(&result, Err(Failure::Admin(cause)) if cause.starts_with("2 members")),
+            "{result:?}"
+        );
+    }
+    cluster.block_dataset_transfers(ReplicaId(2), false);
+    cluster.run_for(SECOND);
+    let command = create_activation(version, &list_statements(&cluster));
+    run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
+}
+
+#[test]
 fn request_waits_until_its_executors_have_the_version() {
     let mut cluster = start_cluster(1);
     let version = Cluster::create_dataset_version(1);
     let stage = AdminCommand::StageDataset { name: NAME.into(), content: version.content };
     let result = run_command(&mut cluster, CLIENT, stage.clone());
     assert!(matches!(result, Err(Failure::Admin(_))), "{result:?}");
-    for command in [stage, AdminCommand::ActivateDataset { name: NAME.into(), version }] {
+    // The same effect as a loss of every copy just after the activation.
+    let statements = Vec::from_iter(cluster.get_replicas().iter().map(|replica| {
+        DatasetStatement { replica, version }
+            .sign_with(&selex_sim::create_node_key(replica.index()))
+    }));
+    for command in [stage, create_activation(version, &statements)] {
         run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
     }
     let request = cluster.submit_operation(CLIENT, create_reader(AccessMode::Write, OBJECT));

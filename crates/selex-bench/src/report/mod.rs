@@ -2,6 +2,41 @@
 //!
 //! Throughput counts the operations of the mix by the time of their acceptance. Waits cover those
 //! and shared updates, by their scheduled send time.
+//!
+//! Rates count the operations of the mix. Waits cover price updates too, but not duplicates or
+//! failed requests.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `sent_count`, `accepted_count`, `failed_count`, `unanswered_count` | All requests, with price updates and duplicates. A failed one was refused, expired or timed out |
+//! | `stage_ms` | The p50 and the p99 of each stage of a request, estimated from the replicas' histograms. Each phase has it too |
+//! | `activity_ms` | The p50, the p99 and the maximum of agreement's log syncs and of each thread's steps. The maximum is rounded up by as much as half. Each phase has it too |
+//! | `sleeping_executions` | `true` if executions slept for their cost |
+//! | `check`, `errors` | The checker's counts and first violations; other failures. `check.late_count` failed requests took effect |
+//! | `check.checked_count`, `final_object_count` | Checked replies and objects, which with `--shard` are that shard's. An object and its companions count as one |
+//! | `measured_cost_ms` | The mean CPU time of one execution |
+//! | `executions_per_request` | Executions on all replicas, with replays and without price updates |
+//! | `cross_object_share` | Requests whose objects have different maintainers |
+//! | `network_bytes_per_request`, `disk_bytes_per_request` | Sent and written by all replicas |
+//! | `fetched_bytes_per_request` | Object bytes that all workers fetched |
+//! | `capacity_per_s`, `saturated_per_s` | With `--find-capacity`, which lists each probe in `phases` |
+//! | `send_delay_p99_ms`, `generator_cpu_s` | If these are high, the load generator was the limit |
+//! | `phases` | `offered_per_s`, `accepted_per_s`, `p50_ms` to `max_ms`; `refused_share`, refused by f + 1 replicas at first; `cold_p99_ms`, of requests without a hot portfolio; `failed_share`; `failure_p99_ms`, until the caller knows of the failure |
+//! | `phases[i].send_delay_ms` | The p50 and the p99 of how late the load generator sent requests, which is part of their waits |
+//! | `phases[i].first_reply_ms`, `last_reply_ms` | The p50 and the p99 from the actual send time until the first reply, and until the last of f + 1 matching ones |
+//! | `phases[i].*_per_request` | Executions and bytes, per request that was accepted during the phase |
+//! | `phases[i].cpu_us_per_request` | CPU time of the mean replica's `coordinator` (with an embedded worker) and `workers`, the same `by_thread`, and that of all load generators |
+//! | `phases[i].checkpoint_age_ms_max` | The greatest age of the stable checkpoint, on the median replica |
+//! | `minutes` | Each whole minute has the fields of a phase; `cpu_s` of all replicas; the largest memory, disk use and history of a replica; and `state_growth_bytes`, by which the objects have grown in the checker's execution |
+//! | `seconds` | Acceptances; waits by send time; the stable checkpoint's age; the largest stored request count, memory and disk use of a replica; the longest sync of an agreement log; `stolen_ms`, which the hypervisor withheld from the generator's machine, summed over its cores |
+//! | `faults[i].max_ms` | The longest wait that overlaps the fault or the 5 s after it |
+//! | `faults[i].steady_p99_ms`, `steady` | From 2 s after the onset until the end. `steady` has all fields of a phase |
+//! | `faults[i].replayed_request_count`, `fetched_bytes`, `disk_written_bytes` | On all replicas, from the onset until 5 s after the end |
+//! | `faults[i].rejoin_s` | From the end until its replicas vote, answer and are within 0.5 s of the others |
+//! | `faults[i].repair_s` | Until they are also not demoted and hold all their objects. Either is `null` if it is not seen by 20 s after the traffic |
+//! | `counters`, `replicas` | The replicas' counters, summed across restarts; each replica's CPU time by thread |
+//!
+//! Replicas are polled five times a second, which is the resolution of `rejoin_s` and `repair_s`.
 
 mod counters;
 mod cpu;

@@ -24,7 +24,7 @@ use clap::{CommandFactory, FromArgMatches};
 pub use selex_bench::workload::Cost;
 pub use selex_bench::{ClientTemplate, Generator, GeneratorFactory, StateParameters};
 pub use selex_checker::{Model, RequestTimes, TimeSource};
-pub use selex_gateway::Api;
+pub use selex_gateway::{Api, Report};
 
 #[derive(clap::Parser)]
 struct Arguments<A: Application> {

@@ -20,6 +20,8 @@ pub trait Api: 'static {
     /// Examples for the OpenAPI document and the gateway's page: a JSON object that maps an
     /// operation's name to an object with a `request` and its `reply`.
     const EXAMPLES: &str = "{}";
+    /// A further route of the gateway.
+    const REPORT: Option<crate::Report<Self::Operation, Self::Reply>> = None;
 
     /// What a caller asks for.
     type Operation: Serialize + DeserializeOwned + ToSchema + Send + Sync;

@@ -1,18 +1,19 @@
 //! `GET /v1/changes`: the changes of the client's own objects, by long polling.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
-use selex_client::{ChangeFeed, Client, Identity, WatchError};
+use selex_client::WatchError;
 use selex_types::{FeedPosition, Sequence};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
+use crate::credentials::CurrentKey;
 use crate::gateway::parse_timeout;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
@@ -21,18 +22,15 @@ use crate::socket::Caller;
 const MAX_CONCURRENT_POLL_COUNT: usize = 16;
 
 pub(crate) struct Changes {
-    client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
-    /// It has connections of its own, which most gateways never need.
-    feed: OnceLock<ChangeFeed>,
     permits: Semaphore,
 }
 
 impl Changes {
-    pub fn new(client: Client, identity: Identity, timeout: Duration) -> Arc<Self> {
+    pub fn new(key: CurrentKey, timeout: Duration) -> Arc<Self> {
         let permits = Semaphore::new(MAX_CONCURRENT_POLL_COUNT);
-        Arc::new(Self { client, identity, timeout, feed: OnceLock::new(), permits })
+        Arc::new(Self { key, timeout, permits })
     }
 }
 
@@ -124,7 +122,8 @@ pub(crate) async fn get_changes(
         ErrorCode::Busy
             .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
-    let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
+    let credentials = changes.key.get_credentials();
+    let feed = credentials.get_feed();
     let timeout = parse_timeout(&headers)?.min(changes.timeout);
     let fetch = feed.fetch_changes_from(position, timeout);
     match caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)? {

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::{get, put};
 use axum::{Extension, Router};
 use futures::StreamExt;
-use selex_client::{CallError, Client, DatasetCallError, Identity};
+use selex_client::{CallError, Client, DatasetCallError};
 use selex_types::limits::MAX_DATASET_BYTES;
 use selex_types::{DatasetTable, Digest};
 use serde_json::json;
@@ -18,6 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use crate::Api;
+use crate::credentials::CurrentKey;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 
@@ -26,7 +27,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Datasets {
     client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
     /// An upload takes a temporary file, so only one runs at a time.
     upload_permit: Arc<Semaphore>,
@@ -34,11 +35,11 @@ struct Datasets {
 
 pub(crate) fn create_dataset_routes<A: Api, S>(
     client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
 ) -> Router<S> {
     let state =
-        Arc::new(Datasets { client, identity, timeout, upload_permit: Semaphore::new(1).into() });
+        Arc::new(Datasets { client, key, timeout, upload_permit: Semaphore::new(1).into() });
     Router::new()
         .route("/v1/datasets", get(list_datasets))
         .route("/v1/datasets/{name}", put(upload_dataset::<A>).delete(remove_dataset))
@@ -57,7 +58,7 @@ pub(crate) fn create_dataset_routes<A: Api, S>(
     )
 )]
 async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonResponse, ErrorBody> {
-    let entries = state.client.list_datasets(&state.identity, state.timeout).await?;
+    let entries = state.client.list_datasets(&state.key.get_identity(), state.timeout).await?;
     Ok(JsonResponse::new(StatusCode::OK, &entries))
 }
 
@@ -117,7 +118,7 @@ async fn upload_dataset<A: Api>(
         });
         let (warnings, path, _permit) =
             conversion.await.map_err(|error| ErrorCode::Internal.with_message(error))??;
-        let Datasets { client, identity, .. } = &*state;
+        let (client, identity) = (&state.client, &state.key.get_identity());
         let active = client.upload_dataset(identity, &name, &path, IDLE_TIMEOUT, |_, _, _| {});
         let mut fields = json!(active.await?);
         fields["warnings"] = json!(warnings);
@@ -143,7 +144,8 @@ async fn remove_dataset(
     State(state): State<Arc<Datasets>>,
     Path(name): Path<String>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let sequence = state.client.remove_dataset(&state.identity, &name, state.timeout).await?;
+    let sequence =
+        state.client.remove_dataset(&state.key.get_identity(), &name, state.timeout).await?;
     Ok(JsonResponse::new(StatusCode::OK, &json!({ "sequence": sequence })))
 }
 

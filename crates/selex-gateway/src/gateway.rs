@@ -1,6 +1,7 @@
 //! The gateway's routes.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,8 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
-use selex_client::{CallContext, Client, Identity};
+use bytes::Bytes;
+use selex_client::{Accepted, CallContext, CallError, Client, Identity};
 use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -16,10 +18,12 @@ use crate::access::{Access, check_access};
 use crate::batch::call_batch;
 use crate::body::{KEY_HEADER, OperationBody};
 use crate::changes::{Changes, get_changes};
+use crate::credentials::CurrentKey;
 use crate::datasets::create_dataset_routes;
 use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::proofs::create_proof_routes;
+use crate::report::get_report;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 use crate::{Api, Server, StartError, Token};
@@ -29,6 +33,8 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
 
 pub struct GatewayOptions {
     pub address: SocketAddr,
+    /// The file of the gateway's key, which is read again each second.
+    pub key_file: PathBuf,
     /// Whoever presents it acts as the gateway's client.
     pub token: Token,
     /// How long an HTTP request waits for its outcome. Its deadline in the cluster's time is no later.
@@ -37,14 +43,14 @@ pub struct GatewayOptions {
 
 pub struct Gateway {
     client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
     call_permits: Semaphore,
     pub(crate) monitoring: Arc<Monitoring>,
 }
 
 impl Gateway {
-    /// Starts to listen. All calls are those of `identity`.
+    /// Starts to listen. All calls are those of the client of `identity`, which is from the key file.
     pub async fn bind<A: Api>(
         client: Client,
         identity: Identity,
@@ -52,19 +58,18 @@ impl Gateway {
     ) -> Result<Server, StartError> {
         let access = Access::Bearer(options.token);
         let timeout = options.timeout;
-        // A caller may disconnect long before `timeout`, and must not leave its request queued.
-        identity.shorten_attempts();
-        let monitoring = Monitoring::new(client.clone(), identity.clone());
-        let changes = Changes::new(client.clone(), identity.clone(), timeout);
-        let dataset_routes =
-            create_dataset_routes::<A, _>(client.clone(), identity.clone(), timeout);
-        let proof_routes = create_proof_routes::<A, _>(client.clone(), identity.clone(), timeout);
+        let key = CurrentKey::follow_file(client.clone(), identity, options.key_file, timeout);
+        let monitoring = Monitoring::new(client.clone(), key.clone());
+        let changes = Changes::new(key.clone(), timeout);
+        let dataset_routes = create_dataset_routes::<A, _>(client.clone(), key.clone(), timeout);
+        let proof_routes = create_proof_routes::<A, _>(client.clone(), key.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
-        let gateway =
-            Self { client, identity, timeout, call_permits, monitoring: monitoring.clone() };
+        let gateway = Self { client, key, timeout, call_permits, monitoring: monitoring.clone() };
         let gateway = Arc::new(gateway);
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
-        let router = Router::new()
+        let report_route = A::REPORT.map(|it| Router::new().route(it.path, get(get_report::<A>)));
+        let router = report_route
+            .unwrap_or_default()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
             .route("/v1/batch", post(call_batch::<A>))
             .route("/v1/changes", get(get_changes).with_state(changes))
@@ -98,6 +103,15 @@ impl Gateway {
         }
     }
 
+    pub(crate) async fn send_read(
+        &self,
+        payload: Bytes,
+        context: CallContext,
+    ) -> Result<Accepted, CallError> {
+        let request = self.key.get_identity().prepare_request(payload);
+        self.client.send_request_with(&request, context).await
+    }
+
     pub(crate) async fn send_operation<A: Api>(
         &self,
         operation: A::Operation,
@@ -107,9 +121,10 @@ impl Gateway {
         let idempotency_key = key.map(parse_key).transpose()?;
         let payload = A::encode_operation(&operation);
         let options = RequestOptions { idempotency_key, ..Default::default() };
+        let identity = self.key.get_identity();
         let request = match A::is_write(&operation) {
-            true => self.identity.prepare_write(payload.clone(), options, Instant::now()),
-            false => self.identity.prepare_request_with(payload.clone(), options),
+            true => identity.prepare_write(payload.clone(), options, Instant::now()),
+            false => identity.prepare_request_with(payload.clone(), options),
         };
         let result = self.client.send_request_with(&request, context).await;
         Ok(JsonResponse::from_result::<A>(&operation, &payload, result))

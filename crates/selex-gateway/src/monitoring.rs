@@ -1,6 +1,6 @@
 //! The gateway's `/livez`, `/readyz` and `/metrics`.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
@@ -15,13 +15,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use selex_client::{Client, Identity, KeyProbe};
+use selex_client::Client;
 use tokio::sync::Mutex;
 
+use crate::credentials::CurrentKey;
 use crate::socket::Caller;
 
-/// Also how long a result is reused, so that probes cannot load the cluster.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Also how long a result is reused, so that probes cannot load the cluster, and how often the key
+/// file is read.
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The error says why calls fail.
@@ -29,9 +31,7 @@ type Readiness = Result<(), &'static str>;
 
 pub(crate) struct Monitoring {
     client: Client,
-    identity: Identity,
-    /// It has connections of its own, which a gateway without probes never needs.
-    key_probe: OnceLock<KeyProbe>,
+    key: CurrentKey,
     /// When the cluster was last asked, and the result.
     readiness: Mutex<Option<(Instant, Readiness)>>,
     registry: Registry,
@@ -40,14 +40,14 @@ pub(crate) struct Monitoring {
     abandoned_calls: Counter,
     active_calls: Gauge,
     is_ready: Gauge,
+    key_info: Family<[(&'static str, String); 1], Gauge>,
 }
 
 impl Monitoring {
-    pub fn new(client: Client, identity: Identity) -> Arc<Self> {
+    pub fn new(client: Client, key: CurrentKey) -> Arc<Self> {
         let mut monitoring = Self {
             client,
-            identity,
-            key_probe: OnceLock::new(),
+            key,
             readiness: Mutex::default(),
             registry: Registry::with_prefix("selex_gateway"),
             responses: Family::default(),
@@ -55,9 +55,17 @@ impl Monitoring {
             abandoned_calls: Counter::default(),
             active_calls: Gauge::default(),
             is_ready: Gauge::default(),
+            key_info: Family::default(),
         };
         let Self {
-            registry, responses, durations, abandoned_calls, active_calls, is_ready, ..
+            registry,
+            responses,
+            durations,
+            abandoned_calls,
+            active_calls,
+            is_ready,
+            key_info,
+            ..
         } = &mut monitoring;
         registry.register("responses", "Answered calls, by HTTP status", responses.clone());
         registry.register("call_duration_seconds", "The time to answer a call", durations.clone());
@@ -68,6 +76,7 @@ impl Monitoring {
         );
         registry.register("active_calls", "Calls in progress", active_calls.clone());
         registry.register("ready", "1 if /readyz succeeds", is_ready.clone());
+        registry.register("key_info", "1 for the key that signs new calls", key_info.clone());
         Arc::new(monitoring)
     }
 
@@ -94,12 +103,9 @@ impl Monitoring {
         {
             return readiness;
         }
-        let key_probe =
-            self.key_probe.get_or_init(|| KeyProbe::connect(&self.client, &self.identity));
-        let (status, is_key_accepted) = tokio::join!(
-            self.client.get_cluster_status(STATUS_TIMEOUT),
-            key_probe.check_key(STATUS_TIMEOUT)
-        );
+        let credentials = self.key.get_credentials();
+        let (status, is_key_accepted) =
+            tokio::join!(self.client.get_cluster_status(STATUS_TIMEOUT), credentials.check_key());
         let readiness = match is_key_accepted {
             Some(true) if status.health.is_serving() => Ok(()),
             Some(false) => Err(
@@ -114,6 +120,9 @@ impl Monitoring {
 
 pub(crate) async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Response {
     monitoring.is_ready.set(monitoring.check_readiness().await.is_ok().into());
+    let key = monitoring.key.get_credentials().get_public_key();
+    monitoring.key_info.clear();
+    monitoring.key_info.get_or_create(&[("public_key", key.to_string())]).set(1);
     let mut text = String::new();
     encode(&mut text, &monitoring.registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, OPENMETRICS_TYPE)], text).into_response()

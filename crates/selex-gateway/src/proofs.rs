@@ -9,10 +9,11 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use selex_client::{Client, Identity, ProofFetchError};
+use selex_client::{Client, ProofFetchError};
 use selex_types::{MAX_PROOF_BYTES, ProofRefusal, ResultProof, Sequence};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::credentials::CurrentKey;
 use crate::gateway::parse_timeout;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
@@ -23,7 +24,7 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 
 struct Proofs {
     client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
     permits: Semaphore,
 }
@@ -38,7 +39,7 @@ impl Proofs {
 
 pub(crate) fn create_proof_routes<A: Api, S>(
     client: Client,
-    identity: Identity,
+    key: CurrentKey,
     timeout: Duration,
 ) -> Router<S> {
     let permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
@@ -47,7 +48,7 @@ pub(crate) fn create_proof_routes<A: Api, S>(
         .route("/v1/proofs/{sequence}", get(fetch_proof))
         .route("/v1/verify-proof", verification)
         .route("/v1/wrong-results", get(list_wrong_results))
-        .with_state(Arc::new(Proofs { client, identity, timeout, permits }))
+        .with_state(Arc::new(Proofs { client, key, timeout, permits }))
 }
 
 /// Returns the proof of one of the client's requests.
@@ -75,7 +76,8 @@ async fn fetch_proof(
     let Path(sequence) =
         sequence.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
     let (_permit, timeout) = (state.acquire_permit()?, parse_timeout(&headers)?.min(state.timeout));
-    let fetch = state.client.fetch_proof(&state.identity, Sequence(sequence), timeout);
+    let identity = state.key.get_identity();
+    let fetch = state.client.fetch_proof(&identity, Sequence(sequence), timeout);
     let result =
         caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)?;
     result.map(|proof| proof.encode_file()).map_err(|error| {

@@ -90,7 +90,7 @@ impl ErrorBody {
         ))
     }
 
-    fn from_call_error<A: Api>(operation: &A::Operation, error: CallError) -> Self {
+    pub fn from_call_error<A: Api>(operation: &A::Operation, error: CallError) -> Self {
         let code = match &error {
             CallError::Rejected(Rejection::Failed { sequence, failure }) => {
                 let code = match failure {

@@ -21,7 +21,7 @@ const MAX_THREAD_COUNT: usize = 4;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArgument,
-    /// Sign with this client key file
+    /// Sign with this client key file. A new key in it is used once the cluster accepts it
     #[arg(long, env = "SELEX_KEY_FILE", value_name = "FILE")]
     key_file: PathBuf,
     /// Serve plain HTTP here. Across a network, put a TLS proxy in front
@@ -58,6 +58,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         )?;
         let options = GatewayOptions {
             address: arguments.listen,
+            key_file: arguments.key_file,
             token: Token::from_text(&token),
             timeout: Duration::from_secs(arguments.timeout.into()),
         };

@@ -122,6 +122,11 @@ impl Identity {
         }
     }
 
+    /// Returns the public half of the key with which requests are signed.
+    pub fn get_public_key(&self) -> selex_types::PublicKey {
+        self.signer.public_key
+    }
+
     /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
     /// dropped. A call that takes longer signs its request again twice a second. Only if a request needs
     /// over 0.5 s to reach the replicas and return, or a block over 1 s to become final,

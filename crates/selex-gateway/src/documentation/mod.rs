@@ -27,6 +27,9 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
     let examples: BTreeMap<String, Example> =
         serde_json::from_str(A::EXAMPLES).map_err(StartError::InvalidExamples)?;
     let mut document = json!(build_document::<A>());
+    if let Some(report) = A::REPORT {
+        document["paths"][report.path] = report.describe_route();
+    }
     let call = &mut document["paths"]["/v1/call"]["post"];
     for (name, Example { request, reply }) in &examples {
         let add_example = |body: &mut Value, value| {

@@ -11,7 +11,7 @@ use selex_service::{
 };
 use selex_types::{
     Command, Digest, Failure, HistoryRecord, IdempotencyKey, IndexChange, Object, ObjectId,
-    RequestBody, RequestOptions, RequestTerms, Revision, Sequence,
+    RequestBody, RequestOptions, RequestTerms, Revision, SecretKey, Sequence,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -221,6 +221,32 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
     assert!(
         matches!(result, Err(OperationError::OutcomeMismatch { sequence, .. }) if sequence.0 >= 1300)
     );
+}
+
+#[tokio::test]
+async fn reexecution_refuses_a_request_whose_key_its_client_lacked() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let [archive, backup, scratch] = [(); 3].map(|()| tempdir().unwrap());
+    let mut archiver = Archiver::open(&cluster.connect(), archive.path()).await.unwrap();
+    run_backup(&cluster.connect(), backup.path()).await.unwrap();
+    {
+        let ledger = &mut cluster.lock_state().ledger;
+        ledger.execute_request();
+        let (key, record) = (SecretKey::generate(), ledger.history.last_mut().unwrap());
+        let body = RequestBody { key: key.public_key(), ..record.request.body.clone() };
+        record.request = key.sign(ledger.cluster, body);
+    }
+    cluster.execute_requests(10);
+    archiver.archive_records().await.unwrap();
+    let options = ReplayOptions {
+        archive: &Archive::open(archive.path(), None).unwrap(),
+        until_sequence: None,
+        create_service: |_| Ok(Arc::new(AppendService { divergence: u64::MAX })),
+        scratch_directory: scratch.path(),
+    };
+    let backup = Backup::open(backup.path(), None).unwrap();
+    let error = RecoveredState::replay_archive(backup, &options, |_, _| ()).err().unwrap();
+    assert!(error.to_string().contains("is not valid for client 1"), "{error}");
 }
 
 #[tokio::test]

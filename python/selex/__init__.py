@@ -41,6 +41,7 @@ from selex.operations import (
     GetTrade,
     Leg,
     ListInstrument,
+    ListPortfolios,
     Number,
     OpenPortfolio,
     Operation,
@@ -56,6 +57,7 @@ from selex.operations import (
     TransferPosition,
     UpdatePrices,
 )
+from selex.portfolios import Deficits
 from selex.proofs import Demotion, ProvenResult, WrongReceipt, verify_proof
 from selex.replies import (
     AmendmentReply,
@@ -72,6 +74,7 @@ from selex.replies import (
     OpenReply,
     OrderReply,
     PortfolioMarginReply,
+    PortfoliosReply,
     PositionsReply,
     PricesReply,
     Reply,
@@ -113,6 +116,7 @@ __all__ = [
     "CorrectTrade",
     "Dataset",
     "DatasetVersion",
+    "Deficits",
     "Demotion",
     "ExpireInstruments",
     "ExpiredError",
@@ -129,6 +133,7 @@ __all__ = [
     "InvalidProofError",
     "Leg",
     "ListInstrument",
+    "ListPortfolios",
     "Lot",
     "Margin",
     "MarginReply",
@@ -143,6 +148,7 @@ __all__ = [
     "OverloadedError",
     "PortPortfolio",
     "PortfolioMarginReply",
+    "PortfoliosReply",
     "PositionsReply",
     "PreparedRequest",
     "PriceUpdate",

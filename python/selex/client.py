@@ -6,6 +6,7 @@ import json
 import math
 import select
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from os import PathLike
@@ -21,12 +22,17 @@ from selex.datasets import (
     decode_datasets,
     decode_result,
 )
-from selex.operations import Operation, ReplyT
+from selex.operations import GetMargin, ListPortfolios, Operation, ReplyT
+from selex.portfolios import Deficits, MarginResult, collect_deficits
 from selex.proofs import Demotion, decode_demotions
+from selex.replies import Name
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
+
+# The margins that `list_deficits` requests at a time.
+_CONCURRENT_READ_COUNT = 64
 
 _REPEATABLE_ERRORS = {
     "expired": errors.ExpiredError,
@@ -220,6 +226,27 @@ class Client(_BaseClient):
         finally:
             prepared._finish_call()
 
+    def list_portfolios(self, owner: Name | None = None) -> list[Name]:
+        """Returns the names of this client's portfolios. The clearing house names an `owner`."""
+        page = self.call(ListPortfolios(owner=owner))
+        names = page.portfolios
+        while page.next_cursor is not None:
+            page = self.call(ListPortfolios(owner=owner, cursor=page.next_cursor))
+            names += page.portfolios
+        return names
+
+    def list_deficits(self, owner: Name | None = None) -> Deficits:
+        """Reads the margin of each of `list_portfolios`, each at the prices of its own moment."""
+
+        def fetch_margin(name: Name) -> tuple[Name, MarginResult]:
+            try:
+                return name, self.call(GetMargin(portfolio=name))
+            except errors.RejectedError as error:
+                return name, error
+
+        with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as pool:
+            return collect_deficits(pool.map(fetch_margin, self.list_portfolios(owner)))
+
     def fetch_position(self, timeout: float | None = None) -> str:
         """Opens a feed, and returns its `from_position`.
 
@@ -404,6 +431,34 @@ class AsyncClient(_BaseClient):
             return prepared._decode_outcome(await _wait_for_outcome(start_call))
         finally:
             prepared._finish_call()
+
+    async def list_portfolios(self, owner: Name | None = None) -> list[Name]:
+        """Like `Client.list_portfolios`."""
+        page = await self.call(ListPortfolios(owner=owner))
+        names = page.portfolios
+        while page.next_cursor is not None:
+            page = await self.call(ListPortfolios(owner=owner, cursor=page.next_cursor))
+            names += page.portfolios
+        return names
+
+    async def list_deficits(self, owner: Name | None = None) -> Deficits:
+        """Like `Client.list_deficits`."""
+        names, results = iter(await self.list_portfolios(owner)), list[tuple[Name, MarginResult]]()
+
+        async def fetch_margins() -> None:
+            for name in names:
+                try:
+                    results.append((name, await self.call(GetMargin(portfolio=name))))
+                except errors.RejectedError as error:
+                    results.append((name, error))
+
+        tasks = [asyncio.create_task(fetch_margins()) for _ in range(_CONCURRENT_READ_COUNT)]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return collect_deficits(results)
 
     async def fetch_position(self, timeout: float | None = None) -> str:
         """Like `Client.fetch_position`."""

@@ -26,7 +26,7 @@ class RejectedError(SelexError):
 
 
 class UnauthorizedError(SelexError):
-    """The cluster does not accept the key."""
+    """The cluster does not accept the key, or the key is read-only and the request would write."""
 
 
 class ForeignPositionError(SelexError):

@@ -301,6 +301,18 @@ class ExpireInstruments(Operation[replies.PricesReply]):
 
 
 @dataclass(frozen=True, kw_only=True)
+class ListPortfolios(Operation[replies.PortfoliosReply]):
+    """Returns one page of an owner's portfolios. `Client.list_portfolios` returns all.
+
+    `owner` defaults to the caller, unless that is the clearing house.
+    """
+
+    owner: Name | None = None
+    cursor: int = 0
+    limit: int = 1000
+
+
+@dataclass(frozen=True, kw_only=True)
 class Leg:
     """`price` is required, except in `CheckTrades`, where it defaults to the market price."""
 

@@ -105,6 +105,15 @@ class PricesReply(StatusReply):
 
 
 @dataclass(frozen=True, slots=True)
+class PortfoliosReply(Reply):
+    """`next_cursor` is the `cursor` of the next page, or `None` after the last."""
+
+    owner: int
+    portfolios: list[Name]
+    next_cursor: int | None
+
+
+@dataclass(frozen=True, slots=True)
 class MarginReply(Reply):
     margin: Margin
 

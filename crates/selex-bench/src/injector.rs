@@ -282,13 +282,9 @@ impl ScheduledFault {
         let targets: Vec<_> = targets
             .filter(|&process| kind.kills_processes() && self.fault.affects_process(process))
             .collect();
-        // A kill waits for its process to end, so all are stopped first to fail simultaneously.
-        targets.iter().try_for_each(|&process| processes.pause(process))?;
-        for &process in &targets {
-            match kind {
-                InjectedFault::Kill => processes.kill(process)?,
-                _ => processes.wipe(process)?,
-            }
+        match kind {
+            InjectedFault::Kill => processes.kill(&targets[..])?,
+            _ => processes.wipe(&targets[..])?,
         }
         for (path, copy) in self.copies.drain(..) {
             std::fs::rename(copy.keep(), &path)

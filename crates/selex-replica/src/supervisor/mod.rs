@@ -55,6 +55,12 @@ impl ProcessSelection for ReplicaId {
     }
 }
 
+impl ProcessSelection for &[ProcessId] {
+    fn contains(self, process: ProcessId) -> bool {
+        <[_]>::contains(self, &process)
+    }
+}
+
 /// The processes of one cluster directory. All methods block.
 pub struct LocalCluster {
     directory: ClusterDirectory,

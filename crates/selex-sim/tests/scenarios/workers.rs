@@ -115,7 +115,8 @@ fn only_worker_does_not_drain() {
 
 #[test]
 fn drained_coordinator_gets_no_requests_and_is_not_demoted() {
-    let options = Options { agreement: AgreementKind::Simplex, ..Options::new(1) };
+    // With this seed, an executor is late and the drained replica is the next in rank.
+    let options = Options { agreement: AgreementKind::Simplex, seed: 4, ..Options::new(1) };
     let (mut cluster, replica) = (Cluster::start(options), ReplicaId(2));
     cluster.wait_until_healthy();
     drain(&mut cluster, replica, None);
@@ -183,6 +184,40 @@ fn bucket_without_a_holder_stops_only_its_own_requests() {
     cluster.resume_replica(maintainers.iter().next().unwrap());
     cluster.wait_for_answer(ordered);
     cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    cut_power(&mut cluster);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn outputs_do_not_close_admission_while_a_bucket_has_no_holder() {
+    let mut options = Options { worker_count: 2, object_count: 3000, ..Options::new(1) };
+    (options.mean_object_bytes, options.tuning.max_replay_time) = (Some(2_000_000), 4 * SECOND);
+    let mut cluster = Cluster::start(options);
+    cluster.wait_until_healthy();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    for replica in maintainers.iter() {
+        cluster.crash_worker(replica, cluster.find_storing_worker(replica, OBJECT).unwrap());
+    }
+    let ordered = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(2 * SECOND);
+    let buckets = cluster.get_cluster_status().buckets_without_holder;
+    let bucket_count = cluster.get_stable_snapshot().bucket_count();
+    let mut objects = (0..3000)
+        .map(ObjectId)
+        .cycle()
+        .filter(|&object| !buckets.contains(&selex_types::get_bucket(object, bucket_count)));
+    for step in 0..4000 {
+        if step == 3500 {
+            cluster.resume_replica(maintainers.iter().next().unwrap());
+        }
+        let operation = Operation { cost_us: 8000, ..Operation::write(objects.next().unwrap()) };
+        cluster.call_operation(ClientId(2), operation).unwrap();
+        let backlog_percent = cluster.get_status(ReplicaId(0)).checkpoint_backlog_percent;
+        assert!(backlog_percent < 70, "the backlog is {backlog_percent}% at step {step}");
+    }
+    cluster.wait_for_answer(ordered);
     cluster.wait_for_checkpoint();
     cut_power(&mut cluster);
     cluster.wait_until_healthy();

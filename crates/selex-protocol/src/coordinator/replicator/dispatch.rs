@@ -102,8 +102,7 @@ impl Replicator {
         }
     }
 
-    /// Sends the job's entries of `snapshot`, and returns their count. `log` has the producers of
-    /// versions after the stable checkpoint.
+    /// Sends the job's entries of `snapshot`, and returns their count.
     pub(super) fn send_job(
         &mut self,
         context: &Context,
@@ -112,13 +111,26 @@ impl Replicator {
         snapshot: &Snapshot,
         log: Option<&RequestLog>,
     ) -> usize {
-        let OpenJob { id, owner, job: Job { bucket, span, priority, .. } } = open;
-        let entries: Vec<_> = match span.after {
+        let Job { bucket, span, .. } = open.job;
+        let entries = match span.after {
             Some(after) => (snapshot.iter_changes(bucket, after))
                 .filter(|entry| entry.version <= span.through)
                 .collect(),
             None => snapshot.iter_bucket(bucket).collect(),
         };
+        self.send_entries(context, outbox, open, entries, log)
+    }
+
+    /// Returns the count of `entries`. `log` has the producers of versions after the stable checkpoint.
+    pub(super) fn send_entries(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        open: OpenJob,
+        entries: Vec<ObjectEntry>,
+        log: Option<&RequestLog>,
+    ) -> usize {
+        let OpenJob { id, owner, job: Job { bucket, priority, .. } } = open;
         let find_tally = |entry: &ObjectEntry| Some(&log?.get(entry.version)?.tally);
         entries.iter().filter_map(find_tally).for_each(prefetch);
         let add_producers = |entry| {

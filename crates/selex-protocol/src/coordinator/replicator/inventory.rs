@@ -11,7 +11,7 @@ use selex_types::{BucketId, BucketSet, Height, PersistJobId, PersistPriority, Se
 use crate::HashMap;
 
 /// A disk that is this far behind gets no more of a bucket's checkpoints. Repair fills the gap.
-const MAX_JOBS_PER_BUCKET: usize = 32;
+pub(super) const MAX_JOBS_PER_BUCKET: usize = 32;
 
 /// The entries at the checkpoint `through` whose versions are newer than `after`.
 #[derive(Clone, Copy, Debug)]

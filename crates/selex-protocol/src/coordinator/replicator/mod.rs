@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `flush` | writes pending checkpoints, and tells the checkpointer what a vote may claim |
+//! | `write_ahead` | writes changes while a bucket without a holder stops the checkpoints |
 //! | `dispatch` | sends persist jobs to the workers, spread over time |
 //! | `standby` | fills in outdated copies, and deletes them on a full disk |
 //! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
@@ -23,6 +24,7 @@ mod repair;
 mod retention;
 mod scrubbing;
 mod standby;
+mod write_ahead;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -46,6 +48,7 @@ pub(super) struct Replicator {
     /// Replicas that have been demoted for so long that their substitutes keep their buckets.
     absent: ReplicaSet,
     flushes: BTreeMap<Height, flush::Flush>,
+    write_ahead: write_ahead::WriteAhead,
     queued_jobs: VecDeque<dispatch::QueuedJob>,
     /// The jobs that workers have not finished, including those of invalidated buckets.
     sent_jobs: BTreeMap<PersistJobId, dispatch::OpenJob>,
@@ -81,6 +84,7 @@ impl Replicator {
             maintained,
             absent: ReplicaSet::EMPTY,
             flushes: BTreeMap::new(),
+            write_ahead: write_ahead::WriteAhead::default(),
             queued_jobs: VecDeque::new(),
             sent_jobs: BTreeMap::new(),
             released_height: Height(0),
@@ -105,7 +109,8 @@ impl Replicator {
         let executor_count = if is_full { quorums.replica_count } else { quorums.weak() };
         let thread_count = context.peers.get_median_thread_count() * quorums.replica_count as u64;
         // No checkpoint follows a blocked request, so this limit would only stop the other buckets.
-        let replay_cost_us = if context.blocked.is_empty() { log.stored_cost_us } else { 0 };
+        let replay_cost_us =
+            log.stored_cost_us.saturating_sub(self.write_ahead.get_outage_cost_us());
         let replay_time_s =
             replay_cost_us as f64 / 1e6 * executor_count as f64 / thread_count as f64;
         let output_percent = self.output_percents.values().copied().max().unwrap_or(0);
@@ -171,6 +176,17 @@ impl Replicator {
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
     pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
         self.retention.lease_objects(height, now)
+    }
+
+    /// Returns whether this replica writes every checkpoint of `bucket`, as a maintainer or a standby.
+    fn writes_all_changes(&self, context: &Context, bucket: BucketId) -> bool {
+        let (state, replica) = (&context.state, context.config.replica);
+        self.is_kept(context, bucket)
+            || (state
+                .placement
+                .get_maintainers(bucket, state.control.get_demoted())
+                .contains(replica)
+                && self.outdated_copies.is_filled(bucket))
     }
 
     /// Returns whether this replica keeps all of `bucket` current. A demoted replica goes on with its

@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// The coordinator is about to stop, so it leads no term, forwards no request and is no executor.
     pub is_draining: bool,
+    /// The mean cost of the tasks inside this replica's workers.
+    pub mean_load_us: u32,
     /// The last applied block was recent, and this process's start nonce is ordered.
     pub is_caught_up: bool,
     pub state: TrackedState,
@@ -85,6 +87,7 @@ impl Context {
             has_state: true,
             is_voting: false,
             is_draining: false,
+            mean_load_us: 0,
             is_caught_up: false,
             state,
             administrator_keys: Vec::new(),

@@ -80,6 +80,8 @@ pub enum Input {
     WorkerLeft(WorkerId),
     /// Replaces [`CoordinatorConfig::expected_workers`].
     WorkersConfigured(Vec<WorkerId>),
+    /// Starts or ends a drain of the coordinator.
+    Draining(bool),
     WorkerEvents(Vec<(WorkerId, WorkerEvent)>),
     JobFinished(JobOutput),
     /// [`Action::SaveCheckpoint`] for this height is durable.

@@ -204,6 +204,7 @@ impl TrackingHalf {
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
             Input::WorkersConfigured(workers) => self.set_expected_workers(workers),
+            Input::Draining(is_draining) => self.set_draining(None, is_draining),
             Input::AbortVotesSaved => {
                 let deferred_events = self.tracker.handle_votes_saved(outbox);
                 self.handle_worker_events(deferred_events)
@@ -253,18 +254,18 @@ impl TrackingHalf {
 
     fn handle_tick(&mut self) {
         self.update_quorum_delay();
+        self.context.mean_load_us = self.tracker.get_mean_load_us();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.update_monitors();
         let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
         self.scrubs.handle_tick(&self.context, recovery.is_complete());
-        let load_us = self.tracker.get_mean_load_us();
         self.announcer.send_announcements(
             &self.context,
             &mut self.outbox,
             recovery,
             nonce,
-            load_us,
+            self.context.mean_load_us,
             self.ordering.ordering_delay,
         );
         self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);

@@ -10,6 +10,7 @@ mod agreement;
 mod client_shard;
 mod client_table;
 mod clients;
+mod draining;
 mod events;
 mod forwarding;
 mod ingress;
@@ -128,6 +129,8 @@ async fn start_drivers(
         .map_err(anyhow::Error::msg)
         .context("the service's settings in cluster.toml are invalid")?;
     let config = create_coordinator_config(&process, &settings);
+    // Peers would need this long to notice a stop without a drain.
+    let drain_time = config.tuning.suspicion_silence;
     let now = agreement::HandleSlot::default().read_clocks();
     let snapshot = stable.as_ref().map(|stable| stable.snapshot.clone());
     let ordering = OrderingHalf::new(config.clone(), service.clone(), snapshot, now)?;
@@ -180,6 +183,12 @@ async fn start_drivers(
         threads::ORDERING,
         run_rounds(driver, Activity::OrderingStep, ordering_steps),
     )?;
+    draining::drain_on_signal(events.clone(), drain_time)?;
+    if checkpoint_height > Some(0) {
+        // The replica is not healthy before then, since that takes two new checkpoints.
+        let interval = Duration::from_millis(cluster.parameters.checkpoint_interval_ms.into());
+        draining::drain_after_restart(events.clone(), interval);
+    }
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }

@@ -137,4 +137,6 @@ define_predicates! {
     has_manifest_summary: R4,
     /// The state keeps the evidence of demotions for wrong results.
     has_evidence_log: R4,
+    /// A proposer may avoid f replicas besides the demoted ones, instead of f with them.
+    avoids_besides_demoted: R4,
 }

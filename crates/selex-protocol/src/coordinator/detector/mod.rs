@@ -62,7 +62,7 @@ pub(crate) enum Observation {
 /// The detector's conclusions, for the other components.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
-    /// Replicas whose receipts nothing waits for: at most f, and never this one.
+    /// Replicas whose receipts nothing waits for: at most f besides the demoted ones, and never this one.
     pub suspected: ReplicaSet,
     /// The suspected replicas that should get no requests.
     pub avoided: ReplicaSet,
@@ -84,8 +84,7 @@ impl Suspicion {
     }
 }
 
-/// Reasons to suspect a replica, weakest first. Only f are suspected, so while f are demoted,
-/// lateness of the others, which carry their load, adds no more than hedges to it.
+/// Reasons to suspect a replica, weakest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
     Recovering,
@@ -183,14 +182,20 @@ impl FailureDetector {
             };
             if let Some(evidence) = evidence {
                 suspects.push((evidence, replica));
-                // It gets substitutes as one of the f suspects, or only hedges.
+                // It gets substitutes as one of the suspects, or only hedges.
                 workers.iter_mut().for_each(|(_, health)| *health = WorkerHealth::Stalled);
             }
             slow_workers
                 .extend(workers.into_iter().filter(|&(_, health)| health != WorkerHealth::Timely));
         }
         suspects.sort_unstable();
-        let suspects = suspects.iter().rev().take(context.quorums.max_faults());
+        // Busy replicas cannot take over the work of over f others, so further lateness then adds no
+        // more than hedges. Others can spare their callers a distant replica after the loss of a site.
+        let max_load =
+            context.config.tuning.max_hedge_queue * context.workers.count_threads() as u32;
+        let has_capacity = Duration::from_micros(context.mean_load_us.into()) < max_load;
+        let max_count = context.quorums.max_faults() + if has_capacity { demoted.len() } else { 0 };
+        let suspects = suspects.iter().rev().take(max_count);
         let select_suspects = |min_evidence| -> ReplicaSet {
             let selected = suspects.clone().filter(|(evidence, _)| *evidence >= min_evidence);
             selected.map(|&(_, replica)| replica).collect()

@@ -92,12 +92,14 @@ impl Selector {
             control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
         }
         let (quorums, corrections_us) = (control.membership.quorums(), &hints.load_corrections_us);
-        // At most f replicas are excluded, so a faulty proposer costs its block no more capacity
-        // than f faulty replicas do.
+        // A faulty proposer costs its block no more capacity than f faulty replicas do, and at least
+        // f + 1 replicas remain.
         let demoted = control.get_demoted();
+        let counted =
+            if control.rules.revision.avoids_besides_demoted() { 0 } else { demoted.len() };
         let avoided = (quorums.all().difference(demoted).iter())
             .filter(|replica| corrections_us.get(replica.index()) == Some(&AVOID_REPLICA))
-            .take(quorums.max_faults().saturating_sub(demoted.len()));
+            .take(quorums.max_faults().saturating_sub(counted));
         let selector = Self {
             thread_count: hints.thread_count.max(1).into(),
             excluded: demoted.union(avoided.collect()),

@@ -30,7 +30,9 @@ impl RequestTracker {
         timeout_count: u32,
     ) {
         let stored = &self.log[sequence];
-        if stored.execution != Execution::NotStarted {
+        // Peers count on no draining replica, so another takes its turn until a timeout.
+        if stored.execution != Execution::NotStarted || (context.is_draining && timeout_count == 0)
+        {
             return;
         }
         let (hedge_round, executors) =

@@ -120,11 +120,11 @@ fn write_stays_with_its_most_recently_written_object_at_any_load() {
 }
 
 #[test]
-fn proposer_excludes_at_most_f_replicas_with_the_demoted_ones() {
+fn proposer_excludes_at_most_f_replicas_besides_the_demoted_ones() {
     let mut control = Fixture::new().control;
     control.replicas[9].demotion = Some(FaultKind::Silent);
     let hints =
         SelectionHints { load_corrections_us: vec![AVOID_REPLICA; 10], ..Default::default() };
     let selector = Selector::new(&mut control, &hints, 4000);
-    assert_eq!(selector.excluded, [0, 1, 9].map(ReplicaId).into_iter().collect());
+    assert_eq!(selector.excluded, [0, 1, 2, 9].map(ReplicaId).into_iter().collect());
 }

@@ -6,18 +6,17 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{BatchId, BatchOffset, Digest, ReplicaId, ReplicaSet, RequestBatch};
 
 use crate::BatchCopies;
 use crate::block::BlockBody;
 
-/// A leader refers only to batches of half this age, so that the voters still have them.
-const BATCH_TTL: Duration = Duration::from_secs(2);
 const MAX_BYTES_PER_ENTRY: usize = 16 << 20;
 const BATCH_OVERHEAD_BYTES: usize = 256;
 
@@ -92,7 +91,7 @@ impl BatchStore {
         queue.ids.push_back(id);
         queue.byte_count += bytes.len() + BATCH_OVERHEAD_BYTES;
         while let Some(oldest) = queue.ids.pop_front_if(|oldest| {
-            queue.byte_count > MAX_BYTES_PER_ENTRY || self.batches[oldest].1 + BATCH_TTL < now
+            queue.byte_count > MAX_BYTES_PER_ENTRY || self.batches[oldest].1 + GRACE_PERIOD < now
         }) {
             let (bytes, _) = self.batches.remove(&oldest).expect("a queued batch is stored");
             queue.byte_count -= bytes.len() + BATCH_OVERHEAD_BYTES;
@@ -137,7 +136,8 @@ impl BatchStore {
         let (mut batch_indexes, mut end) = (HashMap::new(), 0);
         for &(ref range, BatchOffset { batch, offset }) in copies {
             let is_available = |(bytes, received_at): &(Bytes, Instant)| {
-                now < *received_at + BATCH_TTL / 2
+                // The voters keep a batch for twice as long.
+                now < *received_at + GRACE_PERIOD / 2
                     && bytes.get(offset as usize..offset as usize + range.len())
                         == Some(&block.payload[range.clone()])
             };
@@ -215,7 +215,7 @@ mod tests {
             store.compress_block((&block, block.compute_digest()), &copies, excluded, now)
         };
         assert_eq!(
-            [compress(entries, now), compress(ReplicaSet::EMPTY, now + BATCH_TTL)],
+            [compress(entries, now), compress(ReplicaSet::EMPTY, now + GRACE_PERIOD)],
             [None, None]
         );
         let compressed = compress(ReplicaSet::EMPTY, now).unwrap();

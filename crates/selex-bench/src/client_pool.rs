@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selex_client::{Client, ClientOptions};
 use selex_types::ClientId;
+use selex_types::timing::{OPERATION_TIMEOUT, POLL_INTERVAL};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::cluster::Cluster;
@@ -25,8 +26,6 @@ const MAX_THREAD_COUNT: usize = 8;
 const CONNECT_INTERVAL: Duration = Duration::from_micros(1700);
 /// It is below the number of handshakes that a listener runs at once.
 const MAX_CONNECTING_COUNT: usize = 48;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Sets of connections, each with one connection to every replica.
 #[derive(Clone)]
@@ -122,11 +121,11 @@ fn select_loopback_address(share: Share, client_index: usize) -> IpAddr {
 async fn wait_until_connected(client: &Client, index: usize) -> anyhow::Result<()> {
     let started_at = Instant::now();
     while client.get_cluster_time().is_none() {
-        if started_at.elapsed() > CONNECT_TIMEOUT {
+        if started_at.elapsed() > OPERATION_TIMEOUT {
             let reports = client.get_cluster_status(QUERY_TIMEOUT).await.replicas;
             let cause = reports.into_iter().find_map(|report| report.error).unwrap_or_default();
             bail!(
-                "client {index} is not connected after {CONNECT_TIMEOUT:?}: {cause}; use fewer \
+                "client {index} is not connected after {OPERATION_TIMEOUT:?}: {cause}; use fewer \
                  clients, more generator machines or --shared-connections"
             );
         }

@@ -4,11 +4,11 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ClusterDirectory};
 use selex_replica::{LocalCluster, LocalClusterOptions, Topology};
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{ExecutionMode, Quorums};
 use tempfile::TempDir;
 
@@ -19,7 +19,6 @@ use crate::{
     Generator, GeneratorFactory, StateParameters, Workload, create_cluster, load_state_parameters,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 #[derive(Clone, Debug)]
@@ -138,7 +137,7 @@ impl Cluster {
 
     pub fn is_running(&self) -> bool {
         let mut addresses = self.iter_client_addresses();
-        addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_ok())
+        addresses.any(|address| TcpStream::connect_timeout(&address, PROGRESS_TIMEOUT).is_ok())
     }
 
     pub fn is_on_loopback(&self) -> bool {

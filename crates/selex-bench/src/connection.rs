@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use selex_checker::GeneratedDatasets;
 use selex_client::{Client, ClientOptions, ClusterStatus};
 use selex_config::ADMINISTRATOR_NAME;
+use selex_types::timing::{POLL_INTERVAL, STALL_TIMEOUT};
 use selex_types::{Dataset, Query, QueryResponse, ReplicaStatus, Sequence};
 use tokio::runtime::Runtime;
 
@@ -16,10 +17,7 @@ use crate::interrupt::{check_interrupt, wait_for_interrupt};
 use crate::sender::BATCH_WINDOW_US;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long to wait for the last f replicas of a cluster that something else runs.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     pub client: Client,
@@ -91,7 +89,7 @@ impl Connection {
             let cause = first.error.clone().unwrap_or_else(|| format!("{:?}", first.status));
             let is_tolerable =
                 cluster.processes.is_none() && unready.len() <= status.max_fault_count;
-            if is_tolerable && started_at.elapsed() > STRAGGLER_TIMEOUT {
+            if is_tolerable && started_at.elapsed() > STALL_TIMEOUT {
                 tracing::warn!(
                     "starting although {} replicas are not ready: {cause}",
                     unready.len()

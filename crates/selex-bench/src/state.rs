@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
@@ -13,6 +12,7 @@ use selex_checker::{
 };
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
+use selex_types::timing::OPERATION_TIMEOUT;
 use selex_types::{Command, Failure, HistoryRecord, ObjectEntry, ObjectId, Sequence};
 
 use crate::Generator;
@@ -24,7 +24,6 @@ use crate::sender::RequestSender;
 const MAX_INITIAL_BYTES: u64 = 8 << 30;
 /// How many of the last written objects are read back, and how many random ones.
 const READ_BACK_COUNT: usize = 16;
-const READ_BACK_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn connect_administrator(cluster: &Cluster) -> anyhow::Result<RemoteCluster> {
     let key = cluster.directory.load_client_key(ADMINISTRATOR_NAME)?.key;
@@ -146,11 +145,11 @@ async fn read_object(
     while let Some((client, payload)) = generator.generate_read(object, &replies) {
         let call = sender.prepare_call(client, Action::ReadBack(payload));
         let completion =
-            sender.send_call(&call, Some(sender.get_time_after(READ_BACK_TIMEOUT))).await;
+            sender.send_call(&call, Some(sender.get_time_after(OPERATION_TIMEOUT))).await;
         completion.error.map_or(Ok(()), Err).context("cannot read an object back")?;
         let acceptance = completion.record.acceptance.clone();
         let acceptance = acceptance.with_context(|| {
-            format!("object {object} was not read back within {READ_BACK_TIMEOUT:?}")
+            format!("object {object} was not read back within {OPERATION_TIMEOUT:?}")
         })?;
         records.push(completion.record);
         let Ok(reply) = acceptance.result else { break };

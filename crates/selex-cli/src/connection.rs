@@ -14,8 +14,6 @@ use selex_types::{PROGRESS_TIMEOUT, Query, Sequence};
 const DEFAULT_TIMEOUT_S: u32 = 10;
 /// The timeout of a command without `--timeout`.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_TIMEOUT_S as u64);
-/// How often a command checks a condition that it waits for.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {

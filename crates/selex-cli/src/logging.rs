@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{LocalTime, RateLimiter};
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
@@ -26,8 +27,6 @@ const MAX_QUEUED_LINE_COUNT: usize = 4096;
 const LINE_INTERVAL: Duration = Duration::from_secs(1);
 const BURST_LINE_COUNT: u32 = 64;
 const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// How long the exit of the process waits for the reader of the log.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
 static QUEUE: OnceLock<Arc<Queue>> = OnceLock::new();
@@ -108,7 +107,7 @@ impl Drop for Log {
     fn drop(&mut self) {
         let (sender, written) = mpsc::sync_channel(0);
         drop(self.queue.sender.try_send(Entry::Flush(sender)));
-        let _ = written.recv_timeout(FLUSH_TIMEOUT);
+        let _ = written.recv_timeout(GRACE_PERIOD);
     }
 }
 

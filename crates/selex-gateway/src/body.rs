@@ -1,11 +1,10 @@
 //! Reads the operation in a request's body, within a timeout.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
+use selex_types::timing::OPERATION_TIMEOUT;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
@@ -13,8 +12,6 @@ use crate::Api;
 use crate::response::{ErrorBody, ErrorCode};
 
 pub(crate) const KEY_HEADER: &str = "idempotency-key";
-/// Covers the whole body, so that a caller cannot hold a connection by sending single bytes.
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct OperationBody<T>(pub T);
 
@@ -23,11 +20,14 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
         let has_key = request.headers().contains_key(KEY_HEADER);
-        match tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
+        // The timeout covers the whole body, so that single bytes cannot hold a connection.
+        match tokio::time::timeout(OPERATION_TIMEOUT, Json::from_request(request, state)).await {
             Ok(Ok(Json(operation))) => Ok(Self(operation)),
             Ok(Err(rejection)) => Err(convert_rejection(rejection).widen_to_key(has_key)),
             Err(_) => Err(ErrorCode::BodyTimeout
-                .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))
+                .with_message(format!(
+                    "the request body was incomplete after {OPERATION_TIMEOUT:?}"
+                ))
                 .widen_to_key(has_key)),
         }
     }
@@ -85,6 +85,6 @@ mod tests {
         let mut response = String::new();
         socket.read_to_string(&mut response).await.unwrap();
         assert!(response.starts_with("HTTP/1.1 408") && response.contains("body_timeout"));
-        assert!(started_at.elapsed() >= BODY_TIMEOUT);
+        assert!(started_at.elapsed() >= OPERATION_TIMEOUT);
     }
 }

@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
+use selex_types::timing::{GRACE_PERIOD, OPERATION_TIMEOUT};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -24,16 +25,9 @@ use crate::stalls::StallDetector;
 
 /// A further connection evicts an idle one, or waits in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
-/// A connection is idle once it has had no authorized call or poll for changes for this long.
-const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 /// Connections take at most half of the limit on open files. The rest is for the connections to the
 /// replicas, and for files.
 const OPEN_FILE_DIVISOR: u64 = 2;
-/// How long a connection may take to send the headers of its first request. It then has no idle
-/// timeout, whose expiry could race with a request from a load balancer's pool.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a shutdown waits for responses to be sent, beyond the timeout of their requests.
-const SHUTDOWN_MARGIN: Duration = Duration::from_secs(2);
 
 pub struct Server {
     listener: TcpListener,
@@ -126,16 +120,17 @@ impl Server {
             });
         }
         drop(self.listener);
-        let timeout = self.request_timeout.saturating_add(SHUTDOWN_MARGIN);
+        let timeout = self.request_timeout.saturating_add(GRACE_PERIOD);
         if tokio::time::timeout(timeout, connections.shutdown()).await.is_err() {
             tracing::warn!(?timeout, "closing connections that have not read their responses");
         }
     }
 }
 
-/// Completes unless `request_arrival` is notified within [`HEADER_TIMEOUT`].
+/// Completes unless `request_arrival` is notified within [`OPERATION_TIMEOUT`].
 async fn wait_for_header_timeout(request_arrival: Arc<Notify>) {
-    if tokio::time::timeout(HEADER_TIMEOUT, request_arrival.notified()).await.is_ok() {
+    // Later requests have no such timeout, whose expiry could race with a load balancer's request.
+    if tokio::time::timeout(OPERATION_TIMEOUT, request_arrival.notified()).await.is_ok() {
         std::future::pending().await
     }
 }
@@ -144,7 +139,7 @@ async fn wait_for_header_timeout(request_arrival: Arc<Notify>) {
 async fn wait_for_eviction(mut is_active: watch::Receiver<bool>, eviction: Arc<Notify>) {
     while is_active.wait_for(|is_active| !is_active).await.is_ok() {
         let notification = async {
-            tokio::time::sleep(MIN_IDLE_TIME).await;
+            tokio::time::sleep(GRACE_PERIOD).await;
             eviction.notified().await;
         };
         tokio::select! {
@@ -183,7 +178,7 @@ mod tests {
         tokio::spawn(server.serve_until(std::future::pending()));
         // A reset closes the connection too.
         let _ = socket.read_to_end(&mut Vec::new()).await;
-        assert!(started_at.elapsed() >= HEADER_TIMEOUT);
+        assert!(started_at.elapsed() >= OPERATION_TIMEOUT);
     }
 
     #[tokio::test]
@@ -211,7 +206,7 @@ mod tests {
         let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
         tokio::spawn(server.serve_until(std::future::pending()));
         socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        tokio::time::timeout(HEADER_TIMEOUT / 2, socket.read_u8()).await.unwrap().unwrap();
+        tokio::time::timeout(OPERATION_TIMEOUT / 2, socket.read_u8()).await.unwrap().unwrap();
     }
 
     #[tokio::test]
@@ -228,7 +223,7 @@ mod tests {
             socket.read_u8().await.unwrap();
             let _shutdown = Some(shutdown).filter(|_| !is_shut_down);
             tokio::time::pause();
-            let timeout = if is_shut_down { SHUTDOWN_MARGIN } else { crate::socket::WRITE_TIMEOUT };
+            let timeout = if is_shut_down { GRACE_PERIOD } else { OPERATION_TIMEOUT };
             tokio::time::sleep(10 * timeout).await;
             tokio::time::resume();
             assert_eq!(task.is_finished(), is_shut_down);

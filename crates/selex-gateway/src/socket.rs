@@ -12,6 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use selex_types::timing::{GRACE_PERIOD, OPERATION_TIMEOUT};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -19,11 +20,6 @@ use tokio::time::{Sleep, sleep};
 
 use crate::stalls::StallDetector;
 
-/// How long a caller may accept no byte of a response.
-pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a request is still served after the end of its connection's input. The caller may have
-/// shut down only its sending side, and wait for the response.
-const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The `tcpi_state` of a connection that neither side has shut down.
 const TCP_ESTABLISHED: u8 = 1;
 
@@ -51,13 +47,14 @@ impl Caller {
         !get_tcp_info(&self.socket).is_ok_and(|info| info.tcpi_state == TCP_ESTABLISHED)
     }
 
-    /// Returns `None` if `future` is pending [`HALF_CLOSE_TIMEOUT`] after a disconnect.
+    /// Returns `None` if `future` is pending [`GRACE_PERIOD`] after a disconnect.
     pub async fn run_until_disconnected<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         let disconnect = async {
             // Unlike `READABLE`, it ignores unread bytes. The socket is not registered for urgent
             // data, so only the end of its input completes it.
             let _ = self.socket.ready(Interest::PRIORITY).await;
-            sleep(HALF_CLOSE_TIMEOUT).await;
+            // The caller may have shut down only its sending side, and wait for the response.
+            sleep(GRACE_PERIOD).await;
         };
         self.is_active.send_replace(true);
         let output = tokio::select! {
@@ -85,7 +82,7 @@ fn get_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     }
 }
 
-/// hyper's handle of a shared socket. A write fails after [`WRITE_TIMEOUT`] without progress.
+/// hyper's handle of a shared socket. A write fails after [`OPERATION_TIMEOUT`] without progress.
 pub(crate) struct SocketIo {
     socket: Arc<TcpStream>,
     write_timer: Option<Pin<Box<Sleep>>>,
@@ -177,7 +174,7 @@ impl AsyncWrite for SocketIo {
                 }
             }
         }
-        let timer = self.write_timer.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
+        let timer = self.write_timer.get_or_insert_with(|| Box::pin(sleep(OPERATION_TIMEOUT)));
         timer.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
     }
 

@@ -9,10 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use selex_types::timing::POLL_INTERVAL;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
-/// A longer time without a tick is a stall.
-const MAX_TICK_GAP: Duration = Duration::from_millis(100);
 /// How long after a stall its input may still be unread.
 const RECOVERY_TIME: Duration = Duration::from_millis(50);
 const MAX_STALL_COUNT: usize = 16;
@@ -30,7 +29,7 @@ struct StallLog {
 impl StallLog {
     fn record_tick(&mut self) {
         let now = Instant::now();
-        if let Some(start) = self.ticked_at.replace(now).filter(|&it| now - it > MAX_TICK_GAP) {
+        if let Some(start) = self.ticked_at.replace(now).filter(|&it| now - it > POLL_INTERVAL) {
             self.stalls.push_back(start..now + RECOVERY_TIME);
             self.stalls.drain(..self.stalls.len().saturating_sub(MAX_STALL_COUNT));
         }

@@ -9,9 +9,9 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use selex_protocol::coordinator::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
+use selex_types::timing::POLL_INTERVAL;
 
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(1000);
-const PERIOD: Duration = Duration::from_millis(100);
 const MIN_REQUESTS_PER_SECOND: f64 = 5000.0;
 const WAKES_PER_BLOCK: u32 = 12;
 
@@ -46,7 +46,7 @@ pub(crate) fn count_socket_operations(count: usize) {
 pub(crate) fn delay_next_wake() {
     let now = Instant::now();
     let elapsed = now - PERIOD_START.get();
-    if elapsed >= PERIOD {
+    if elapsed >= POLL_INTERVAL {
         PERIOD_START.set(now);
         let count = REQUEST_COUNT.take().max(SOCKET_OPERATION_COUNT.take());
         let rate = f64::from(count) / elapsed.as_secs_f64();

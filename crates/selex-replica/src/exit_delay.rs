@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-/// The crash may have left a lock held, so that the coordinator never finishes.
-pub(crate) const MAX_EXIT_DELAY: Duration = Duration::from_secs(2);
+use selex_types::timing::GRACE_PERIOD;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 static IS_DELAY_REQUESTED: AtomicBool = AtomicBool::new(false);
@@ -29,7 +29,8 @@ pub(crate) fn release_exit_delay() {
 /// Announces the end of the process, and waits for a requested delay. The caller must then end it.
 pub(crate) fn announce_exit() {
     IS_ENDING.store(true, Relaxed);
-    let deadline = Instant::now() + MAX_EXIT_DELAY;
+    // The crash may have left a lock held, so that the coordinator never finishes.
+    let deadline = Instant::now() + GRACE_PERIOD;
     while IS_DELAY_REQUESTED.load(Relaxed) && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -14,14 +14,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use rustls::Side;
+use selex_types::timing::IDLE_TIMEOUT;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::{Purpose, TransportError};
 
 /// A heartbeat that is due leaves after one to two intervals without a write.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// Frees an unused connection whose peer has vanished.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Shared by a connection's writer and receiver. Each has its own timer.
 #[derive(Default)]
@@ -122,7 +121,7 @@ impl Liveness {
             Monitoring::Rare => true,
         };
         // The rare heartbeats also keep the connection in the tables of firewalls.
-        let interval = if is_unused { UNUSED_TIMEOUT / 3 } else { TICK_INTERVAL };
+        let interval = if is_unused { IDLE_TIMEOUT / 3 } else { TICK_INTERVAL };
         self.since_write.count_tick() >= interval
     }
 
@@ -136,7 +135,7 @@ impl Liveness {
         };
         let (counter, timeout) = match is_expected {
             true => (&self.overdue, self.idle_timeout),
-            false => (&self.unused, UNUSED_TIMEOUT),
+            false => (&self.unused, IDLE_TIMEOUT),
         };
         if counter.count_tick() >= timeout {
             return Err(TransportError::IdleTimeout(timeout));
@@ -186,7 +185,7 @@ mod tests {
     fn client_has_rare_heartbeats_and_still_detects_a_silent_replica() {
         assert_eq!(count_heartbeats(create_ends(Purpose::Client).each_ref(), true), [2, 60]);
         let timeouts = create_ends(Purpose::Client).each_ref().map(measure_timeout);
-        assert_eq!(timeouts, [PROGRESS_TIMEOUT, UNUSED_TIMEOUT]);
+        assert_eq!(timeouts, [PROGRESS_TIMEOUT, IDLE_TIMEOUT]);
     }
 
     #[test]
@@ -217,6 +216,6 @@ mod tests {
         (0..30).try_for_each(|_| used.handle_receiver_tick()).unwrap();
         used.record_write(true);
         assert_eq!(measure_timeout(&used), PROGRESS_TIMEOUT);
-        assert_eq!(measure_timeout(&unused), UNUSED_TIMEOUT);
+        assert_eq!(measure_timeout(&unused), IDLE_TIMEOUT);
     }
 }

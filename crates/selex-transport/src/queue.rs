@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use selex_types::timing::GRACE_PERIOD;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -22,8 +23,6 @@ pub(crate) const WRITE_BURST: Duration = WRITE_INTERVAL.saturating_mul(16);
 /// This many bytes are written without delay.
 pub(crate) const FULL_WRITE_BYTES: usize = 64 << 10;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(10);
-/// A lossy queue drops older frames, so a peer that returns gets current data first.
-const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 /// The memory that a queued frame takes besides its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
@@ -182,7 +181,8 @@ impl Lane {
 
     pub fn drop_old_frames(&mut self, now: Instant, limit: usize) {
         while self.frames.front().is_some_and(|&(_, queued_at)| {
-            self.byte_count > limit || now.duration_since(queued_at) > MAX_FRAME_AGE
+            // Old frames are dropped, so a peer that returns gets current data first.
+            self.byte_count > limit || now.duration_since(queued_at) > GRACE_PERIOD
         }) {
             self.pop_frame();
         }

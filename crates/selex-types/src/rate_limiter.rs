@@ -5,6 +5,41 @@ use std::time::Duration;
 
 use crate::LocalTime;
 
+/// What one sender may cause per second: that many messages, or items within them, or bytes, or a mix.
+/// A rate of 0 is not limited, and none may exceed 10^9.
+#[derive(Clone, Copy, Debug)]
+pub struct RateLimit {
+    pub messages_per_s: u64,
+    pub items_per_s: u64,
+    pub bytes_per_s: u64,
+    /// The sender may be this far ahead of the rates.
+    pub burst_ms: u64,
+}
+
+impl RateLimit {
+    /// Returns the time that these amounts take at the permitted rates.
+    pub const fn compute_cost(
+        &self,
+        message_count: usize,
+        item_count: usize,
+        byte_count: usize,
+    ) -> Duration {
+        const fn compute_duration(count: usize, rate: u64) -> Duration {
+            match 1_000_000_000u64.checked_div(rate) {
+                Some(unit_ns) => Duration::from_nanos(unit_ns.saturating_mul(count as u64)),
+                None => Duration::ZERO,
+            }
+        }
+        compute_duration(message_count, self.messages_per_s)
+            .saturating_add(compute_duration(item_count, self.items_per_s))
+            .saturating_add(compute_duration(byte_count, self.bytes_per_s))
+    }
+
+    pub const fn create_limiter<T>(&self) -> RateLimiter<T> {
+        RateLimiter { burst: Duration::from_millis(self.burst_ms), paid_until: None }
+    }
+}
+
 /// A token bucket, kept as the time until which earlier costs are being paid off.
 ///
 /// The caller states each cost as the time that it takes at the permitted rate: at 1,000 messages
@@ -55,6 +90,13 @@ impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Duration, Output = T>> Rate
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cost_is_the_sum_of_the_times_at_each_limited_rate() {
+        let limit =
+            RateLimit { messages_per_s: 100, items_per_s: 0, bytes_per_s: 1000, burst_ms: 0 };
+        assert_eq!(limit.compute_cost(2, 7, 5), Duration::from_millis(25));
+    }
 
     #[test]
     fn limiter_admits_its_burst_and_then_its_rate() {

@@ -1,4 +1,4 @@
-//! The round-trip estimator and the progress timeout of all components.
+//! The round-trip estimator of all components.
 //!
 //! The estimate is the least of the recent samples.
 //! A pause of the peer delays all messages that are on their way, but says nothing about the
@@ -8,10 +8,6 @@ use std::ops::Add;
 use std::time::Duration;
 
 use crate::LocalTime;
-
-/// A connection, and each step of its handshake, fails after this long without a byte from the peer.
-/// Restart it at each sign of progress, so that a slow link costs only time.
-pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Estimates one link's round trip. `T` is any monotonic time.
 #[derive(Clone, Copy, Debug)]

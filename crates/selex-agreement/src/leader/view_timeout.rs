@@ -5,13 +5,13 @@
 
 use std::time::{Duration, Instant};
 
+use selex_types::timing::REFRESH_INTERVAL;
+
 use crate::Timeouts;
 use crate::engine::TERM_LENGTH;
 
 /// The timeout is at least this multiple of the typical duration of a view, and of a round of votes.
 const VIEW_DURATION_FACTOR: u32 = 6;
-/// The backoff halves at most this often, and after this long without a timeout or a slow finalization.
-const DECAY_INTERVAL: Duration = Duration::from_secs(1);
 /// A finalization is slow if it takes more than the backoff divided by this.
 const SLOW_FINALIZATION_DIVISOR: u32 = 8;
 /// It also halves once this many views in a row became final in time, which includes a change of leader.
@@ -89,8 +89,8 @@ impl ViewTimeout {
         let interval = now - std::mem::replace(&mut self.finalized_at, now);
         if interval > self.timeouts.idle_block_interval + self.backoff / SLOW_FINALIZATION_DIVISOR {
             (self.delayed_at, self.timely_view_count) = (now, 0);
-        } else if now >= self.changed_at + DECAY_INTERVAL
-            && (now >= self.delayed_at + DECAY_INTERVAL
+        } else if now >= self.changed_at + REFRESH_INTERVAL
+            && (now >= self.delayed_at + REFRESH_INTERVAL
                 || self.timely_view_count >= DECAY_VIEW_COUNT)
         {
             let needed = (round * VIEW_DURATION_FACTOR).min(self.backoff);

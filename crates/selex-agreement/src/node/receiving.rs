@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::{RateLimiter, ReplicaId, ReplicaSet};
+use selex_types::timing::GRACE_PERIOD;
+use selex_types::{RateLimit, RateLimiter, ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::block::BlockBody;
@@ -14,16 +15,12 @@ use crate::wire::{self, Channel, Header, Message, Position};
 /// How long a peer is ignored after an invalid or conflicting message. It is short, because a
 /// correct replica that lost its disk can conflict with itself, and a quorum may need it.
 pub const BAN_DURATION: Duration = Duration::from_secs(1);
-/// Covers many blocks of an idle cluster.
-const VOTER_TTL: Duration = Duration::from_secs(2);
-/// Frames from one peer, and responses to it, are each limited to 100 MB/s.
-const COST_PER_BYTE: Duration = Duration::from_nanos(10);
-/// Allows 5,000 frames per second. A correct replica sends three per view.
-const MIN_FRAME_COST: Duration = Duration::from_micros(200);
-/// Covers a full mailbox, so that a replica that resumes after a pause loses no further frame.
-const FRAME_BURST: Duration = Duration::from_secs(1);
-const MIN_RESPONSE_COST: Duration = Duration::from_micros(500);
-const RESPONSE_BURST: Duration = Duration::from_millis(50);
+/// A correct replica sends three frames per view. The burst covers a full mailbox, so that a replica
+/// that resumes after a pause loses no further frame.
+const FRAME_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 5_000, items_per_s: 0, bytes_per_s: 100_000_000, burst_ms: 1000 };
+const RESPONSE_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 2_000, items_per_s: 0, bytes_per_s: 100_000_000, burst_ms: 50 };
 /// After a missing batch, proposals include its entry replica's requests for this many view timeouts.
 const UNRELIABLE_ENTRY_TIMEOUT_COUNT: u32 = 12;
 
@@ -52,14 +49,14 @@ pub struct PeerLimits {
 
 impl PeerLimits {
     pub fn new(now: Instant) -> Self {
-        let [frames, responses] = [FRAME_BURST, RESPONSE_BURST].map(RateLimiter::new);
+        let [frames, responses] = [FRAME_LIMIT.create_limiter(), RESPONSE_LIMIT.create_limiter()];
         let last_summary = (Position::default(), now);
         Self { banned_until: now, counts_as_voter_until: now, frames, responses, last_summary }
     }
 
     /// Returns whether the peer may have another response, and charges the minimum for it.
     fn admit_request(&mut self, now: Instant) -> bool {
-        self.responses.try_charge(now, MIN_RESPONSE_COST)
+        self.responses.try_charge(now, RESPONSE_LIMIT.compute_cost(1, 0, 0))
     }
 }
 
@@ -74,7 +71,7 @@ impl Node {
     }
 
     fn process_frame(&mut self, sender: ReplicaId, frame: &[u8]) -> Result<(), PeerError> {
-        let cost = MIN_FRAME_COST + COST_PER_BYTE * frame.len() as u32;
+        let cost = FRAME_LIMIT.compute_cost(1, 0, frame.len());
         if !self.peer_limits[sender.index()].frames.try_charge(self.now, cost) {
             return Err(PeerError::RateLimited);
         }
@@ -148,7 +145,7 @@ impl Node {
     }
 
     fn handle_compressed_proposal(&mut self, sender: ReplicaId, compressed: &CompressedBlock) {
-        let cost = COST_PER_BYTE * compressed.count_payload_bytes() as u32;
+        let cost = FRAME_LIMIT.compute_cost(0, 0, compressed.count_payload_bytes());
         self.peer_limits[sender.index()].frames.charge_cost(self.now, cost);
         match self.batches.expand_block(compressed) {
             Ok(block) => {
@@ -185,7 +182,8 @@ impl Node {
             input.statement
             && (input.epoch, input.channel) == (engine.get_position().epoch, Channel::Vote)
         {
-            let ttl = VOTER_TTL.max(3 * self.pacemaker.get_ordering_delay().max(self.quorum_delay));
+            let ttl =
+                GRACE_PERIOD.max(3 * self.pacemaker.get_ordering_delay().max(self.quorum_delay));
             self.peer_limits[input.sender.index()].counts_as_voter_until = self.now + ttl;
             self.pacemaker.record_notarize_vote(input.sender, view, digest, self.now);
         }
@@ -217,7 +215,7 @@ impl Node {
         if limits.admit_request(self.now) {
             let blocks = fetcher::collect_response(&self.chain.store, fetch);
             let byte_count: usize = blocks.iter().map(BlockBody::get_memory_bytes).sum();
-            limits.responses.charge_cost(self.now, COST_PER_BYTE * byte_count as u32);
+            limits.responses.charge_cost(self.now, RESPONSE_LIMIT.compute_cost(0, 0, byte_count));
             self.send_reply(peer, vec![Message::BlockResponse { digest: fetch.digest, blocks }]);
         }
     }

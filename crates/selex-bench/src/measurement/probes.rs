@@ -1,9 +1,10 @@
 //! Runs the probes of a capacity search, each on an idle cluster.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::ensure;
 use selex_types::ReplicaStatus;
+use selex_types::timing::OPERATION_TIMEOUT;
 
 use super::{Measurement, STEP_INTERVAL};
 use crate::capacity::{Probe, find_capacity};
@@ -14,8 +15,6 @@ use crate::workload::Phase;
 
 /// The idle time before a probe, in which the slowest executors finish the previous one's work.
 const PROBE_GAP_US: u64 = 200_000;
-/// How long a probe waits for the replicas to recover from the previous one.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Measurement<'_> {
     /// Runs the traffic of `phase` at various rates. Unanswered requests end it without a result.
@@ -60,7 +59,7 @@ impl Measurement<'_> {
 
     /// Waits until no replica that answers has a backlog, a demotion or a repair.
     fn wait_until_idle(&mut self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + IDLE_TIMEOUT;
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
         while Instant::now() < deadline {
             let first_index = self.recording.statuses.len();
             self.run_steps_for(POLL_INTERVAL + 4 * STEP_INTERVAL)?;
@@ -69,7 +68,8 @@ impl Measurement<'_> {
                 return Ok(());
             }
         }
-        let text = format!("probing although the replicas are not idle after {IDLE_TIMEOUT:?}");
+        let text =
+            format!("probing although the replicas are not idle after {OPERATION_TIMEOUT:?}");
         (self.setup.report_progress)(Progress::Stage(text));
         Ok(())
     }

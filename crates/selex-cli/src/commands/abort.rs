@@ -5,9 +5,9 @@ use std::time::Instant;
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
-use crate::connection::POLL_INTERVAL;
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::convert_admin_error;
 use crate::runtime::block_on;

@@ -1,19 +1,15 @@
 //! `selex archive`: follows the order, and writes requests and outcomes to files.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use selex_operations::{Archive, Archiver, Attachment, OperationError, ProgressMonitor};
 use selex_types::Sequence;
+use selex_types::timing::{OPERATION_TIMEOUT, REPEAT_INTERVAL};
 
 use crate::connection::AdministratorArguments;
 use crate::logging::queue_warning;
 use crate::runtime::{block_on, block_on_until_signal};
-
-/// Replicas certify about one checkpoint a second.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// An archiver that has not been up to date for this long is not ready.
-const MAX_LAG: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +36,7 @@ pub fn run_command(
     let mut archiver = None;
     block_on_until_signal(async {
         let cluster = administrator.connect()?;
-        let monitor = ProgressMonitor::new("selex_archiver", MAX_LAG);
+        let monitor = ProgressMonitor::new("selex_archiver", OPERATION_TIMEOUT);
         monitor.serve_endpoints(&metrics_address).await?;
         let archiver = archiver.insert(loop {
             match Archiver::open(&cluster, &output).await {
@@ -49,7 +45,7 @@ pub fn run_command(
                 {
                     monitor.record_error(&error);
                     queue_warning(format_args!("{error}; trying again"));
-                    tokio::time::sleep(POLL_INTERVAL).await;
+                    tokio::time::sleep(REPEAT_INTERVAL).await;
                 }
                 result => break result?,
             }
@@ -139,7 +135,7 @@ async fn follow_history(
             }
             Err(error) => return Err(error.into()),
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(REPEAT_INTERVAL).await;
     }
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::time::Duration;
 
 use selex_bench::interrupt::check_interrupt;
 use selex_bench::{
@@ -12,14 +11,13 @@ use selex_bench::{
 use selex_checker::CheckOptions;
 use selex_gateway::Dashboard;
 use selex_types::ExecutionMode;
+use selex_types::timing::{OPERATION_TIMEOUT, POLL_INTERVAL};
 
 use super::bench::check_and_print;
 use crate::Application;
-use crate::connection::POLL_INTERVAL;
 
 const REPLICA_COUNT: usize = 10;
 const CACHE_BYTES: u64 = 128 << 20;
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// With fewer cores than replicas, agreement takes most of them, so requests are fewer and cheaper.
 const SMALL_MACHINE_RATE_PER_CORE: usize = 20;
 
@@ -76,7 +74,7 @@ fn create_options<A: Application>(report_directory: &Path) -> anyhow::Result<Ben
         // The demo shares the machine with other programs, and adapts to their load.
         pins_cores: false,
         shares_connections: true,
-        stall_timeout: STALL_TIMEOUT,
+        stall_timeout: OPERATION_TIMEOUT,
         max_waiting_count: None,
         earlier_histories: Vec::new(),
         check: CheckOptions::default(),

@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use selex_client::{Client, ClusterStatus, ReplicaReport};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{Query, QueryResponse, ReplicaId, ReplicaStatus, WorkerId};
 
-use crate::connection::{AdministratorArguments, POLL_INTERVAL, measure_query_timeout};
+use crate::connection::{AdministratorArguments, measure_query_timeout};
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;

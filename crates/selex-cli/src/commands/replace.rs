@@ -12,18 +12,15 @@ use selex_client::{CallError, Client, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, ProcessId, read_toml};
 use selex_replica::{StagingDirectory, Topology};
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
+use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{AdminCommand, Height, Member, Membership, ReplicaId};
 
-use crate::connection::POLL_INTERVAL;
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::{Outcome, convert_admin_error};
 use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
 const REPEAT_ADVICE: &str = "repeat the command with the same --output";
-const HEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the new epoch may make no progress.
-const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Without --as or --key-file, it calls as `administrator`.
 #[derive(clap::Args)]
@@ -91,7 +88,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             biased;
             result = wait_for_member(client, replica, &member) => result.map_err(mark_unfinished)?,
             () = wait_for_activation_timeout(fetch_height) => {
-                let message = format!("the new epoch has made no progress for {ACTIVATION_TIMEOUT:?}");
+                let message = format!("the new epoch has made no progress for {IDLE_TIMEOUT:?}");
                 return Err(mark_unfinished(message));
             }
         };
@@ -222,9 +219,9 @@ async fn check_other_replicas(
         if status.epoch <= Some(epoch) {
             break (epoch, status);
         }
-        tokio::time::timeout(ACTIVATION_TIMEOUT, memberships.changed()).await.with_context(
-            || format!("the replicas did not report the membership after epoch {epoch}"),
-        )??;
+        tokio::time::timeout(IDLE_TIMEOUT, memberships.changed()).await.with_context(|| {
+            format!("the replicas did not report the membership after epoch {epoch}")
+        })??;
     };
     if arguments.force {
         return Ok(None);
@@ -299,14 +296,14 @@ async fn wait_for_member(
     Ok(activation.await?.clone())
 }
 
-/// Returns [`ACTIVATION_TIMEOUT`] after the last block that an ordered replacement may have needed.
+/// Returns [`IDLE_TIMEOUT`] after the last block that an ordered replacement may have needed.
 /// Later blocks are no progress, so it also returns if the replacement was never ordered.
 async fn wait_for_activation_timeout(mut fetch_height: impl AsyncFnMut() -> Option<Height>) {
     let (mut first_height, mut last_height) = (None, None);
     loop {
         let next_height = async {
             loop {
-                tokio::time::sleep(HEIGHT_POLL_INTERVAL).await;
+                tokio::time::sleep(REFRESH_INTERVAL).await;
                 if let Some(height) = fetch_height().await
                     && Some(height) > last_height
                 {
@@ -314,12 +311,12 @@ async fn wait_for_activation_timeout(mut fetch_height: impl AsyncFnMut() -> Opti
                 }
             }
         };
-        let Ok(height) = tokio::time::timeout(ACTIVATION_TIMEOUT, next_height).await else {
+        let Ok(height) = tokio::time::timeout(IDLE_TIMEOUT, next_height).await else {
             return;
         };
         last_height = Some(height);
         if height.0 - first_height.get_or_insert(height).0 >= MEMBERSHIP_ACTIVATION_DELAY {
-            return tokio::time::sleep(ACTIVATION_TIMEOUT).await;
+            return tokio::time::sleep(IDLE_TIMEOUT).await;
         }
     }
 }

@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use selex_client::Client;
 use selex_types::limits::{MAX_OBJECT_BYTES, MIN_SCRUB_BYTES};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     LocalTime, Membership, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus,
     Sequence, SizeClass,
@@ -14,7 +15,7 @@ use selex_types::{
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::AdministratorArguments;
-use crate::connection::{POLL_INTERVAL, measure_query_timeout};
+use crate::connection::measure_query_timeout;
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;

@@ -8,11 +8,11 @@ use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_replica::{
     LocalCluster, LocalClusterOptions, check_stopped_processes, list_local_processes,
 };
+use selex_types::timing::POLL_INTERVAL;
 
 use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::connection::DEFAULT_TIMEOUT;
-use crate::connection::POLL_INTERVAL;
 use crate::logging::queue_warning;
 
 /// The limit on consecutive crashes that leave the crash log unchanged. The other crashes are caused

@@ -1,22 +1,17 @@
 //! `selex watch`: follows the changes of the caller's own objects.
 
 use std::io::{self, ErrorKind, stderr, stdout};
-use std::time::Duration;
 
 use anyhow::Context;
 use selex_client::{ChangeFeed, WatchError};
 use selex_config::ADMINISTRATOR_NAME;
+use selex_types::timing::{OPERATION_TIMEOUT, REFRESH_INTERVAL};
 use selex_types::{ChangeBatch, ClusterId, FeedPosition, ParsePositionError, Sequence};
 
 use crate::connection::DEFAULT_TIMEOUT;
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::pipe::{poll_writable, write_line};
 use crate::runtime::block_on_until_signal;
-
-/// How often the position advances while there are no changes.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// Covers the handshakes and the barrier that gives the first position.
-const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,7 +50,9 @@ pub fn run_command(
         let feed = ChangeFeed::connect(&connection.client, &identity);
         let position = match start {
             Some(position) => position,
-            None => FeedPosition::new(feed.cluster_id(), feed.fetch_position(START_TIMEOUT).await?),
+            None => {
+                FeedPosition::new(feed.cluster_id(), feed.fetch_position(OPERATION_TIMEOUT).await?)
+            }
         };
         let (client, first) = (identity.client_id(), position.get_next_sequence());
         write_line(stderr(), format!("Watching as client {client} from request {first}.")).await?;
@@ -88,7 +85,7 @@ struct Printer {
 impl Printer {
     async fn follow_changes(&mut self, feed: &ChangeFeed) -> anyhow::Result<()> {
         feed.check_cluster(self.position)?;
-        let mut timeout = FETCH_TIMEOUT;
+        let mut timeout = REFRESH_INTERVAL;
         while self.position.after < self.last {
             let batch = match feed.fetch_changes_from(Some(self.position), timeout).await {
                 Err(error @ WatchError::Timeout(_)) => {
@@ -100,7 +97,7 @@ impl Printer {
                 }
                 result => result?,
             };
-            timeout = FETCH_TIMEOUT;
+            timeout = REFRESH_INTERVAL;
             match self.print_batch(feed.cluster_id(), &batch).await {
                 // A reader that has exited, such as `head`, is no error.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,

@@ -17,6 +17,7 @@ use axum::{Json, Router, middleware};
 use parking_lot::Mutex;
 use selex_client::Client;
 use selex_types::LocalTime;
+use selex_types::timing::REFRESH_INTERVAL;
 use tokio::time::MissedTickBehavior;
 
 use self::events::EventLog;
@@ -25,7 +26,6 @@ use self::pauses::PauseDetector;
 use crate::access::{Access, check_access};
 use crate::{Server, StartError};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// The status page of one cluster.
@@ -72,7 +72,7 @@ async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
 
 async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: Option<PathBuf>) {
     let mut saved_events = EventLog::default();
-    let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
+    let mut timer = tokio::time::interval(REFRESH_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut pauses = PauseDetector::new();
     loop {

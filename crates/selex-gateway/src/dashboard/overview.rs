@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_client::{ClusterStatus, Health, ReplicaReport};
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{CoordinatorCounters, LocalTime, WallTime};
 use serde::Serialize;
 
 use super::events::EventLog;
 
 const HISTORY_DURATION: Duration = Duration::from_secs(120);
-/// An older sample does not describe the present. The age normally stays below 1.8 s.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// A pause of this process fails the queries in progress, and the next ones if the replicas have
 /// closed its connections. At most this many consecutive samples are discarded for that reason.
 const MAX_DISCARDED_SAMPLE_COUNT: u32 = 2;
@@ -74,7 +73,7 @@ impl Overview {
     /// Returns the body of overview.json at `now`.
     pub fn to_json(&self, now: LocalTime) -> serde_json::Value {
         let age = now.duration_since(self.sampled_at);
-        let is_stale = age > MAX_SAMPLE_AGE || self.discarded_sample_count > 0;
+        let is_stale = age > PROGRESS_TIMEOUT || self.discarded_sample_count > 0;
         let mut overview = serde_json::json!(self);
         if is_stale {
             overview["summary"] = "UNKNOWN: the dashboard has no current data.".into();
@@ -99,7 +98,7 @@ impl Overview {
         self.discarded_sample_count = 0;
         self.events.record_changes(self.status.as_ref(), &status, WallTime::now());
         let interval = sampled_at.duration_since(self.sampled_at);
-        let is_consecutive = interval <= MAX_SAMPLE_AGE;
+        let is_consecutive = interval <= PROGRESS_TIMEOUT;
         let measure = |report: &ReplicaReport| {
             measure_activity(previous.get(report.replica.index())?, report)
                 .filter(|_| is_consecutive)

@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use selex_types::timing::POLL_INTERVAL;
 use tokio::time::{Instant, timeout};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter pause leaves a query half of its timeout.
 const MIN_PAUSE: Duration = super::QUERY_TIMEOUT.checked_div(2).unwrap();
 /// The time to connect after the start, or after a pause in which the replicas closed the connections.
@@ -25,7 +25,7 @@ impl PauseDetector {
     pub async fn monitor_future<T>(&mut self, future: impl Future<Output = T>) -> T {
         let mut future = pin!(future);
         loop {
-            let result = timeout(CHECK_INTERVAL, &mut future).await;
+            let result = timeout(POLL_INTERVAL, &mut future).await;
             let now = Instant::now();
             if now - self.checked_at >= MIN_PAUSE {
                 self.resumed_at = now;

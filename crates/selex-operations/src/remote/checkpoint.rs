@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     CheckpointHeader, ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, ReplicaSet,
     Sequence, Snapshot, StableCheckpoint, SyncRequest, SyncResponse,
@@ -18,7 +19,6 @@ use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 const CONCURRENT_PARTITION_COUNT: usize = 256;
-const TABLE_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl RemoteCluster {
     /// Returns the verified tables of a recent stable checkpoint that covers `min_sequence`,
@@ -107,7 +107,7 @@ impl RemoteCluster {
                 }
                 _ => _ = lacking.insert(replica),
             }
-            renewals.push(renew_lease(replica, TABLE_LEASE_RENEWAL_INTERVAL));
+            renewals.push(renew_lease(replica, REFRESH_INTERVAL));
         }
     }
 

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use selex_config::{ClusterConfig, SourceCluster};
 use selex_transport::{Endpoint, Purpose};
+use selex_types::timing::OPERATION_TIMEOUT;
 use selex_types::{
     CheckpointHeader, ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums,
     ReplicaId, SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
@@ -16,8 +17,6 @@ use selex_types::{
 use super::channel::{Channel, RESPONSE_TIMEOUT};
 use crate::error::{OperationError, Result};
 use crate::trust::verify_trust;
-
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A running cluster. It follows the membership of the checkpoints that it verifies.
 /// Cloning is cheap.
@@ -55,7 +54,7 @@ impl RemoteCluster {
             id: config.id,
             restored_from: config.restored_from.clone(),
             endpoint,
-            timeout: DEFAULT_TIMEOUT,
+            timeout: OPERATION_TIMEOUT,
             coordinators,
         }
     }

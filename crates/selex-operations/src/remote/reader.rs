@@ -1,13 +1,13 @@
 //! Streams the objects of one stable checkpoint from the workers that hold them.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     BasePage, BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch,
     ObjectVersion, Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass,
@@ -31,7 +31,6 @@ const WINDOW_BYTES: u32 = 256 << 20;
 const DEFAULT_OBJECT_BYTES: u32 = 1 << 20;
 /// An object with a base is estimated at its size divided by this.
 const CHANGED_BYTES_DIVISOR: u32 = 4;
-const WORKER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One verified checkpoint, whose object versions the replicas retain until this is dropped.
 pub struct CheckpointReader {
@@ -314,6 +313,6 @@ async fn track_workers(cluster: RemoteCluster, replica: ReplicaId, sender: watch
             sender
                 .send_replace(Workers { channels: infos.iter().map(dial_worker).collect(), infos });
         }
-        sleep(WORKER_REFRESH_INTERVAL).await;
+        sleep(REFRESH_INTERVAL).await;
     }
 }

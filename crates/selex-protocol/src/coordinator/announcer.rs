@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     Directory, Heartbeat, LocalTime, PeerMessage, RecoveryStatus, ReplicaId, StartNonce,
     WorkerCommand,
@@ -12,7 +13,6 @@ use super::{Context, Outbox};
 
 /// How often a coordinator sends a heartbeat to its peers, and a worker to its coordinator.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Announcer {
@@ -75,7 +75,7 @@ impl Announcer {
             self.publish_directory(context, outbox);
         }
         if context.now >= self.next_announcement_at {
-            self.next_announcement_at = context.now + ANNOUNCEMENT_INTERVAL;
+            self.next_announcement_at = context.now + REFRESH_INTERVAL;
             let (membership, workers) =
                 (context.config.membership.clone(), context.workers.list_infos());
             outbox.broadcast(PeerMessage::Announcement { membership, workers }, false);

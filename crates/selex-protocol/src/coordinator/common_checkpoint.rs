@@ -2,15 +2,11 @@
 //! checks a block's full table nodes against its own (journal/bugs/quota-1-hints-ahead-of-the-voters.md).
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{LocalTime, Snapshot};
 
 use super::Context;
-
-/// How long a checkpoint waits for a peer, plus the quorum delay. Without a limit, a faulty peer could
-/// keep tables from growing.
-const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct CommonCheckpoint {
@@ -29,7 +25,8 @@ impl CommonCheckpoint {
         if self.common.as_ref().is_some_and(|common| Arc::ptr_eq(common, stable)) {
             return;
         }
-        let deadline = context.now + PEER_TIMEOUT + context.quorum_delay;
+        // Without a deadline, a faulty peer could keep tables from growing.
+        let deadline = context.now + GRACE_PERIOD + context.quorum_delay;
         let (candidate, deadline) = self.candidate.take().unwrap_or((stable.clone(), deadline));
         if context.now < deadline
             && context.peers.is_any_stable_below(candidate.position().height, context.now)
@@ -43,6 +40,8 @@ impl CommonCheckpoint {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use selex_types::{Digest, Heartbeat, Height, Position, ReplicaId};
 
     use super::*;

@@ -16,6 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT};
 use selex_types::{
     Backoff, BucketId, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion,
     PeerMessage, ReplicaId, ReplicaSet, Sequence, VersionSearch, WorkerCommand, WorkerId,
@@ -28,18 +29,14 @@ use super::tracker::StoredRequest;
 use super::{Context, Event, Outbox, RequestLog};
 use crate::PeerError;
 
-/// A version is searched for once it has been unavailable this long.
-const SEARCH_DELAY: Duration = Duration::from_secs(2);
 /// How long requests wait for a copy of a listed object whose search does not end.
-const RETURN_TIMEOUT: Duration = SEARCH_DELAY.saturating_mul(2);
-/// How long a version's first report counts. A longer unavailability starts the delay again.
-const REPORT_TTL: Duration = Duration::from_secs(60);
+const RETURN_TIMEOUT: Duration = GRACE_PERIOD.saturating_mul(2);
 /// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// The versions that one replica may search for at a time.
 const MAX_SEARCH_COUNT: usize = 256;
 /// How long after its first query a search cannot be evicted, plus two quorum delays.
-const EVICTION_DELAY: Duration = SEARCH_DELAY.saturating_mul(2);
+const EVICTION_DELAY: Duration = GRACE_PERIOD.saturating_mul(2);
 
 /// This replica's search for a version on all replicas.
 struct Search {
@@ -241,7 +238,7 @@ impl LossDetector {
             self.first_reports.entry(key).or_insert(context.now);
         }
         let reported_at = self.first_reports.get(&key).copied().unwrap_or(context.now);
-        let delay = SEARCH_DELAY.saturating_sub(context.now.duration_since(reported_at));
+        let delay = GRACE_PERIOD.saturating_sub(context.now.duration_since(reported_at));
         self.open_search(context, log, key, delay);
     }
 
@@ -469,7 +466,7 @@ impl LossDetector {
         let mut has_new_losses = false;
         let is_decided = |key: &ObjectVersion, search: &mut Search| {
             // The delay lets replicas that are starting report their returned copies.
-            let is_overdue = self.listed.has_request_waited(context, key.object, SEARCH_DELAY);
+            let is_overdue = self.listed.has_request_waited(context, key.object, GRACE_PERIOD);
             let has_quorum = is_overdue && search.lacking.len() >= context.quorums.strong();
             let confirms_listing = search.listing.is_some()
                 && search.lacking.contains(context.config.replica)
@@ -529,7 +526,7 @@ impl LossDetector {
             self.round = Round::default();
             self.listed.start_pass();
             self.first_reports.retain(|&key, &mut reported_at| {
-                context.now < reported_at + REPORT_TTL && !self.lost.contains(key)
+                context.now < reported_at + IDLE_TIMEOUT && !self.lost.contains(key)
             });
             self.lost.objects.retain(|&object, versions| {
                 let Some(entry) = context.state.base.find_object(object) else { return true };

@@ -4,25 +4,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::limits::{MAX_TEXT_BYTES, MAX_WORKER_COUNT};
+use selex_types::timing::{GRACE_PERIOD, STALL_TIMEOUT};
 use selex_types::{
-    ClusterId, Heartbeat, Height, LocalTime, Membership, Quorums, RateLimiter, ReplicaId,
-    WorkerInfo, get_encoded_length,
+    ClusterId, Heartbeat, Height, LocalTime, Membership, Quorums, RateLimit, RateLimiter,
+    ReplicaId, WorkerInfo, get_encoded_length,
 };
 
 use crate::PeerError;
 
-/// A peer may cause 100 MB of responses per second. Its queries and signatures count as bytes too.
-pub(super) const PEER_BYTE_COST: Duration = Duration::from_nanos(10);
-pub(super) const PEER_BURST: Duration = Duration::from_millis(100);
-pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
+/// The responses that a peer may cause. Its queries and signatures count as bytes too, and only its
+/// reads of the history as messages.
+pub(super) const PEER_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 50, items_per_s: 0, bytes_per_s: 100_000_000, burst_ms: 100 };
 /// After a change of a peer's workers, each bucket's owner is computed again, with one hash per
-/// worker. So a change costs this much per worker. A later announcement repeats a refused one.
-const CHANGE_COST_PER_WORKER: Duration = Duration::from_millis(20);
-const CHANGE_BURST: Duration = Duration::from_secs(2);
-/// A peer counts as running for this long after a heartbeat.
-pub(super) const HEARTBEAT_TTL: Duration = Duration::from_secs(2);
-/// A call's default timeout. It bounds the effect of stalled writes, and of more than f faults.
-const MAX_QUORUM_DELAY: Duration = Duration::from_secs(10);
+/// worker. So each worker is an item. A later announcement repeats a refused one.
+const CHANGE_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 0, items_per_s: 50, bytes_per_s: 0, burst_ms: 2000 };
+pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
 /// The quorum delay is rounded down to this, so that it is a constant zero on a fast cluster.
 const QUORUM_DELAY_STEP: Duration = Duration::from_millis(100);
 
@@ -42,8 +40,8 @@ impl Default for Peer {
             running_until: LocalTime(0),
             membership: None,
             workers: Vec::new(),
-            work_limiter: RateLimiter::new(PEER_BURST),
-            change_limiter: RateLimiter::new(CHANGE_BURST),
+            work_limiter: PEER_LIMIT.create_limiter(),
+            change_limiter: CHANGE_LIMIT.create_limiter(),
         }
     }
 }
@@ -72,7 +70,7 @@ impl Peers {
 
     pub fn set_heartbeat(&mut self, peer: ReplicaId, heartbeat: Heartbeat, now: LocalTime) {
         self.peers[peer.index()].heartbeat = heartbeat;
-        self.peers[peer.index()].running_until = now + HEARTBEAT_TTL;
+        self.peers[peer.index()].running_until = now + GRACE_PERIOD;
         let mut heights: Vec<_> =
             self.peers.iter().map(|peer| peer.heartbeat.applied_height).collect();
         heights.sort_unstable();
@@ -112,7 +110,7 @@ impl Peers {
         let mut delays: Vec<_> = reported.chain([own_delay]).collect();
         delays.sort_unstable();
         let delay = delays.get(self.quorums.strong() - 1).copied().unwrap_or_default();
-        QUORUM_DELAY_STEP * delay.min(MAX_QUORUM_DELAY).div_duration_f64(QUORUM_DELAY_STEP) as u32
+        QUORUM_DELAY_STEP * delay.min(STALL_TIMEOUT).div_duration_f64(QUORUM_DELAY_STEP) as u32
     }
 
     /// Replaces a peer's workers if each has proved that it belongs to that peer.
@@ -144,7 +142,7 @@ impl Peers {
         if let Some(info) = new_workers.iter().find(|info| !info.is_worker_of(cluster, peer)) {
             return Err(PeerError::ForeignWorker(info.id));
         }
-        let cost = CHANGE_COST_PER_WORKER * workers.len() as u32;
+        let cost = CHANGE_LIMIT.compute_cost(0, workers.len(), 0);
         self.peers[peer.index()].change_limiter.charge_cost(now, cost);
         self.set_workers(peer, workers);
         Ok(())
@@ -197,7 +195,7 @@ impl Peers {
         byte_count: usize,
         now: LocalTime,
     ) -> Result<(), PeerError> {
-        let cost = PEER_BYTE_COST * byte_count.try_into().unwrap_or(u32::MAX);
+        let cost = PEER_LIMIT.compute_cost(0, 0, byte_count);
         let is_admitted = self.peers[peer.index()].work_limiter.try_charge(now, cost);
         is_admitted.then_some(()).ok_or(PeerError::OverBudget)
     }
@@ -229,7 +227,7 @@ mod tests {
             let (mut peers, now) = (Peers::new(Quorums { replica_count: 4 }), LocalTime(0));
             let stale = Heartbeat::default();
             (1..4).for_each(|peer| peers.set_heartbeat(ReplicaId(peer), stale, now));
-            let now = now + HEARTBEAT_TTL;
+            let now = now + GRACE_PERIOD;
             for (peer, &ordering_delay_ms) in (1..).zip(reports) {
                 peers.set_heartbeat(ReplicaId(peer), Heartbeat { ordering_delay_ms, ..stale }, now);
             }
@@ -238,7 +236,7 @@ mod tests {
         assert_eq!(compute_delay_ms(&[4, 250, u32::MAX]), 200);
         assert_eq!(compute_delay_ms(&[4, 3000, 4000]), 3000);
         assert_eq!(compute_delay_ms(&[4, 3000]), 3000);
-        assert_eq!(compute_delay_ms(&[4, u32::MAX]), MAX_QUORUM_DELAY.as_millis());
+        assert_eq!(compute_delay_ms(&[4, u32::MAX]), STALL_TIMEOUT.as_millis());
         assert_eq!(compute_delay_ms(&[u32::MAX]), 0);
     }
 

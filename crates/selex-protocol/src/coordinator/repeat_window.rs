@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{Heartbeat, LocalTime, PeerMessage};
 
 use super::base_round_trip::{BaseRoundTrip, RoundTripKind};
@@ -21,8 +22,6 @@ const CONGESTION_TTL: Duration = Duration::from_secs(5);
 const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(1);
 /// An acknowledgement is prompt if it takes at most this much longer than the base round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
-/// Unacknowledged bytes count for this long, so that repeats also cross a link that works one way.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Each kind has its own window, so that none starves another.
 #[derive(Clone, Copy)]
@@ -131,7 +130,8 @@ impl RepeatWindows {
     pub fn try_reserve(&mut self, kind: RepeatKind, byte_count: usize, now: LocalTime) -> bool {
         let max_delay = self.get_max_prompt_delay();
         let Window { unacknowledged, acknowledged } = &mut self.windows[kind as usize];
-        while unacknowledged.pop_if(|sent_at| now > sent_at + ACKNOWLEDGEMENT_TIMEOUT).is_some() {}
+        // Unacknowledged bytes expire, so that repeats also cross a link that works one way.
+        while unacknowledged.pop_if(|sent_at| now > sent_at + STALL_TIMEOUT).is_some() {}
         while acknowledged.pop_if(|received_at| now > received_at + max_delay).is_some() {}
         let min_bytes =
             if now < self.congested_until { CONGESTED_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };

@@ -10,14 +10,12 @@
 use std::time::Duration;
 
 use selex_types::LocalTime;
+use selex_types::timing::{POLL_INTERVAL, STALL_TIMEOUT};
 
 /// The floor and the limit of each lane's concurrent acquisitions.
 pub const MIN_ACQUISITION_COUNT: usize = 2;
 pub const MAX_ACQUISITION_COUNT: usize = 512;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(1500);
-const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the window may shrink after an acquisition was superseded.
-const SUPERSEDED_TTL: Duration = Duration::from_secs(10);
 
 pub struct FetchWindow {
     limit: usize,
@@ -55,12 +53,12 @@ impl FetchWindow {
         queueing_delay: Duration,
     ) {
         self.peak_count = self.peak_count.max(acquiring_count);
-        let interval = queueing_delay.clamp(MIN_UPDATE_INTERVAL, MAX_QUEUEING_DELAY);
+        let interval = queueing_delay.clamp(POLL_INTERVAL, MAX_QUEUEING_DELAY);
         if self.peak_count == 0 || now < self.updated_at + interval {
             return;
         }
         let peak_count = std::mem::take(&mut self.peak_count);
-        let is_behind = self.superseded_at.is_some_and(|time| now < time + SUPERSEDED_TTL);
+        let is_behind = self.superseded_at.is_some_and(|time| now < time + STALL_TIMEOUT);
         let limit = if is_behind && queueing_delay > MAX_QUEUEING_DELAY {
             self.limit.min(peak_count) / 2
         } else {

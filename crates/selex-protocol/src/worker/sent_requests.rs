@@ -4,12 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::timing::OPERATION_TIMEOUT;
 use selex_types::{Digest, LocalTime, ObjectId, ObjectVersion, ReplicaId, WorkerAddress, WorkerId};
 
-/// An unanswered request is removed only when it is this old and there are more than
-/// [`RETAINED_REQUEST_COUNT`]. Age alone does not suffice: on a congested link every response is
-/// late, and a repeated request adds to the queue.
-const MIN_REQUEST_RETENTION: Duration = Duration::from_secs(30);
 pub(super) const RETAINED_REQUEST_COUNT: usize = 16_384;
 /// A busy source on a fast link often misses a shorter timeout.
 pub(super) const MIN_OVERDUE_AGE: Duration = Duration::from_millis(400);
@@ -75,7 +72,7 @@ impl SentRequests {
     pub fn remove_expired(&mut self, now: LocalTime) {
         while self.requests.len() > RETAINED_REQUEST_COUNT
             && let Some((&fetch_id, oldest)) = self.requests.first_key_value()
-            && oldest.sent_at + MIN_REQUEST_RETENTION <= now
+            && oldest.sent_at + OPERATION_TIMEOUT <= now
         {
             self.remove(fetch_id);
         }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::{IDLE_TIMEOUT, STALL_TIMEOUT};
 use selex_types::{
     BucketId, BucketSet, Directory, LocalTime, ObjectVersion, OwnerTable, PeerRanking, Placement,
     ReplicaId, ReplicaSet, WorkerAddress,
@@ -17,9 +18,6 @@ use smallvec::SmallVec;
 const MIN_FOREGROUND_TIMEOUT: Duration = Duration::from_millis(8);
 /// Repair keeps many large responses in flight, and nothing waits for a single one.
 const MIN_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT: Duration = Duration::from_secs(10);
-/// Limits how long a lost request counts as queued if the previous response followed a long pause.
-const MAX_RESPONSE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How far a source has answered this worker's requests.
 #[derive(Default)]
@@ -57,7 +55,7 @@ impl Sources {
     pub fn new(own_address: WorkerAddress) -> Self {
         // A faulty replica can announce more workers than all others have.
         let create_ranking = |minimum| {
-            PeerRanking::<WorkerAddress>::new(minimum, MAX_TIMEOUT)
+            PeerRanking::<WorkerAddress>::new(minimum, STALL_TIMEOUT)
                 .group_peers(|left, right| left.replica == right.replica)
         };
         Self {
@@ -68,7 +66,7 @@ impl Sources {
             former_owners: BTreeMap::new(),
             progress: BTreeMap::new(),
             rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(create_ranking),
-            min_latency: MAX_TIMEOUT,
+            min_latency: STALL_TIMEOUT,
             combined_ranking: create_ranking(MIN_REPAIR_TIMEOUT),
         }
     }
@@ -206,7 +204,7 @@ impl Sources {
         // The sources share this worker's link, so one may wait for the responses of all others.
         self.progress.get(&source).filter(is_earlier).is_some_and(|own| now < own.expires_at)
             && (self.progress.values().filter(is_earlier))
-                .any(|progress| now < progress.answered_at + MAX_RESPONSE_INTERVAL)
+                .any(|progress| now < progress.answered_at + IDLE_TIMEOUT)
     }
 
     /// Returns every other worker that is not in `asked`.

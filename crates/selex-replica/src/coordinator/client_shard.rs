@@ -20,6 +20,7 @@ use selex_protocol::coordinator::ConnectionId;
 use selex_service::Service;
 use selex_transport::{Connection, ConnectionKey, ConnectionSet, Endpoint, Limits, TransportError};
 use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     Answer, ClientMessage, Digest, PublicKey, Query, RateLimiter, ServerMessage, decode,
 };
@@ -33,7 +34,6 @@ const CONNECTION_BUDGET_BYTES: usize = 1 << 20;
 const TOTAL_BUDGET_BYTES: usize = 8 << 20;
 /// The bound on unsent bytes, which the shards divide. The connection that has the most is closed.
 const TOTAL_UNSENT_BYTES: usize = 256 << 20;
-const UNSENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// What a message counts for besides its encoding, so that the budgets also bound CPU time.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 /// A connection's turn, and a round, end once their messages count for this much.
@@ -216,7 +216,7 @@ impl ClientShard {
         let write_count = self.connections.write_frames(now);
         count_socket_operations(write_count + self.read_batch(closed_connections, now));
         if now >= self.unsent_check_at {
-            self.unsent_check_at = now + UNSENT_CHECK_INTERVAL;
+            self.unsent_check_at = now + REPEAT_INTERVAL;
             self.connections.enforce_unsent_limit(TOTAL_UNSENT_BYTES / self.config.shard_count);
         }
         self.handle.connection_count.store(self.connections.count_connections(), Ordering::Relaxed);

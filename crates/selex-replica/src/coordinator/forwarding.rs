@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use selex_protocol::PeerError;
 use selex_protocol::coordinator::UnverifiedRequest;
-use selex_types::{LocalTime, RateLimiter, ReplicaId, RequestBatch};
+use selex_types::{LocalTime, RateLimit, RateLimiter, ReplicaId, RequestBatch};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Sleep;
@@ -24,11 +24,13 @@ const BATCHES_PER_BLOCK: u32 = 3;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// At a low rate, no request waits for the interval.
 const BATCH_BURST: Duration = Duration::from_millis(4);
-/// A peer may forward 20,000 batches, 500,000 requests or 250 MB per second, or a mix of these.
-const BATCH_COST: Duration = Duration::from_micros(50);
-const REQUEST_COST: Duration = Duration::from_micros(2);
-const BYTE_COST: Duration = Duration::from_nanos(4);
-const BURST_COST: Duration = Duration::from_millis(100);
+/// Its messages are forwarded batches, and its items their requests.
+const PEER_LIMIT: RateLimit = RateLimit {
+    messages_per_s: 20_000,
+    items_per_s: 500_000,
+    bytes_per_s: 250_000_000,
+    burst_ms: 100,
+};
 /// A request that was pooled or ordered already counts as this many toward a second limit of that rate.
 const REDUNDANCY_FACTOR: u32 = 10;
 /// A peer's share of the queue for signature checks.
@@ -95,7 +97,7 @@ pub(super) struct EntryGuard(ReplicaId, Arc<Mutex<EntryState>>);
 
 impl EntryGuard {
     fn new(entry: ReplicaId) -> Self {
-        let redundant_requests = RateLimiter::new(BURST_COST);
+        let redundant_requests = PEER_LIMIT.create_limiter();
         let state = EntryState { banned_until: Instant::now(), redundant_requests };
         Self(entry, Arc::new(Mutex::new(state)))
     }
@@ -113,7 +115,7 @@ impl EntryGuard {
 
     /// Batches beyond this limit are skipped and not delayed, which would make further requests redundant.
     pub fn charge_redundant_requests(&self, request_count: usize) {
-        let cost = REQUEST_COST * REDUNDANCY_FACTOR * request_count as u32;
+        let cost = PEER_LIMIT.compute_cost(0, request_count, 0) * REDUNDANCY_FACTOR;
         self.lock_state().redundant_requests.charge_cost(Instant::now(), cost);
     }
 
@@ -176,14 +178,14 @@ async fn pace_batches(
     guard: EntryGuard,
 ) {
     let budget = Arc::new(Semaphore::new(MAX_UNVERIFIED_COUNT));
-    let mut limiter = RateLimiter::new(BURST_COST);
+    let mut limiter = PEER_LIMIT.create_limiter();
     while let Some((batch, _queue_permit)) = batches.recv().await {
         if guard.is_skipped() {
             continue;
         }
         let byte_count = batch.get_bytes().len();
         let request_count = batch.get_request_count().min(MAX_UNVERIFIED_COUNT);
-        let cost = BATCH_COST + REQUEST_COST * request_count as u32 + BYTE_COST * byte_count as u32;
+        let cost = PEER_LIMIT.compute_cost(1, request_count, byte_count);
         while !limiter.try_charge(Instant::now(), cost) {
             tokio::time::sleep_until(limiter.get_ready_time(Instant::now()).into()).await;
         }
@@ -212,7 +214,11 @@ mod tests {
             inbox.forwarded.recv().await.unwrap();
         }
         let (_, permit) = inbox.forwarded.recv().await.unwrap();
-        assert!(started_at.elapsed() >= BATCH_COST * (batch_count - 1) - BURST_COST);
+        assert!(
+            started_at.elapsed()
+                >= PEER_LIMIT.compute_cost(batch_count as usize - 1, 0, 0)
+                    - Duration::from_millis(PEER_LIMIT.burst_ms)
+        );
 
         permit.entry.charge_redundant_requests(10_000_000);
         send_batch();

@@ -6,22 +6,20 @@ use std::time::Duration;
 
 use selex_agreement::{BAN_DURATION, PEER_QUEUE_BYTES};
 use selex_protocol::PeerError;
-use selex_types::{LocalTime, PeerMessage, RateLimiter, decode};
+use selex_types::{LocalTime, PeerMessage, RateLimit, RateLimiter, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a queued message counts for besides its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
-/// A peer may send 50,000 frames, 500 MB or 1,000,000 receipts per second, or a mix of these.
-const FRAME_COST: Duration = Duration::from_micros(20);
-const BYTE_COST: Duration = Duration::from_nanos(2);
-const RECEIPT_COST: Duration = Duration::from_micros(1);
+/// Its items are receipts.
+const PEER_LIMIT: RateLimit = RateLimit {
+    messages_per_s: 50_000,
+    items_per_s: 1_000_000,
+    bytes_per_s: 500_000_000,
+    burst_ms: 500,
+};
 // One peer may execute all of 200,000 requests/s, and send receipts of 250 bytes in 30,000 frames.
-const _: () = assert!(
-    200_000 * (RECEIPT_COST.as_nanos() + 250 * BYTE_COST.as_nanos())
-        + 30_000 * FRAME_COST.as_nanos()
-        < Duration::from_secs(1).as_nanos()
-);
-const BURST: Duration = Duration::from_millis(500);
+const _: () = assert!(PEER_LIMIT.compute_cost(30_000, 200_000, 200_000 * 250).as_secs() < 1);
 /// How long it is ignored after it has reached a limit, as a correct peer can.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(10);
 
@@ -65,7 +63,7 @@ type DecodedFrame = Result<PeerMessage, PeerError>;
 
 impl PeerIngress {
     pub fn new() -> Self {
-        Self { rate: RateLimiter::new(BURST), ignored_until: LocalTime(0) }
+        Self { rate: PEER_LIMIT.create_limiter(), ignored_until: LocalTime(0) }
     }
 
     /// Returns `None` while the peer is ignored, which also bounds the rate of errors.
@@ -79,13 +77,16 @@ impl PeerIngress {
     }
 
     fn admit_message(&mut self, now: LocalTime, bytes: &[u8]) -> DecodedFrame {
-        if !self.rate.try_charge(now, FRAME_COST + BYTE_COST * bytes.len() as u32) {
+        if !self.rate.try_charge(now, PEER_LIMIT.compute_cost(1, 0, bytes.len())) {
             return Err(PeerError::OverBudget);
         }
         let message = decode(bytes).map_err(PeerError::Malformed)?;
         if let PeerMessage::Receipts(batch) = &message {
             batch.validate().map_err(PeerError::Malformed)?;
-            self.rate.charge_cost(now, RECEIPT_COST * batch.get_receipt_count());
+            self.rate.charge_cost(
+                now,
+                PEER_LIMIT.compute_cost(0, batch.get_receipt_count() as usize, 0),
+            );
         }
         Ok(message)
     }

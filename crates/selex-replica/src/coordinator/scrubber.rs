@@ -1,18 +1,15 @@
 //! Verifies the coordinator's stores on request, and stops the process if one has been removed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use selex_protocol::coordinator::{Input, ScrubEvent, ScrubRequest};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
+use selex_types::timing::REPEAT_INTERVAL;
 
 use super::agreement::HandleSlot;
 use super::events::{ControlEvent, EventSender};
-
-/// A store notices its removal at its next sync. This bounds the delay for one that is idle,
-/// and the time between the reports of a scrub's progress.
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct StoreScrubber {
     pub checkpoint_store: Arc<CheckpointStore>,
@@ -28,7 +25,7 @@ impl StoreScrubber {
         // The request whose pass has ended, and waits for the replacement of a file of the log.
         let mut waiting_request = None;
         loop {
-            match self.requests.recv_timeout(CHECK_INTERVAL) {
+            match self.requests.recv_timeout(REPEAT_INTERVAL) {
                 Err(RecvTimeoutError::Timeout) => {
                     self.checkpoint_store.verify_directory()?;
                     self.history_store.verify_directory()?;
@@ -67,7 +64,7 @@ impl StoreScrubber {
             if item.is_none_or(|item| item.summarize() != entry.summary) {
                 self.send_event(ScrubEvent::HistoryDamaged(entry));
             }
-            if reported_at.elapsed() >= CHECK_INTERVAL {
+            if reported_at.elapsed() >= REPEAT_INTERVAL {
                 reported_at = Instant::now();
                 self.send_event(ScrubEvent::Advanced);
             }

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use selex_config::{ClusterDirectory, EMBEDDED_WORKER, ReplicaSettings, WorkerSettings};
 use selex_protocol::coordinator::Input;
 use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::oneshot;
@@ -16,8 +17,6 @@ use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
 use crate::process::{CriticalTasks, Process, run_on_threads};
 use crate::worker::{EmbeddedLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
-
-const SETTINGS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The driver's table of connected workers.
 #[derive(Default)]
@@ -125,7 +124,7 @@ impl WorkerAcceptor {
     pub async fn poll_configured_workers(self) -> anyhow::Result<ControlEvent> {
         let mut previous = None;
         loop {
-            tokio::time::sleep(SETTINGS_POLL_INTERVAL).await;
+            tokio::time::sleep(REFRESH_INTERVAL).await;
             let workers =
                 self.load_settings().await.ok().map(|settings| settings.list_worker_ids());
             // A file that is being written may lack workers, so a list counts at its second reading.

@@ -24,6 +24,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use selex_faults::{FaultSwitch, Faults};
+use selex_types::timing::GRACE_PERIOD;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
@@ -34,7 +35,6 @@ pub(crate) use report::Report;
 const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Lets a supervisor distinguish its child from another process that has the address.
 pub(crate) const PROCESS_ID_HEADER: &str = "selex-process-id";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -135,8 +135,8 @@ impl<R: HealthReport> Handler<R> {
             (&Method::GET, path @ ("/livez" | "/readyz" | "/metrics")) => path,
             _ => return create_response(StatusCode::NOT_FOUND, "use /livez, /readyz or /metrics"),
         };
-        let Ok(Some(report)) = timeout(REPORT_TIMEOUT, (self.get_report)()).await else {
-            let reason = format!("the state machine did not respond within {REPORT_TIMEOUT:?}");
+        let Ok(Some(report)) = timeout(GRACE_PERIOD, (self.get_report)()).await else {
+            let reason = format!("the state machine did not respond within {GRACE_PERIOD:?}");
             return create_response(StatusCode::SERVICE_UNAVAILABLE, &reason);
         };
         let unready_reasons = report.list_unready_reasons();

@@ -11,12 +11,12 @@ use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
 
 use selex_types::AttemptRecord;
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
 
 use super::watchdog::{ExecutionGuard, record_running_tasks};
-use crate::exit_delay::{MAX_EXIT_DELAY, announce_exit};
+use crate::exit_delay::announce_exit;
 
 /// The signals with which a crash or a hang ends the process.
 pub(crate) const FATAL_SIGNALS: [c_int; 6] =
@@ -24,8 +24,6 @@ pub(crate) const FATAL_SIGNALS: [c_int; 6] =
 
 /// A machine that can still allocate this much is not out of memory.
 const MEMORY_PROBE_BYTES: usize = 1 << 30;
-/// The time in which another thread can write a queued line of the log.
-const LOG_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// The identifier of the process whose crashes are recorded, or 0. A forked child records none.
 static RECORDING_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
@@ -71,7 +69,7 @@ fn abort_immediately() -> ! {
 /// Logs `message`, and ends the process as a crash does, so that every supervisor restarts it.
 pub fn abort_with_message(message: &str) -> ! {
     tracing::error!("{message}");
-    std::thread::sleep(LOG_WRITE_DELAY);
+    std::thread::sleep(POLL_INTERVAL);
     abort_immediately()
 }
 
@@ -117,7 +115,7 @@ fn record_crash(is_machine_failure: bool) -> bool {
     }
     if IS_CRASHING.swap(true, Relaxed) {
         // The first crash may have caused this one, which must not cut its handling short.
-        std::thread::sleep(2 * MAX_EXIT_DELAY);
+        std::thread::sleep(2 * GRACE_PERIOD);
         return false;
     }
     if let Some((guard, record)) = RUNNING_TASK.get() {

@@ -9,7 +9,6 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
@@ -17,8 +16,8 @@ use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
-    BasePage, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, ReplicaSet,
-    decode, get_encoded_length,
+    BasePage, Directory, FetchMessage, LocalTime, PublicKey, RateLimit, RateLimiter, ReplicaId,
+    ReplicaSet, decode, get_encoded_length,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -29,10 +28,8 @@ const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of:
 const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 32;
 /// This and the following limits apply to each replica, and to all administrators together.
 const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
-/// Allows 50,000 requests or 1 GB per second.
-const REQUEST_COST: Duration = Duration::from_micros(20);
-const BYTE_COST: Duration = Duration::from_nanos(1);
-const BURST: Duration = Duration::from_millis(50);
+const REPLICA_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 50_000, items_per_s: 0, bytes_per_s: 1_000_000_000, burst_ms: 50 };
 const MAX_UNSENT_BYTES: usize = 2 * MAX_FETCH_RESPONSE_BYTES;
 /// A connection is not read while its queue is half full. The last MiB is for refusals.
 const CONNECTION_LIMITS: Limits = Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + (1 << 20));
@@ -62,7 +59,7 @@ struct Quota {
 impl Quota {
     fn new() -> Arc<Self> {
         let unanswered = Arc::new(Semaphore::new(MAX_UNANSWERED_REQUEST_COUNT));
-        Arc::new(Self { unanswered, rate: Mutex::new(RateLimiter::new(BURST)) })
+        Arc::new(Self { unanswered, rate: Mutex::new(REPLICA_LIMIT.create_limiter()) })
     }
 
     fn lock_rate(&self) -> std::sync::MutexGuard<'_, RateLimiter> {
@@ -74,7 +71,7 @@ impl Quota {
             semaphore.clone().acquire_owned().await.expect("it is never closed")
         };
         let permits = [acquire(connection).await, acquire(&self.unanswered).await];
-        let cost = REQUEST_COST + BYTE_COST * byte_count as u32;
+        let cost = REPLICA_LIMIT.compute_cost(1, 0, byte_count);
         while !self.lock_rate().try_charge(LocalTime::now(), cost) {
             let now = LocalTime::now();
             let delay = self.lock_rate().get_ready_time(now).duration_since(now);
@@ -217,7 +214,7 @@ impl InboundConnections {
         {
             *delta = None;
         }
-        let cost = BYTE_COST * (get_encoded_length(&message) + hashed_bytes) as u32;
+        let cost = REPLICA_LIMIT.compute_cost(0, 0, get_encoded_length(&message) + hashed_bytes);
         self.quotas[&requester].lock_rate().charge_cost(LocalTime::now(), cost);
         self.faults.send_message(&sender, requester, message);
     }

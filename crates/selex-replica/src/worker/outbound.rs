@@ -7,7 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
@@ -15,6 +15,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{Directory, FetchMessage, ReplicaId, WorkerAddress, WorkerInfo, decode};
 
 use super::faults::FaultInjector;
@@ -22,9 +23,8 @@ use super::faults::FaultInjector;
 const LINK_LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
 /// Limits [`OutboundLinks::dial_new_workers`], so that handshakes do not hold up requests.
 const MAX_DIAL_COUNT: usize = 8;
-/// The workers of one replica that are dialed again in each `REDIAL_INTERVAL`.
+/// The workers of one replica that are dialed again in each `REFRESH_INTERVAL`.
 const MAX_REDIAL_COUNT: usize = 4;
-const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 struct OpenLink {
     info: WorkerInfo,
@@ -89,7 +89,7 @@ impl OutboundLinks {
 
     /// Dials some of the workers that have no link. Call it periodically.
     pub fn dial_new_workers(&mut self, context: &mut Context) {
-        if self.undialed_workers.is_empty() && self.redialed_at.elapsed() >= REDIAL_INTERVAL {
+        if self.undialed_workers.is_empty() && self.redialed_at.elapsed() >= REFRESH_INTERVAL {
             self.redialed_at = Instant::now();
             for (workers, replica) in self.workers.iter().zip((0..).map(ReplicaId)) {
                 let addresses =

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, Once, RwLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{Attempt, AttemptRecord, Sequence, Task, TaskMode};
 
 use super::crash_handlers::{self, run_with_crash_record};
@@ -19,8 +20,6 @@ use super::crash_log::{
 };
 use super::running_tasks::RunningTask;
 
-/// Elapsed time is the sum of these intervals, so a pause of the whole process counts as one.
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The fingerprint of no task.
 const IDLE: u64 = 0;
 
@@ -149,7 +148,8 @@ impl Watchdog {
             *progress = TaskProgress { fingerprint, elapsed_time, initial_cpu_time: cpu_time };
             return;
         }
-        progress.elapsed_time += CHECK_INTERVAL;
+        // A pause of the whole process thus counts as one interval.
+        progress.elapsed_time += POLL_INTERVAL;
         let retry_count = self.guard.retry_count.load(Relaxed);
         let attempt = Attempt { retry_count, ..Attempt::default() };
         let used_cpu_time = cpu_time.saturating_sub(progress.initial_cpu_time);
@@ -209,7 +209,7 @@ pub fn record_running_tasks(is_machine_failure: bool) -> bool {
 
 fn run_watchdogs() {
     loop {
-        std::thread::sleep(CHECK_INTERVAL);
+        std::thread::sleep(POLL_INTERVAL);
         WATCHDOGS.read().expect("no check panics").iter().for_each(Watchdog::check_timeout);
     }
 }
@@ -243,7 +243,7 @@ mod tests {
     fn list_records(core_share: f64) -> [AttemptRecord; 4] {
         [0, 1, 2, 3].map(|retry_count| {
             let attempt = Attempt { retry_count, ..Attempt::default() };
-            let mut times = (1..).map(|check_count| CHECK_INTERVAL * check_count);
+            let mut times = (1..).map(|check_count| POLL_INTERVAL * check_count);
             times
                 .find_map(|time| classify_timeout(attempt, time.mul_f64(core_share), time))
                 .unwrap()

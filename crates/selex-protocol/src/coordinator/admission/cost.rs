@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::{OPERATION_TIMEOUT, REPEAT_INTERVAL};
 use selex_types::{
     ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, compute_cost_us,
     update_average,
@@ -28,10 +29,6 @@ const AVERAGE_LENGTH: f64 = 16.0;
 const MIN_APPLIED_FACTOR: f64 = 1.25;
 const MIN_STATED_FACTOR: f64 = 2.0;
 const MAX_STATED_CLIENT_COUNT: usize = 64;
-/// A factor is stated for this long after the execution that last updated it.
-const STATEMENT_LIFETIME: Duration = Duration::from_secs(30);
-/// Statements are repeated at this interval, and sent at once when they name a further client.
-const STATEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct CostModel {
@@ -69,8 +66,8 @@ impl CostModel {
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
         self.update_capacity(context);
         if context.now >= self.next_statement_at {
-            self.next_statement_at = context.now + STATEMENT_INTERVAL;
-            self.costly_clients.retain(|_, time| context.now < *time + STATEMENT_LIFETIME);
+            self.next_statement_at = context.now + REPEAT_INTERVAL;
+            self.costly_clients.retain(|_, time| context.now < *time + OPERATION_TIMEOUT);
             let mut factors: Vec<_> = (self.costly_clients.keys())
                 .map(|&client| (client, self.clients[&client].get_factor() as u32))
                 .collect();

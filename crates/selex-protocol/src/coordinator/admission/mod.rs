@@ -39,6 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::Service;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{ClientId, LocalTime, ReplicaId, Sequence, Stage};
 
 use super::exchange::{ExecutionCost, Progress};
@@ -53,8 +54,6 @@ pub(super) use pool::Subscribers;
 pub(super) use proposing::ProposalContents;
 pub(super) use stored_inputs::StoredInputs;
 pub use verification::*;
-
-const NEAR_WAIT_LIMIT_TTL: Duration = Duration::from_secs(1);
 
 pub(super) struct Admission {
     service: Arc<dyn Service>,
@@ -182,7 +181,7 @@ impl Admission {
         let wait = context.now.duration_since(received_at);
         let lifetime = wait + request.get_deadline().duration_since(context.block_clock);
         if is_timed && wait > lifetime / 4 {
-            self.near_wait_limit_until = context.now + NEAR_WAIT_LIMIT_TTL;
+            self.near_wait_limit_until = context.now + REFRESH_INTERVAL;
         }
         let ordering_wait = is_timed.then(|| client_wait + wait);
         PendingCall { subscribers: pooled.subscribers, ordering_wait }

@@ -4,13 +4,12 @@
 //! later is ordered again, which for a read is harmless.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{Digest, LocalTime, ResultSlot, Sequence};
 
 use crate::RandomHashMap;
 
-const RETENTION: Duration = Duration::from_secs(10);
 const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
@@ -43,7 +42,7 @@ impl RecentReads {
 
     pub fn remove_old_reads(&mut self, now: LocalTime) {
         while let Some((_, digest, byte_count)) = (self.queue)
-            .pop_front_if(|(time, ..)| *time + RETENTION <= now || self.byte_count > MAX_BYTES)
+            .pop_front_if(|(time, ..)| *time + STALL_TIMEOUT <= now || self.byte_count > MAX_BYTES)
         {
             self.reads.remove(&digest);
             self.byte_count -= byte_count;

@@ -6,11 +6,9 @@
 //! sharp. Each attempt draws its own limit from its signature, and replicas with similar queues then
 //! refuse the same attempts.
 
-use std::time::Duration;
-
 use selex_service::call_service;
 use selex_types::{
-    Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimiter, Refusal,
+    Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimit, RateLimiter, Refusal,
     RequestPriority, Signature,
 };
 
@@ -26,10 +24,10 @@ use crate::coordinator::ordering::Context;
 /// The range of the share of the time to its deadline that a request may wait.
 const MIN_WAIT_SHARE: f64 = 0.25;
 const MAX_WAIT_SHARE: f64 = 0.5;
-/// A client may have one request per interval ordered that the service forbids it to send, so that
-/// a mistaken caller gets the service's error.
-const FORBIDDEN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
-const FORBIDDEN_REQUEST_BURST: Duration = Duration::from_secs(2);
+/// A client may have these requests ordered that the service forbids it to send, so that a mistaken
+/// caller gets the service's error.
+const FORBIDDEN_REQUEST_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 5, items_per_s: 0, bytes_per_s: 0, burst_ms: 2000 };
 
 /// The history has space for an administrator's commands of this size, such as a revocation.
 const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
@@ -148,8 +146,8 @@ impl Admission {
         }
         let account = context.state.registry.get_account(&request.request.body);
         let limiter = self.forbidden_request_limits.0.entry(account);
-        let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
-        limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
+        let limiter = limiter.or_insert_with(|| FORBIDDEN_REQUEST_LIMIT.create_limiter());
+        limiter.try_charge(context.now, FORBIDDEN_REQUEST_LIMIT.compute_cost(1, 0, 0))
     }
 
     fn is_allowed(&self, record: &ClientRecord, request: &PlannedRequest) -> bool {

@@ -1,17 +1,12 @@
 //! Turns local judgements into signed reports, and pools all replicas' reports for ordering.
 
-use std::time::Duration;
-
+use selex_types::timing::{PROGRESS_TIMEOUT, REFRESH_INTERVAL};
 use selex_types::{PeerMessage, ReplicaId, Report, Signed};
 
 use super::FailureDetector;
 use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::state::demotion::{is_expired, is_report_effective};
 use crate::coordinator::{Context, Outbox};
-
-/// A replica reports nothing until it has been ready this long, since its peers may be starting too.
-const STARTUP_GRACE: Duration = Duration::from_secs(3);
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl FailureDetector {
     /// Reports each faulty peer that is not demoted, and endorses each recovered one that is.
@@ -23,7 +18,8 @@ impl FailureDetector {
         if !context.is_ready() || !context.workers.has_owners() {
             self.not_ready_at = context.now;
         }
-        if context.now < self.not_ready_at + STARTUP_GRACE {
+        // Its peers may be starting too.
+        if context.now < self.not_ready_at + PROGRESS_TIMEOUT {
             return;
         }
         let (reporter, tuning) = (context.config.replica, &context.config.tuning);
@@ -41,7 +37,7 @@ impl FailureDetector {
             let report = Report { reporter, subject, fault, time, evidence };
             let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
                 previous.body.fault.is_some() == fault.is_some()
-                    && time < previous.body.time + REPORT_INTERVAL
+                    && time < previous.body.time + REFRESH_INTERVAL
             });
             if !is_repeated
                 && is_report_effective(&context.state.control, &report, time)

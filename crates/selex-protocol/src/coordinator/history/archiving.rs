@@ -1,7 +1,6 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
 
-use std::time::Duration;
-
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{ArchivedRange, HistoryItem, LocalTime, QueryResponse, Sequence};
 
 use super::History;
@@ -9,8 +8,6 @@ use crate::coordinator::Requester;
 
 /// Acknowledgements that may wait for one write. A further one gets no response.
 const MAX_CONFIRMATION_COUNT: usize = 64;
-/// The time for an acknowledgement to reach the peers, and for their earlier inventories to expire.
-const ACKNOWLEDGEMENT_TTL: Duration = Duration::from_secs(10);
 
 /// The responses that wait until the archiver's position in them is synced.
 #[derive(Default)]
@@ -78,7 +75,7 @@ impl History {
     pub(super) fn adopt_archived_sequence(&mut self, now: LocalTime) {
         // Right after a detachment, the peers' inventories still name the archiver.
         if self.has_archiver_reported
-            && now < *self.acknowledgement_expires_at.get_or_insert(now + ACKNOWLEDGEMENT_TTL)
+            && now < *self.acknowledgement_expires_at.get_or_insert(now + STALL_TIMEOUT)
         {
             return;
         }

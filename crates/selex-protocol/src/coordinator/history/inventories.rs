@@ -1,19 +1,13 @@
 //! What the peers say that they store, and what follows from it although f of them may lie.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use selex_types::limits::MAX_FORMER_DATASET_COUNT;
+use selex_types::timing::{PROGRESS_TIMEOUT, STALL_TIMEOUT};
 use selex_types::{
     ChunkRange, HistoryInventory, HistoryRefusals, LocalTime, Quorums, ReplicaId, ReplicaSet,
     Sequence,
 };
-
-use super::sources::RESPONSE_TIMEOUT;
-
-pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_millis(250);
-/// Once 2f peers lack an item, the others have this long to deliver it.
-pub(super) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct PeerInventories {
     quorums: Quorums,
@@ -35,7 +29,7 @@ impl PeerInventories {
 
     /// A peer that was refilling and then fell silent must not count as lacking records forever.
     pub fn remove_expired(&mut self, now: LocalTime) {
-        self.inventories.retain(|_, (received_at, _)| now <= *received_at + RESPONSE_TIMEOUT);
+        self.inventories.retain(|_, (received_at, _)| now <= *received_at + PROGRESS_TIMEOUT);
     }
 
     /// Returns whether there have been inventories of 2f peers since this replica started.
@@ -143,6 +137,6 @@ impl AbsenceDetector {
             return false;
         }
         lacking_count == quorums.replica_count
-            || now >= *self.lacked_by_quorum_since.get_or_insert(now) + ABSENCE_TIMEOUT
+            || now >= *self.lacked_by_quorum_since.get_or_insert(now) + STALL_TIMEOUT
     }
 }

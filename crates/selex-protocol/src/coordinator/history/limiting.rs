@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use selex_types::timing::{REFRESH_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
     ClientId, HistoryEntry, HistoryRefusals, HistorySummary, LocalTime, Sequence, Snapshot,
     Timestamp,
@@ -20,12 +21,8 @@ use crate::coordinator::{Action, Outbox};
 
 /// A read of skipped calls ends after this many bytes. One starts per tick at most.
 const CALL_READ_BYTES: u32 = 4 << 20;
-/// A voter enforces a refusal after one to two of these intervals.
-const ENFORCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The time constant of the write rate's moving average.
 const WRITE_RATE_WINDOW: Duration = Duration::from_secs(60);
-/// An archiver that lags by less is following.
-const MAX_NORMAL_ARCHIVE_LAG: Duration = Duration::from_secs(10);
 
 /// What the history demands of admission.
 #[derive(Clone, Debug, Default)]
@@ -121,7 +118,7 @@ impl History {
         *candidates = HistoryRefusals::find_common([&*candidates, &confirmed], 2);
         limits.enforced = HistoryRefusals::find_common([&limits.enforced, &confirmed], 2);
         if is_new_interval {
-            *next_interval_at = now + ENFORCEMENT_INTERVAL;
+            *next_interval_at = now + REFRESH_INTERVAL;
             limits.enforced = std::mem::replace(candidates, confirmed);
         }
         // The replicas whose disks are at risk need not be 2f + 1.
@@ -136,7 +133,7 @@ impl History {
         let rate = self.limiter.get_write_rate();
         let is_filling = match archive_lag {
             _ if self.limiter.own_refusals.is_full => return Some(Duration::ZERO),
-            Some(lag) => lag > MAX_NORMAL_ARCHIVE_LAG,
+            Some(lag) => lag > STALL_TIMEOUT,
             None => rate * self.retention.max_age.as_secs_f64() > space.max_bytes as f64,
         };
         let time_left = Duration::try_from_secs_f64(space.get_remaining_bytes() as f64 / rate);

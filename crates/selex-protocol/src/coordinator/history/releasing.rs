@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{ChunkRange, LocalTime, Sequence};
 
 use super::History;
-use super::sources::RESPONSE_TIMEOUT;
 
 /// A disk is about to fill if its free space is less than one part in this many of the history.
 const OVERFLOW_DIVISOR: u64 = 4;
 /// Replicas that share a disk overflow at once. After this time, their earlier inventories have expired.
-const OVERFLOW_TIMEOUT: Duration = RESPONSE_TIMEOUT.saturating_mul(2);
+const OVERFLOW_TIMEOUT: Duration = PROGRESS_TIMEOUT.saturating_mul(2);
 /// Records are fetched again once one part in this many of the size limit is unused. The limit
 /// follows the disk's free space, whose small changes must not start a refill each.
 const REFILL_SPACE_DIVISOR: u64 = 32;

@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{CheckpointHeader, LocalTime, PeerMessage, Sequence};
 
-use super::sources::RESPONSE_TIMEOUT;
 use crate::coordinator::Outbox;
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl CheckpointReplacer {
         if self.candidate.is_none() {
             let after = Sequence(last.0.saturating_sub(1));
             outbox.broadcast(PeerMessage::PeriodicCheckpointRequest { after }, false);
-            self.candidate = Some((now + RESPONSE_TIMEOUT, Box::new(latest.clone())));
+            self.candidate = Some((now + PROGRESS_TIMEOUT, Box::new(latest.clone())));
         }
         let (_, header) = self
             .candidate

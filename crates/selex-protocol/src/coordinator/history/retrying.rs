@@ -2,16 +2,13 @@
 //! last copy. Its segment therefore stays on disk until the item is replaced or leaves the retention.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{HistoryEntry, HistorySummary, LocalTime, Sequence};
 
 use super::index::HistoryIndex;
 use super::reading::{HistoryRead, Reader};
 use crate::coordinator::{Action, Outbox};
-
-/// The delay after a retry that did not restore its item.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct RetryEntry {
@@ -79,7 +76,7 @@ impl ReadRetries {
             index.extend_verified_ranges();
         } else {
             self.entries.push_back(retry);
-            self.next_read_at = now + RETRY_INTERVAL;
+            self.next_read_at = now + REFRESH_INTERVAL;
         }
     }
 }

@@ -14,19 +14,17 @@ use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
 use super::retrying::RetryEntry;
 use super::{ChangeQuery, History};
 use crate::PeerError;
-use crate::coordinator::peers::{PEER_BURST, PEER_BYTE_COST};
+use crate::coordinator::peers::PEER_LIMIT;
 use crate::coordinator::{Action, Outbox, Requester};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
 /// One peer's reads that may run at once: for records, for a checkpoint and for receipts.
 const MAX_PEER_READ_COUNT: usize = 3;
-/// A peer may cause 50 reads per second.
-const MIN_PEER_READ_COST: Duration = Duration::from_millis(20);
 
 /// Returns how much of a peer's rate limit a read of `byte_count` bytes takes.
 pub(super) fn compute_read_cost(byte_count: usize) -> Duration {
-    MIN_PEER_READ_COST.max(PEER_BYTE_COST * byte_count as u32)
+    PEER_LIMIT.compute_cost(1, 0, 0).max(PEER_LIMIT.compute_cost(0, 0, byte_count))
 }
 
 /// Bounds the reads that administrators and peers cause.
@@ -43,7 +41,7 @@ struct PeerLimits {
 
 impl ReadLimits {
     fn get_peer_limits(&mut self, peer: ReplicaId) -> &mut PeerLimits {
-        let limits = PeerLimits { rate_limiter: RateLimiter::new(PEER_BURST), read_count: 0 };
+        let limits = PeerLimits { rate_limiter: PEER_LIMIT.create_limiter(), read_count: 0 };
         self.peers.entry(peer).or_insert(limits)
     }
 }

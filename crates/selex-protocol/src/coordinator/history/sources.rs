@@ -3,12 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::{PROGRESS_TIMEOUT, REPEAT_INTERVAL};
 use selex_types::{LocalTime, ReplicaId, ReplicaSet};
-
-use super::inventories::INVENTORY_INTERVAL;
-
-/// After this long without a response or an inventory, a peer counts as silent.
-pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 struct Source {
@@ -37,14 +33,13 @@ impl SourceSelector {
     /// Returns the one of `candidates` to send a request to now, if any.
     pub fn select_source(&mut self, candidates: ReplicaSet, now: LocalTime) -> Option<ReplicaId> {
         let get_source = |peer| self.sources.get(&peer).copied().unwrap_or_default();
-        if self.awaited.is_some_and(|peer| now < get_source(peer).requested_at + RESPONSE_TIMEOUT) {
+        if self.awaited.is_some_and(|peer| now < get_source(peer).requested_at + PROGRESS_TIMEOUT) {
             return None;
         }
         let peer = candidates.iter().min_by_key(|&peer| get_source(peer).turn_at);
         let peer = peer.filter(|&peer| get_source(peer).ready_at <= now)?;
         // The request counts as failed until `record_success`. A retry waits for a new inventory.
-        let (ready_at, turn_at) =
-            (now + INVENTORY_INTERVAL, now + RESPONSE_TIMEOUT * self.peer_count);
+        let (ready_at, turn_at) = (now + REPEAT_INTERVAL, now + PROGRESS_TIMEOUT * self.peer_count);
         self.sources.insert(peer, Source { requested_at: now, ready_at, turn_at });
         self.requested.insert(peer);
         self.awaited = Some(peer);

@@ -7,13 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
 use selex_types::{
     BucketId, BucketSet, LocalTime, ObjectId, PeerMessage, Placement, Plan, ReplicaId, ReplicaSet,
     Sequence,
 };
 
-use super::{OUTAGE_THRESHOLD, SAMPLE_INTERVAL};
-use crate::coordinator::peers::HEARTBEAT_TTL;
 use crate::coordinator::{Context, Outbox, RequestLog};
 
 /// What waits for a holder to return. It is empty while every bucket has one.
@@ -56,7 +55,7 @@ impl Blocked {
             let plan = &stored.request.plan;
             if blocked.blocks_plan(&context.state.placement, plan) {
                 blocked.objects.extend(plan.iter_writes());
-            } else if context.block_clock > stored.block_time + OUTAGE_THRESHOLD {
+            } else if context.block_clock > stored.block_time + GRACE_PERIOD {
                 // Only the missing workers had one of its inputs, which a request for their buckets wrote.
                 blocked.objects.extend(plan.accesses.iter().map(|access| access.object));
             } else {
@@ -79,7 +78,7 @@ pub(crate) struct HolderMonitor {
 
 impl HolderMonitor {
     pub fn record_report(&mut self, context: &Context, peer: ReplicaId, buckets: BucketSet) {
-        self.reports.insert(peer, (buckets, context.now + HEARTBEAT_TTL));
+        self.reports.insert(peer, (buckets, context.now + GRACE_PERIOD));
     }
 
     pub fn is_update_due(&self, now: LocalTime) -> bool {
@@ -95,7 +94,7 @@ impl HolderMonitor {
         absent: BucketSet,
     ) -> Arc<Blocked> {
         let (placement, now) = (&context.state.placement, context.now);
-        self.next_update_at = now + SAMPLE_INTERVAL;
+        self.next_update_at = now + POLL_INTERVAL;
         self.reports.retain(|_, (_, expires_at)| now < *expires_at);
         let is_maintainer = |replica, bucket| {
             placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(replica)
@@ -103,7 +102,7 @@ impl HolderMonitor {
         let is_unusual =
             |bucket| absent.contains(bucket) == is_maintainer(context.config.replica, bucket);
         if placement.iter_buckets().any(is_unusual) {
-            self.report_until = now + HEARTBEAT_TTL;
+            self.report_until = now + GRACE_PERIOD;
         }
         if now < self.report_until {
             outbox.broadcast(PeerMessage::AbsentBuckets(absent.clone()), false);

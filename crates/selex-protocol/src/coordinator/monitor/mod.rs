@@ -13,6 +13,7 @@ use std::time::Duration;
 pub(super) use holders::{Blocked, HolderMonitor};
 use late_replies::LateReplies;
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
     DemotionEvent, DurationHistogram, Height, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
     ScrubStatus, Stage, Timestamp,
@@ -22,8 +23,6 @@ pub use traffic::TrafficReport;
 
 use super::{Context, Outbox, RequestLog};
 
-/// Longer than a change of leader or the replacement of a silent executor.
-pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 /// A request waits for the blocks in progress and then for its own, and those delays vary.
 const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
 /// A call waits for at least two blocks, and its default timeout is 10 s. So a longer time without a block
@@ -31,9 +30,6 @@ const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
 /// A faulty leader can date its blocks this far back, so recent blocks count as progress for this much longer.
 const MAX_BACKDATING: Duration = Duration::from_secs(2);
-/// The default timeout of a call. The alert `SelexRequestStuck` has the same threshold.
-const OVERDUE_THRESHOLD: Duration = Duration::from_secs(10);
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter time without waiting requests may lie between an expired attempt and the next one.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A mean wait in the pool beyond this is overload, even if nothing is refused.
@@ -45,7 +41,7 @@ pub(super) const MAX_LISTED_COUNT: usize = 16;
 
 /// Returns the time without progress that a cluster with `ordering_delay` does not explain.
 pub(super) fn compute_stall_threshold(ordering_delay: Duration) -> Duration {
-    OUTAGE_THRESHOLD.max(ordering_delay * OUTAGE_ORDERING_DELAY_COUNT)
+    GRACE_PERIOD.max(ordering_delay * OUTAGE_ORDERING_DELAY_COUNT)
 }
 
 pub(super) struct ProgressMonitor {
@@ -76,7 +72,7 @@ impl ProgressMonitor {
     pub fn new(context: &Context) -> Self {
         Self {
             ordering_delay: Duration::ZERO,
-            stall_threshold: OUTAGE_THRESHOLD,
+            stall_threshold: GRACE_PERIOD,
             working_until: vec![context.now; context.quorums.replica_count],
             stall: None,
             last_block: (context.state.position.height, context.state.position.time),
@@ -99,7 +95,7 @@ impl ProgressMonitor {
 
     /// Records that `peer` has caught up and has a worker.
     pub fn record_ready_peer(&mut self, context: &Context, peer: ReplicaId) {
-        self.working_until[peer.index()] = context.now + OUTAGE_THRESHOLD;
+        self.working_until[peer.index()] = context.now + GRACE_PERIOD;
     }
 
     /// Records the difference between the demoted set and `previous`.
@@ -129,7 +125,7 @@ impl ProgressMonitor {
         if context.now < self.next_sample_at {
             return;
         }
-        self.next_sample_at = context.now + SAMPLE_INTERVAL;
+        self.next_sample_at = context.now + POLL_INTERVAL;
         if context.state.position.height != self.last_block.0 {
             self.last_block = (context.state.position.height, context.block_clock);
             self.stall_threshold = compute_stall_threshold(self.ordering_delay);
@@ -194,7 +190,7 @@ impl ProgressMonitor {
             is_overloaded: context.now < self.overloaded_until || late_reply_percent > 0,
             late_reply_percent,
             has_overdue_request: oldest_call
-                .is_some_and(|stored| context.block_clock > stored.block_time + OVERDUE_THRESHOLD),
+                .is_some_and(|stored| context.block_clock > stored.block_time + STALL_TIMEOUT),
             max_fault_count: context.quorums.max_faults() as u8,
             voters: ReplicaSet::EMPTY,
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),
@@ -208,7 +204,7 @@ impl ProgressMonitor {
 
     fn find_unconfirmed_epoch(&self, context: &Context) -> Option<u64> {
         // Just after a start, the other announcements may still arrive.
-        let is_stalled = context.now > context.started_at.local + OUTAGE_THRESHOLD
+        let is_stalled = context.now > context.started_at.local + GRACE_PERIOD
             && self.find_outage(context) == Some(Outage::NotOrdering);
         context
             .peers
@@ -226,7 +222,7 @@ impl ProgressMonitor {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {
             Some(Outage::TooFewWorkers)
-        } else if context.now > self.admission_open_at + OUTAGE_THRESHOLD {
+        } else if context.now > self.admission_open_at + GRACE_PERIOD {
             Some(Outage::CheckpointBacklog)
         } else if self
             .stall
@@ -252,8 +248,8 @@ mod tests {
         let membership = selex_types::Membership { epoch: 4, ..context.config.membership.clone() };
         assert!(!context.peers.record_membership(ReplicaId(1), &membership));
         assert_eq!(monitor.find_unconfirmed_epoch(&context), None);
-        context.now = context.now + 2 * OUTAGE_THRESHOLD;
-        context.block_clock = context.block_clock + 2 * OUTAGE_THRESHOLD;
+        context.now = context.now + 2 * GRACE_PERIOD;
+        context.block_clock = context.block_clock + 2 * GRACE_PERIOD;
         assert_eq!(monitor.find_unconfirmed_epoch(&context), Some(4));
         context.state.position.time = context.block_clock;
         assert_eq!(monitor.find_unconfirmed_epoch(&context), None);
@@ -268,7 +264,7 @@ mod tests {
         let log = RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
         let mut find_outage_after = |(sample_count, pooled_count)| {
             for _ in 0..sample_count {
-                context.now = context.now + SAMPLE_INTERVAL;
+                context.now = context.now + POLL_INTERVAL;
                 monitor.handle_tick(&context, &outbox, &log, pooled_count, false);
             }
             context
@@ -335,9 +331,9 @@ mod tests {
                 monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
             };
             outbox.stages.record_duration(Stage::Pool, OVERLOAD_WAIT / 10);
-            assert!(!is_overloaded_after(SAMPLE_INTERVAL, &outbox));
+            assert!(!is_overloaded_after(POLL_INTERVAL, &outbox));
             add_cause(&mut outbox);
-            assert!(is_overloaded_after(SAMPLE_INTERVAL, &outbox));
+            assert!(is_overloaded_after(POLL_INTERVAL, &outbox));
             assert!(!is_overloaded_after(STATUS_PERIOD, &outbox));
         }
     }

@@ -5,8 +5,8 @@
 //! includes the nonces that it has received. Faulty peers can delay that block, but cannot predate it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     BucketSet, Digest, Heartbeat, Height, LocalTime, RecoveryStatus, ReplicaId, ReplicaSet,
     StartNonce, find_unrecovered_replicas,
@@ -15,8 +15,6 @@ use selex_types::{
 use super::continuity::ContinuityMonitor;
 use crate::coordinator::Context;
 
-/// A block with a payload is proposed at once, so this bounds the block rate that nonces can cause.
-const PROPOSAL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RECOGNIZED_NONCE_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -61,7 +59,7 @@ impl RecoveryMonitor {
             continuity: ContinuityMonitor::default(),
             peer_starts: BTreeMap::new(),
             // The first proposal then has the nonces of all replicas that started together.
-            next_proposal_at: context.now + PROPOSAL_INTERVAL,
+            next_proposal_at: context.now + REPEAT_INTERVAL,
         }
     }
 
@@ -142,7 +140,8 @@ impl RecoveryMonitor {
             starts.filter_map(|start| std::mem::take(&mut start.is_due).then_some(start.nonce));
         let nonces: Vec<_> = nonces.chain(own_nonce).collect();
         if !nonces.is_empty() {
-            self.next_proposal_at = context.now + PROPOSAL_INTERVAL;
+            // A block with a payload is proposed at once, so this bounds the block rate of nonces.
+            self.next_proposal_at = context.now + REPEAT_INTERVAL;
         }
         nonces
     }
@@ -226,7 +225,7 @@ mod tests {
         }
 
         fn receive_echoes(&mut self, peers: Range<u8>) {
-            self.context.now = self.context.now + PROPOSAL_INTERVAL;
+            self.context.now = self.context.now + REPEAT_INTERVAL;
             self.receive_echoes_of(self.context.now, peers);
         }
 
@@ -289,14 +288,14 @@ mod tests {
         let nonce = StartNonce(Digest::ZERO);
         let heartbeat = Heartbeat { start_nonce: Some(nonce), ..Heartbeat::default() };
         for _ in 0..2 {
-            context.now = context.now + PROPOSAL_INTERVAL;
+            context.now = context.now + REPEAT_INTERVAL;
             monitor.record_heartbeat(ReplicaId(3), &heartbeat);
             assert_eq!(monitor.select_nonces(&context), [nonce]);
         }
         monitor.record_heartbeat(ReplicaId(3), &heartbeat);
         for expected in [&[][..], &[nonce], &[]] {
             assert_eq!(monitor.select_nonces(&context), expected);
-            context.now = context.now + PROPOSAL_INTERVAL;
+            context.now = context.now + REPEAT_INTERVAL;
         }
     }
 
@@ -310,7 +309,7 @@ mod tests {
         monitor.record_heartbeat(ReplicaId(3), &heartbeat);
         monitor.record_block(Height(5), &[nonce]);
         for (height, expected) in [(4, &[][..]), (5, &[nonce])] {
-            context.now = context.now + PROPOSAL_INTERVAL;
+            context.now = context.now + REPEAT_INTERVAL;
             let heartbeat = Heartbeat { applied_height: Height(height), ..heartbeat };
             monitor.record_heartbeat(ReplicaId(3), &heartbeat);
             assert_eq!(monitor.select_nonces(&context), expected);

@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     BucketId, BucketSet, Height, LocalTime, PeerMessage, PersistPriority, ReplicaId, ReplicaSet,
     WorkerCommand,
@@ -21,11 +22,6 @@ use super::Replicator;
 use super::inventory::{ClosedJob, Job};
 use crate::coordinator::checkpointer::{Claims, PendingCheckpoint};
 use crate::coordinator::{Context, Outbox, RequestLog};
-
-/// A vote goes out with the buckets written so far once it has waited this long for the rest.
-const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
-/// Shorter than a substitution delay, so that substitutes act on current lists.
-const MISSING_HOLDERS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// This replica's writes for one pending checkpoint.
 pub(super) struct Flush {
@@ -62,7 +58,7 @@ impl Flush {
         checkpoint: &PendingCheckpoint,
     ) {
         if self.substitution_count == 0
-            || context.now < self.missing_holders_sent_at + MISSING_HOLDERS_INTERVAL
+            || context.now < self.missing_holders_sent_at + REPEAT_INTERVAL
         {
             return;
         }
@@ -145,7 +141,7 @@ impl Replicator {
             }
         }
         let due = self.flushes.iter_mut().filter(|(_, flush)| {
-            let has_waited = context.now > flush.voted_at + PARTIAL_VOTE_DELAY;
+            let has_waited = context.now > flush.voted_at + REPEAT_INTERVAL;
             flush.has_unsent_claims && (flush.open.is_empty() || has_waited)
         });
         let take_claims = |(&height, flush): (&Height, &mut Flush)| {

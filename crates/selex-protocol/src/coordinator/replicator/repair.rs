@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{BucketId, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
@@ -11,8 +12,6 @@ use crate::coordinator::checkpointer::PendingCheckpoint;
 use crate::coordinator::{Context, Outbox};
 
 const MAX_REPAIRS_PER_WORKER: usize = 4;
-/// More buckets start when none has been able to for this long.
-pub(super) const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A substitute copies whole buckets only after their maintainer has been demoted this long, and
 /// not while that maintainer is refilling them.
 const REPLICATION_GRACE: Duration = Duration::from_secs(60);
@@ -40,7 +39,7 @@ impl Replicator {
         let repair_count = self.inventory.get_repair_count();
         if repair_count == 0 {
             self.stalled_repair_count = 0;
-        } else if context.now > self.last_repair_at + REPAIR_STALL_TIMEOUT {
+        } else if context.now > self.last_repair_at + STALL_TIMEOUT {
             self.stalled_repair_count = repair_count;
         }
         let max_repair_count =

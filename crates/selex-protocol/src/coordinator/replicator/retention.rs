@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::timing::{IDLE_TIMEOUT, REFRESH_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
     BucketId, ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence,
     Snapshot, StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
@@ -12,21 +13,17 @@ use selex_types::{
 
 use super::Replicator;
 use crate::coordinator::job::Changes;
-use crate::coordinator::state_sync::SNAPSHOT_LEASE;
 use crate::coordinator::{AgreementCommand, Context, Outbox};
 
 /// The blocks after a stable checkpoint are kept until the present one is this much newer, so that a
 /// peer that has just synced it can go on from there.
 const BLOCK_RETENTION: Duration = Duration::from_secs(8);
-const OBJECT_LEASE: Duration = Duration::from_secs(60);
 /// Snapshot leases for all administrators together, and for all offers. A peer has one.
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
 /// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
 /// Leases are only in memory. After a start, their readers have this long to renew them.
 const LEASE_RENEWAL_GRACE: Duration = Duration::from_secs(12);
-/// A nearly full store compacts at each pruning, and then reports its space.
-const CRITICAL_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 /// Object leases end early when this many superseded versions wait for deletion, or any on a nearly
 /// full disk.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
@@ -124,7 +121,7 @@ impl Retention {
             || self.object_leases.contains_key(&height);
         let is_granted = has_capacity && height >= self.pruned.height;
         if is_granted || (has_capacity && self.may_have_earlier_versions) {
-            self.object_leases.insert(height, now + OBJECT_LEASE);
+            self.object_leases.insert(height, now + IDLE_TIMEOUT);
         }
         is_granted
     }
@@ -139,7 +136,7 @@ impl Retention {
         {
             leases.remove(oldest);
         }
-        leases.push(SnapshotLease { lessee, snapshot, expires_at: now + SNAPSHOT_LEASE });
+        leases.push(SnapshotLease { lessee, snapshot, expires_at: now + STALL_TIMEOUT });
     }
 
     fn expire_leases(&mut self, now: LocalTime, space: DiskSpace) {
@@ -249,7 +246,7 @@ impl Replicator {
             prune_times.clear();
         }
         if space >= DiskSpace::Critical {
-            prune_times.retain(|_, time| context.now < *time + CRITICAL_PRUNE_INTERVAL);
+            prune_times.retain(|_, time| context.now < *time + REFRESH_INTERVAL);
         } else if pruned.height == Height(0) {
             // The initial state supersedes nothing.
             return;

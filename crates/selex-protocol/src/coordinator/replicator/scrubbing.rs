@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::IDLE_TIMEOUT;
 use selex_types::{HistoryEntry, LocalTime, ScrubStatus, Timestamp, WorkerCommand, WorkerId};
 
 use crate::coordinator::{Action, Context, Outbox, ScrubRequest};
-
-/// How long after the end of a scrub its requester may not yet have seen that end.
-const REQUEST_TTL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct ScrubTracker {
@@ -32,7 +30,7 @@ impl ScrubTracker {
         history_entries: Vec<HistoryEntry>,
     ) -> u64 {
         self.requested_count += 1;
-        self.awaited_until = context.now + REQUEST_TTL;
+        self.awaited_until = context.now + IDLE_TIMEOUT;
         let request = ScrubRequest { request_number: self.requested_count, history_entries };
         outbox.push(Action::ScrubStores(request));
         for worker in context.workers.iter_ids() {
@@ -50,7 +48,7 @@ impl ScrubTracker {
             && (!is_recovered
                 || self.get_status(context).finished_request_number < self.requested_count)
         {
-            self.awaited_until = context.now + REQUEST_TTL;
+            self.awaited_until = context.now + IDLE_TIMEOUT;
         }
     }
 
@@ -121,7 +119,7 @@ mod tests {
             scrubs.record_pass(&context, worker, Duration::ZERO, request_number);
             assert_eq!(scrubs.get_status(&context).finished_request_number, request_number);
             for _ in 0..4 {
-                context.now = context.now + REQUEST_TTL / 2;
+                context.now = context.now + IDLE_TIMEOUT / 2;
                 scrubs.handle_tick(&context, is_recovered);
             }
             outbox.drain(context.now);

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{BucketId, DiskSpace, LocalTime, PersistJobId, WorkerCommand, WorkerId};
 
 use super::inventory::Inventory;
-use super::repair::REPAIR_STALL_TIMEOUT;
 use crate::coordinator::{Context, Outbox};
 
 /// How often a bucket is checked for objects that were created since its last job.
@@ -26,7 +26,7 @@ impl Worker {
     /// One job runs at a time, so that little is written after the space has become low. An object
     /// that no peer delivers keeps its job open, so further jobs start after growing timeouts.
     fn can_start_job(&self, now: LocalTime) -> bool {
-        let timeout = REPAIR_STALL_TIMEOUT * self.open_jobs.len().pow(2) as u32;
+        let timeout = STALL_TIMEOUT * self.open_jobs.len().pow(2) as u32;
         self.space == DiskSpace::Sufficient && now >= self.last_job_started_at + timeout
     }
 }

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use selex_types::timing::{GRACE_PERIOD, STALL_TIMEOUT};
 use selex_types::{
     Certificate, ChunkId, Digest, FaultKind, Height, LocalTime, Manifest, PeerMessage, ReplicaId,
     ReplicaSet, Snapshot, SyncRequest,
@@ -26,13 +27,6 @@ pub(super) use transfer::Target;
 use transfer::Transfer;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
-/// An unanswered request is repeated only after this long. A manifest can take longer than
-/// `REQUEST_INTERVAL` on a slow link, where repeats would delay all other messages without limit.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A peer keeps a checkpoint for this long after a request for it. So a transfer gives way to another
-/// checkpoint after this long without progress, or when f + 1 peers lack its own.
-pub(super) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct StateSync {
@@ -98,7 +92,7 @@ impl StateSync {
             let is_due = |peer: &ReplicaId| {
                 context.peers.get_heartbeat(*peer).stable_height > self.get_known_height(*peer)
                     && (self.requested_at.get(peer))
-                        .is_none_or(|&time| context.now >= time + RESPONSE_TIMEOUT)
+                        .is_none_or(|&time| context.now >= time + GRACE_PERIOD)
             };
             let recipients: ReplicaSet = ahead.iter().filter(is_due).collect();
             self.requested_at.extend(recipients.iter().map(|peer| (peer, context.now)));
@@ -134,7 +128,7 @@ impl StateSync {
     pub fn advance_transfer(&mut self, context: &Context, outbox: &mut Outbox, local: &Snapshot) {
         let is_replaceable = self.transfer.as_ref().is_none_or(|transfer| {
             transfer.lacking.len() >= context.quorums.weak()
-                || context.now > transfer.progressed_at + SNAPSHOT_LEASE
+                || context.now > transfer.progressed_at + STALL_TIMEOUT
         });
         // A completed transfer is installed first: the replica can probably go on from there.
         let is_installing = self.transferred_height > context.state.base.position().height;

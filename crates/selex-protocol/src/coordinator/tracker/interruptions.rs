@@ -34,6 +34,7 @@
 
 use std::collections::BTreeMap;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, LocalTime, NoResultCause,
     Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
@@ -42,7 +43,6 @@ use selex_types::{
 use super::RequestTracker;
 use super::aborts::{VOTE_TTL, compute_vote_deadline, interrupt_executions};
 use super::log::{Execution, Purpose};
-use super::statements::REPEAT_INTERVAL;
 use crate::coordinator::monitor::MAX_LISTED_COUNT;
 use crate::coordinator::{Context, Outbox};
 

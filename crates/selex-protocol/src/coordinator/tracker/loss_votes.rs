@@ -44,6 +44,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use selex_types::LossEvidence::{Answered, Certified, Suspended, Unanswered, Unexecuted};
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     AbortVote, CertifiedResult, Failure, IndexChange, LocalTime, LossEvidence, NoResultCause,
     ObjectId, Outcome, ReceiptContent, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode,
@@ -52,7 +53,6 @@ use selex_types::{
 
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
 use super::receipts::SharedReceipt;
-use super::statements::REPEAT_INTERVAL;
 use super::tally::Tally;
 use super::{PreservedObjects, RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{AbortVote, ObjectId, ObjectStatement, ObjectVersion, Timestamp};
 
 use super::aborts::compute_vote_deadline;
-use super::statements::REPEAT_INTERVAL;
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::loss_detector::LostVersions;
 use crate::coordinator::{Context, Outbox};

@@ -1,16 +1,14 @@
 //! Counts the replicas' statements of why a request has no result, and repeats this replica's own.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{AbortEvidence, LocalTime, NoResultCause, PeerMessage, ReplicaId, Sequence};
 
 use super::{RequestLog, RequestTracker};
 use crate::PeerError;
 use crate::coordinator::{Context, Outbox};
 
-/// Statements to peers and commands to workers are repeated, since those that restart miss them.
-pub(super) const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_STATEMENTS_PER_MESSAGE: usize = 4096;
 
 #[derive(Default)]

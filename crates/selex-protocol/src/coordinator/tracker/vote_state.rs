@@ -7,8 +7,8 @@
 //! A process that the service ends lists all that it has not answered, including future requests.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     AbortVoteState, LocalTime, LossEvidence, NoResultCause, ObjectId, Sequence, Timestamp,
     WorkerEvent, WorkerId,
@@ -17,8 +17,6 @@ use selex_types::{
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
 
-/// The age at which a request is listed, and the least time between two listings.
-const LISTING_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_COUNT: usize = 4096;
 
 #[derive(Default)]
@@ -183,7 +181,7 @@ impl RequestTracker {
         if state.current.unanswered.remove(&sequence) {
             // A backlog that drains would otherwise wait for the disk once per request.
             state.current.unanswered.retain(|listed| self.interruptions.contains_key(listed));
-            state.next_listing_at = context.now + LISTING_DELAY;
+            state.next_listing_at = context.now + REFRESH_INTERVAL;
         }
         let is_listed = state.may_be_listed(sequence);
         if is_listed {
@@ -215,13 +213,13 @@ impl RequestTracker {
             return;
         }
         let is_old =
-            |stored: &&StoredRequest| context.now > stored.timing.ordered_at + LISTING_DELAY;
+            |stored: &&StoredRequest| context.now > stored.timing.ordered_at + REFRESH_INTERVAL;
         let old = self.log.iter_open().take(MAX_UNANSWERED_COUNT).take_while(is_old);
         let overdue: Vec<_> = old.filter(|stored| self.is_unanswered(stored.sequence)).collect();
         if overdue.iter().any(|stored| stored.tally.get_senders().is_empty()) {
             let state = &mut self.vote_state;
             state.current.unanswered.extend(overdue.iter().map(|stored| stored.sequence));
-            state.next_listing_at = context.now + LISTING_DELAY;
+            state.next_listing_at = context.now + REFRESH_INTERVAL;
         }
     }
 

@@ -7,16 +7,13 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
 use selex_service::{Service, call_service};
+use selex_types::timing::{POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{Dataset, DatasetProgress, DatasetVersion};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
 
-/// The time between two sources, which may have nothing new during an upload.
-const SOURCE_INTERVAL: Duration = Duration::from_millis(100);
-/// The delay after the file could not be read or written.
-const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Tasks read the copy in memory, so only this finds damage to the file.
 const VERIFICATION_INTERVAL: Duration = Duration::from_mins(30);
 
@@ -108,7 +105,7 @@ impl LocalCopy {
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot verify a dataset");
-                    sleep(DISK_RETRY_DELAY).await;
+                    sleep(REFRESH_INTERVAL).await;
                 }
             }
             self.download_chunks(&shared).await;
@@ -169,7 +166,7 @@ impl LocalCopy {
                     Ok(Ok(())) | Err(_) => {}
                     Ok(Err(error @ DatasetError::Io { .. })) => {
                         tracing::warn!(%error, "cannot store a dataset");
-                        sleep(DISK_RETRY_DELAY).await;
+                        sleep(REFRESH_INTERVAL).await;
                     }
                     Ok(Err(error @ DatasetError::WrongBytes)) => {
                         tracing::warn!(%error, source.address, "a download of a dataset failed");
@@ -177,7 +174,7 @@ impl LocalCopy {
                     Ok(Err(error)) => tracing::debug!(%error, source.address, "no dataset there"),
                 }
             }
-            sleep(SOURCE_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -8,6 +8,7 @@ use selex_dataset::{
     CONNECTION_LIMITS, DatasetFile, DatasetRequest, DatasetResponse, get_chunk_range, run_blocking,
 };
 use selex_transport::{Connection, Priority};
+use selex_types::timing::IDLE_TIMEOUT;
 use selex_types::{DatasetContent, DatasetVersion, ReplicaId, decode, encode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -17,8 +18,6 @@ use super::copy::LocalCopy;
 
 const MAX_CONNECTION_COUNT_PER_REPLICA: usize = 2;
 const MAX_ADMINISTRATOR_CONNECTION_COUNT: usize = 8;
-/// A longer transfer connects again, so a revoked key loses its access.
-const MAX_CONNECTION_TIME: Duration = Duration::from_secs(60);
 /// The least that a request counts for against a connection's rate.
 const MIN_REQUEST_BYTES: usize = 64 << 10;
 
@@ -56,7 +55,8 @@ pub async fn serve_connection(shared: &Shared, mut connection: Connection, reque
         }
         Some(())
     };
-    drop(timeout(MAX_CONNECTION_TIME, exchange).await);
+    // A longer transfer connects again, so a revoked key loses its access.
+    drop(timeout(IDLE_TIMEOUT, exchange).await);
 }
 
 async fn answer_request(

@@ -9,14 +9,13 @@
 
 use std::time::Duration;
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{LocalTime, Now, Timestamp};
 
 use crate::coordinator::PlannedRequest;
 
 /// A timeout has equal parts for the wait in the pool, for the window, and for the spread of both.
 const TIMEOUT_PART_COUNT: u32 = 3;
-/// A timeout limits the window for one to two such periods after its request's arrival.
-const PERIOD: Duration = Duration::from_secs(1);
 
 /// The timeout of a request's call.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +69,8 @@ impl Timeouts {
 
     pub fn handle_tick(&mut self, now: LocalTime) {
         if now >= self.period_end {
-            (self.shortest, self.period_end) = ([Timeout::MAX, self.shortest[0]], now + PERIOD);
+            (self.shortest, self.period_end) =
+                ([Timeout::MAX, self.shortest[0]], now + REFRESH_INTERVAL);
         }
     }
 
@@ -105,7 +105,8 @@ mod tests {
     #[test]
     fn false_timeout_has_no_effect_before_the_signed_deadline() {
         let mut request = create_planned_request(ClientId(1), RequestNumber(1), ObjectId(1));
-        let (now, lifetime) = (Now { local: LocalTime(0), block: Timestamp(0) }, 3 * PERIOD);
+        let (now, lifetime) =
+            (Now { local: LocalTime(0), block: Timestamp(0) }, 3 * REFRESH_INTERVAL);
         let (revision, options) = (selex_types::Revision::CURRENT, Default::default());
         let deadline = now.block + lifetime;
         request.request.body.terms =

@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{ClientId, LocalTime, Sequence};
-
-use super::READ_AHEAD_TTL;
 
 /// The read-ahead for one client.
 struct Cursor {
@@ -64,7 +63,7 @@ impl Cursors {
     }
 
     pub fn remove_expired_cursors(&mut self, now: LocalTime) {
-        self.by_client.retain(|_, cursor| now < cursor.updated_at + READ_AHEAD_TTL);
+        self.by_client.retain(|_, cursor| now < cursor.updated_at + STALL_TIMEOUT);
     }
 
     /// Returns the request after which to read next. No cursor is beyond `certified`.

@@ -17,8 +17,10 @@ use std::time::Duration;
 
 use selex_service::{Caller, Service, call_service};
 use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
-    ChangeBatch, ClientId, HistorySummary, LocalTime, QueryResponse, RateLimiter, Sequence,
+    ChangeBatch, ClientId, HistorySummary, LocalTime, QueryResponse, RateLimit, RateLimiter,
+    Sequence,
 };
 
 use super::index::{HistoryIndex, take_batch};
@@ -29,11 +31,9 @@ pub(super) use cache::ChunkChanges;
 use cache::{ChangeCache, MAX_CACHE_BYTES, get_change_bytes};
 use cursors::Cursors;
 
-/// How long after a query the replica reads ahead, and how long it caches chunks if no client lags.
-const READ_AHEAD_TTL: Duration = Duration::from_secs(10);
-/// What a client is charged for a query, and for each byte of a response, per second of its time.
-const QUERY_COST: Duration = Duration::from_millis(10);
-const RESPONSE_BYTE_COST: Duration = Duration::from_nanos(50);
+/// A client's queries, and the bytes of its responses.
+const CLIENT_LIMIT: RateLimit =
+    RateLimit { messages_per_s: 100, items_per_s: 0, bytes_per_s: 20_000_000, burst_ms: 1000 };
 /// The reads of older chunks, and the responses to all clients, may each have this rate, or this
 /// multiple of the history's write rate. So a lagging client catches up however busy the cluster is.
 const MIN_SHARED_BYTES_PER_SECOND: f64 = 50e6;
@@ -138,10 +138,12 @@ impl ChangeFeed {
             return query.send_refusal(outbox, QueryResponse::Unauthorized);
         }
         let watcher = self.watchers.entry(query.client).or_insert_with(|| Watcher {
-            rate_limiter: RateLimiter::new(Duration::from_secs(1)),
+            rate_limiter: CLIENT_LIMIT.create_limiter(),
             waiting_queries: Vec::new(),
         });
-        if query.after > certified || !watcher.rate_limiter.try_charge(now, QUERY_COST) {
+        if query.after > certified
+            || !watcher.rate_limiter.try_charge(now, CLIENT_LIMIT.compute_cost(1, 0, 0))
+        {
             return send_empty_batch(outbox, query.requester, query.after.min(certified));
         }
         if watcher.waiting_queries.is_empty() {
@@ -152,7 +154,7 @@ impl ChangeFeed {
         }
         watcher.waiting_queries.push(query);
 
-        if now >= std::mem::replace(&mut self.live_until, now + READ_AHEAD_TTL) {
+        if now >= std::mem::replace(&mut self.live_until, now + STALL_TIMEOUT) {
             self.live_position = certified;
         }
         let last = index
@@ -186,7 +188,7 @@ impl ChangeFeed {
     pub fn handle_tick(&mut self, outbox: &mut Outbox, index: &HistoryIndex, now: LocalTime) {
         self.cursors.remove_expired_cursors(now);
         if self.cursors.is_empty() {
-            self.cache.evict_chunks(0, self.get_oldest_arrival(now) - READ_AHEAD_TTL);
+            self.cache.evict_chunks(0, self.get_oldest_arrival(now) - STALL_TIMEOUT);
         }
         self.serve_turns(outbox, index, now);
         self.start_next_read(outbox, index, now);
@@ -264,7 +266,7 @@ impl ChangeFeed {
                 }
                 let batch = self.cache.create_batch(index, query);
                 let byte_count = batch.changes.iter().map(get_change_bytes).sum::<usize>() as u32;
-                rate_limiter.charge_cost(now, RESPONSE_BYTE_COST * byte_count);
+                rate_limiter.charge_cost(now, CLIENT_LIMIT.compute_cost(0, 0, byte_count as usize));
                 self.response_limiter.charge_cost(now, self.kilobyte_cost * byte_count / 1000);
                 outbox.respond_to_query(query.requester, QueryResponse::Changes(batch));
             }

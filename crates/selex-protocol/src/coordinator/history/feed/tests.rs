@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use selex_testing::IncrementService;
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::*;
 
 use super::*;
@@ -231,7 +232,7 @@ fn reads_stop_and_the_cache_empties_after_the_last_query() {
         simulation.run_tick();
         simulation.next_queries.clear();
     }
-    let max_count = MAX_BATCH_CHUNK_COUNT as u64 + READ_AHEAD_TTL.as_secs() * CHUNKS_PER_SECOND;
+    let max_count = MAX_BATCH_CHUNK_COUNT as u64 + STALL_TIMEOUT.as_secs() * CHUNKS_PER_SECOND;
     assert!(simulation.read_chunk_count <= max_count, "{}", simulation.read_chunk_count);
     assert_eq!(simulation.feed.cache.get_byte_count(), 0);
 }

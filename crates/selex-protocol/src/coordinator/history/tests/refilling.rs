@@ -1,3 +1,4 @@
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
     HistoryInventory, HistoryItem, HistorySummary, QueryResponse, SecretKey, Sequence, decode,
     encode,
@@ -7,7 +8,6 @@ use super::create_chunk;
 use super::fixture::{Behavior, Fixture, SECOND};
 use crate::Tuning;
 use crate::coordinator::history::count_bytes;
-use crate::coordinator::history::inventories::ABSENCE_TIMEOUT;
 use crate::coordinator::{ConnectionId, Requester};
 
 const FAULTY_BEHAVIORS: [Behavior; 3] =
@@ -61,7 +61,7 @@ fn denials_of_fewer_than_six_peers_neither_complete_the_history_nor_discard_it()
             }
         }
         fixture.peers[5..].iter_mut().for_each(|peer| peer.behavior = Behavior::Silent);
-        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        fixture.run_for(2 * STALL_TIMEOUT);
         assert!(!fixture.history.is_complete());
         if is_denying_records {
             assert_eq!(query_oldest_retained(&mut fixture), Sequence(1));
@@ -75,7 +75,7 @@ fn denials_of_fewer_than_six_peers_neither_complete_the_history_nor_discard_it()
 
 #[test]
 fn three_peers_that_claim_absent_items_cannot_prevent_completion() {
-    for (liar_count, max_duration) in [(0, SECOND), (3, 3 * ABSENCE_TIMEOUT)] {
+    for (liar_count, max_duration) in [(0, SECOND), (3, 3 * STALL_TIMEOUT)] {
         for behavior in FAULTY_BEHAVIORS {
             let mut fixture = Fixture::new(5, 1, 3);
             fixture.peers[..liar_count].iter_mut().for_each(|peer| peer.behavior = behavior);
@@ -114,7 +114,7 @@ fn peer_with_an_unverifiable_certificate_counts_as_lacking_it() {
         let (unverifiable, silent) = fixture.peers.split_at_mut(unverifiable_count);
         unverifiable.iter_mut().for_each(|peer| peer.behavior = Behavior::Unverifiable);
         silent.iter_mut().for_each(|peer| peer.behavior = Behavior::Silent);
-        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        fixture.run_for(2 * STALL_TIMEOUT);
         assert_eq!(fixture.history.is_complete(), is_complete, "{unverifiable_count} peers");
         assert!(!fixture.history.index.has_epoch(1));
         if unverifiable_count < 9 {
@@ -134,7 +134,7 @@ fn history_is_incomplete_while_only_a_silent_peer_has_a_certificate() {
         }
         fixture.peers[8].behavior = Behavior::Silent;
         for _ in 0..2 {
-            fixture.run_for(2 * ABSENCE_TIMEOUT);
+            fixture.run_for(2 * STALL_TIMEOUT);
             assert!(
                 !fixture.history.is_complete(),
                 "the history is complete without the certificate"
@@ -162,7 +162,7 @@ fn absence_of_a_certificate_needs_four_replicas_that_have_kept_theirs() {
             peer.inventory.has_kept_certificates = index < intact_peer_count;
         }
         fixture.peers[8].behavior = Behavior::Silent;
-        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        fixture.run_for(2 * STALL_TIMEOUT);
         assert_eq!(fixture.history.is_complete(), is_complete, "{intact_peer_count} {is_intact}");
     }
 }
@@ -205,7 +205,7 @@ fn unreadable_items_keep_their_segments_until_they_are_readable_or_replaced() {
         for entry in entries {
             fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
         }
-        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        fixture.run_for(2 * STALL_TIMEOUT);
         assert_eq!(fixture.get_first_sequence(), if has_other_copy { 1 } else { 31 });
         fixture.unreadable_segments.clear();
         fixture.run_for(2 * SECOND);
@@ -223,7 +223,7 @@ fn records_that_every_replica_has_lost_are_reported_as_discarded() {
     let entry = fixture.history.list_entries()[0];
     fixture.stored_items.remove(&entry.location);
     fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
-    fixture.run_for(2 * ABSENCE_TIMEOUT);
+    fixture.run_for(2 * STALL_TIMEOUT);
     assert_eq!(query_oldest_retained(&mut fixture), Sequence(11));
 }
 
@@ -236,7 +236,7 @@ fn records_that_no_replica_can_read_are_not_reported_as_discarded() {
     let entry = fixture.history.list_entries()[0];
     fixture.unreadable_segments = vec![entry.location.segment];
     fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
-    fixture.run_for(2 * ABSENCE_TIMEOUT);
+    fixture.run_for(2 * STALL_TIMEOUT);
     let oldest_retained = query_oldest_retained(&mut fixture);
     fixture.unreadable_segments.clear();
     fixture.run_for(2 * SECOND);

@@ -131,6 +131,8 @@ class Portfolio:
     unreported_amount: int = 0
     # Whether a settlement has paid a pending credit since the latest applied write.
     has_newly_settled_credit: bool = False
+    # Whether a settlement has started since the latest applied write.
+    has_new_settlement: bool = False
     # The unreported amount after the latest applied write.
     stored_unreported_amount: int = 0
 

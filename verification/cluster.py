@@ -80,6 +80,8 @@ class Cluster:
         self.fault_limit = (replica_count - 1) // 3
         # The most that any replica's system clock has been ahead of this machine's.
         self.max_clock_offset_s = 0
+        # Those that have had injected faults. `None` if someone else injects them.
+        self.faulty_replicas: set[int] | None = None if directory else set()
         self.program = program
         self.work_directory = work_directory
         self.directory = directory or work_directory / "cluster"
@@ -195,6 +197,8 @@ class Cluster:
 
     async def set_faults(self, replicas: Iterable[int], faults: Json) -> None:
         for replica, worker in itertools.product(replicas, [0, *self.workers]):
+            if faults and self.faulty_replicas is not None:
+                self.faulty_replicas.add(replica)
             settings = self.get_settings_path(replica, worker).read_text()
             port = int(tomllib.loads(settings)["metrics_address"].rpartition(":")[2])
             status, body = await send_http_request(port, "PUT /faults", faults)

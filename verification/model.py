@@ -6,6 +6,7 @@ It leaves out what a short run cannot reach: netting, the end of retention, and 
 import copy
 from dataclasses import dataclass, field, replace
 from decimal import Decimal
+from fractions import Fraction
 
 from book import FIRM, FIRM_IDS, HOUSE, RESTRICTED_FIRM, Lot, Portfolio, Trade, generate_book
 from risk import (
@@ -93,6 +94,8 @@ class Model:
         self.time, self.client = time, client
         parameters = dict(operation)
         execute = getattr(self, f"_{parameters.pop('operation')}")
+        names = self.portfolios.keys() & list_portfolio_names(operation)
+        lot_counts = {name: len(self.portfolios[name].lots) for name in names}
         try:
             if not has_required_role(client, operation):
                 raise RejectedError
@@ -108,6 +111,7 @@ class Model:
             for name in list_portfolio_names(operation):
                 portfolio = self.portfolios[name]
                 portfolio.has_newly_settled_credit = False
+                self._close_expired_positions(portfolio, lot_counts.get(name, 0))
                 portfolio.stored_unreported_amount = portfolio.unreported_amount
         versions = {"price_version": self.price_version, "logic_version": self.market.logic_version}
         arrays = self.market.get_used_arrays()
@@ -138,9 +142,9 @@ class Model:
             raise RejectedError
         balance = portfolio.balance
         balance.orders = {
-            key: order
-            for key, order in balance.orders.items()
-            if order.expiry > self.time or order.running_expiry > self.running_time
+            key: legs
+            for key, legs in balance.orders.items()
+            if legs[0].expiry > self.time or legs[0].running_expiry > self.running_time
         }
         return portfolio
 
@@ -203,6 +207,19 @@ class Model:
         market_price = self.market.instruments[instrument].price
         return Lot(instrument, quantity, market_price if price is None else price)
 
+    def _is_past_trading(self, lot: Lot) -> bool:
+        is_late = self.time >= self.market.trading_ends.get(lot.instrument, self.time + 1)
+        return lot.instrument in self.market.expired or (is_late and not self.is_house)
+
+    def _close_expired_positions(self, portfolio: Portfolio, earlier_lot_count: int) -> None:
+        """Follows an applied write."""
+        new_lots, expired = portfolio.lots[earlier_lot_count:], self.market.expired
+        if portfolio.has_new_settlement or any(lot.instrument in expired for lot in new_lots):
+            for name in expired:
+                lot = self._create_lot(name, -portfolio.balance.positions[name])
+                self._add_lot(portfolio.balance, lot, credit=0)
+        portfolio.has_new_settlement = False
+
     def _add_lot(self, balance: Balance, lot: Lot, credit: int) -> None:
         value = self.market.instruments[lot.instrument].compute_value(lot.price)
         balance.positions[lot.instrument] += lot.quantity
@@ -235,8 +252,8 @@ class Model:
         balance, positions = portfolio.balance.copy(), portfolio.balance.positions
         for lot in lots:
             self._add_lot(balance, lot, self._compute_credit(lot))
-        is_reserved = order_id is not None and self._fill_order(balance, order_id, lots[0])
-        if any(lot.instrument in self.market.expired for lot in lots):
+        is_reserved = order_id is not None and self._fill_order(balance, order_id, lots)
+        if any(map(self._is_past_trading, lots)):
             return "expired", balance
         if not confirm and not all(self._is_within_band(it.instrument, it.price) for it in lots):
             return "outside_band", balance
@@ -398,57 +415,82 @@ class Model:
         price: Decimal,
         duration_ms: int,
     ) -> Json:
-        expiry, running_expiry = (it + duration_ms * 1000 for it in (self.time, self.running_time))
-        order = Order(instrument, quantity, price, self.is_house, expiry, running_expiry, quantity)
+        return self._reserve_lots(
+            portfolio, order_id, [Lot(instrument, quantity, price)], duration_ms
+        )
+
+    def _reserve_lots(
+        self, portfolio: Portfolio, order_id: str, lots: list[Lot], duration_ms: int
+    ) -> Json:
+        expiries = [it + duration_ms * 1000 for it in (self.time, self.running_time)]
+        legs = tuple(
+            Order(
+                it.instrument,
+                it.quantity,
+                it.price,
+                self.is_house,
+                expiries[0],
+                expiries[1],
+                it.quantity,
+            )
+            for it in lots
+        )
         if existing := portfolio.balance.orders.get(order_id):
-            status = "unchanged" if existing == order else "conflict"
+            status = "unchanged" if existing == legs else "conflict"
             reply = self._create_reply(status, margin=portfolio.balance)
-            return reply | {"expiry": existing.expiry}
+            return reply | {"expiry": existing[0].expiry}
         balance = portfolio.balance.copy()
-        balance.orders[order_id] = order
+        balance.orders[order_id] = legs
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
-        if instrument in self.market.expired:
+        if any(map(self._is_past_trading, lots)):
             return self._create_reply("expired", margin=balance) | {"expiry": None}
         if self.is_reduce_only and (
-            after.reserved > before.reserved or not self._lowers_requirement(portfolio, order)
+            after.reserved > before.reserved or not self._lowers_requirement(portfolio, lots)
         ):
             return self._create_reply("reduce_only", margin=balance) | {"expiry": None}
         if after.compute_excess() < 0 and after.reserved > before.reserved:
             return self._create_reply("insufficient_margin", margin=balance) | {"expiry": None}
         portfolio.balance = balance
-        return self._create_reply("applied", margin=balance) | {"expiry": order.expiry}
+        return self._create_reply("applied", margin=balance) | {"expiry": expiries[0]}
 
-    def _lowers_requirement(self, portfolio: Portfolio, order: Order) -> bool:
-        """Tries the fill of `order` both before and after the fills of all open orders."""
-        positions = list(portfolio.balance.positions.items())
-        fills = [(it.instrument, it.remaining_quantity) for it in portfolio.balance.orders.values()]
+    def _lowers_requirement(self, portfolio: Portfolio, lots: list[Lot]) -> bool:
+        """Tries the fill of `lots` both before and after the fills of all open orders."""
+        positions, orders = list(portfolio.balance.positions.items()), portfolio.balance.orders
+        fills = [(it.instrument, it.remaining_quantity) for legs in orders.values() for it in legs]
         compute_requirement = self.market.compute_requirement
         return all(
-            compute_requirement([*base, (order.instrument, order.quantity)])
+            compute_requirement(base + [(lot.instrument, lot.quantity) for lot in lots])
             < compute_requirement(base)
             for base in (positions, positions + fills)
         )
 
     def _release_margin(self, portfolio: Portfolio, order_id: str) -> Json:
-        order = portfolio.balance.orders.get(order_id)
-        if not order or not order.remaining_quantity:
+        legs = portfolio.balance.orders.get(order_id)
+        if not legs or not legs[0].remaining_quantity:
             return self._create_reply("unchanged", margin=portfolio.balance)
-        if order.is_from_house and not self.is_house:
+        if legs[0].is_from_house and not self.is_house:
             raise RejectedError
         del portfolio.balance.orders[order_id]
         return self._create_reply("applied", margin=portfolio.balance)
 
-    def _fill_order(self, balance: Balance, order_id: str, lot: Lot) -> bool:
-        """Deducts the lot from the order. Returns whether the order covers all of it."""
-        order = balance.orders.get(order_id)
-        if not order or (order.is_from_house and not self.is_house):
+    def _fill_order(self, balance: Balance, order_id: str, lots: list[Lot]) -> bool:
+        """Deducts the lots from the order. Returns whether the order covers all of them."""
+        legs = balance.orders.get(order_id, ())
+        if len(legs) != len(lots) or (legs[0].is_from_house and not self.is_house):
             return False
-        if order.instrument != lot.instrument or order.quantity * lot.quantity < 0:
+        pairs = list(zip(legs, lots, strict=True))
+        share = Fraction(lots[0].quantity, legs[0].quantity)
+        if share < 0 or any(
+            leg.instrument != lot.instrument or share * leg.quantity != lot.quantity
+            for leg, lot in pairs
+        ):
             return False
-        is_within_order = _is_part_of(lot.quantity, order.remaining_quantity)
-        remaining_quantity = order.remaining_quantity - lot.quantity if is_within_order else 0
-        balance.orders[order_id] = replace(order, remaining_quantity=remaining_quantity)
-        return is_within_order and lot.quantity * (order.price - lot.price) >= 0
+        is_within = _is_part_of(lots[0].quantity, legs[0].remaining_quantity)
+        balance.orders[order_id] = tuple(
+            replace(leg, remaining_quantity=is_within * (leg.remaining_quantity - lot.quantity))
+            for leg, lot in pairs
+        )
+        return is_within and all(lot.quantity * (leg.price - lot.price) >= 0 for leg, lot in pairs)
 
     # Collateral and defaults
 
@@ -484,7 +526,7 @@ class Model:
                 self._add_lot(destination.balance, lot, credit=0)
                 self._add_lot(source.balance, replace(lot, quantity=-quantity), credit=0)
         orders = source.balance.orders.items()
-        source.balance.orders = {key: it for key, it in orders if not it.remaining_quantity}
+        source.balance.orders = {key: it for key, it in orders if not it[0].remaining_quantity}
         source.lots = []
         for trade in source.trades.values():
             trade.is_moved = True
@@ -516,6 +558,7 @@ class Model:
             self.settlements.append(Settlement(settlement_id, self.price_version, is_open=True))
             for portfolio in self.portfolios.values():
                 portfolio.has_newly_settled_credit |= bool(portfolio.balance.pending_credit)
+                portfolio.has_new_settlement = True
                 portfolio.unreported_amount += self._settle_balance(portfolio)
         return _create_settlement_reply(self._get_settlement(settlement_id), is_started)
 
@@ -524,6 +567,8 @@ class Model:
         has_changes = portfolio.has_newly_settled_credit or bool(
             portfolio.unreported_amount or portfolio.stored_unreported_amount
         )
+        has_changes |= any(portfolio.balance.positions[it] for it in self.market.expired)
+        has_changes &= name not in settlement.reported_amounts
         if is_applied := has_changes and settlement is self.settlements[-1]:
             settlement.reported_amounts[name] = portfolio.unreported_amount
             portfolio.unreported_amount = 0

@@ -43,6 +43,7 @@ class OperationGenerator:
         self.opened_count = 0
         self.settlement_id = 1
         self.has_risk_arrays = False
+        self.leg_orders: deque[Json] = deque(maxlen=RECENT_COUNT)
         self.leg_trades: deque[Json] = deque(maxlen=RECENT_COUNT)
 
     def observe_reply(self, reply: Json) -> None:
@@ -125,6 +126,8 @@ class OperationGenerator:
             self.all_trades.append(operation)
         elif name in ("book_legs", "clear_legs"):
             self.leg_trades.append(operation)
+        elif name == "reserve_legs":
+            self.leg_orders.append(operation)
         elif name == "reserve_margin":
             self.orders.append(operation)
         elif name == "open_portfolio":
@@ -169,6 +172,8 @@ class OperationGenerator:
         unpriced = [{key: it[key] for key in ("instrument", "quantity")} for it in legs]
         listing: Json = {"instrument": option, "type": "call", "currency": "USD", "price": "60.25"}
         listing |= {"multiplier": 5, "price_floor": "30", "risk_class": "EQUITY"}
+        listing["expiry"] = "2020-01-17" if option == OPTIONS[-1] else "2100-01-15"
+        order = {"order_id": f"O-{generator.randrange(3)}", "legs": legs, "duration_ms": 3000}
         expiring = generator.choice(["ZFH7", *OPTIONS[:2]])
         final_price = {"instrument": expiring, "price": generator.choice(["61.25", "107.25"])}
         choices: list[Choice] = [
@@ -178,6 +183,8 @@ class OperationGenerator:
             (2, HOUSE, "clear_legs", sides | trade | allowance),
             (2, HOUSE, "clear_trade", sides | terms | allowance | {"quantity": 90}),
             (5, HOUSE, "list_instrument", listing),
+            (8, anyone, "reserve_legs", portfolio | order),
+            *self._list_leg_order_choices(anyone, sides | trade),
             (1, HOUSE, "expire_instruments", {"prices": [final_price], "confirm": bool(confirm)}),
         ]
         if not self.leg_trades:
@@ -194,6 +201,25 @@ class OperationGenerator:
             (3, anyone, "get_trade", booked),
             (3, HOUSE, "cancel_trade", amended),
             (6, HOUSE, "correct_legs", amended | {"legs": new_legs} | confirm),
+        ]
+
+    def _list_leg_order_choices(self, anyone: str, trade: Json) -> list[Choice]:
+        """Returns choices that repeat, release or fill a recent order with legs."""
+        if not self.leg_orders:
+            return []
+        order = self.generator.choice(self.leg_orders)
+        reservation = {name: order[name] for name in ("portfolio", "order_id")}
+        # Half of each leg has the order's ratio only if all quantities are even.
+        factor = self.generator.choice([0.5, 1, 1, 2])
+        legs = [it | {"quantity": int(it["quantity"] * factor) or 1} for it in order["legs"]]
+        fill = {"trade_id": trade["trade_id"], "legs": legs}
+        seller = trade["buyer"] if trade["seller"] == order["portfolio"] else trade["seller"]
+        sides = {"buyer": order["portfolio"], "seller": seller, "buyer_order_id": order["order_id"]}
+        return [
+            (2, anyone, "reserve_legs", order),
+            (1, anyone, "release_margin", reservation),
+            (5, anyone, "book_legs", reservation | fill),
+            (4, HOUSE, "clear_legs", sides | fill),
         ]
 
     def _choose_option(self, name: str, *values: object) -> Json:

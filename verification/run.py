@@ -19,6 +19,7 @@ from checker import Call, StatusSample, find_status_violations, find_violations
 from cluster import Cluster
 from legs import FullModel
 from monitors import Monitors
+from proofs import ProofChecker
 from risk import Json
 from scenarios import SCENARIOS, Scenario
 from traffic import Traffic
@@ -104,6 +105,7 @@ async def record_history(
     cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
     seed, failures = f"{options.seed} {len(restored.calls)}", []
+    proofs = ProofChecker(cluster, seed)
     traffic = Traffic(cluster, seed, options.rate, options.hot_share)
     traffic.add_earlier_calls(restored.calls)
     monitors = Monitors(cluster, len(restored.records) + 1)
@@ -140,6 +142,7 @@ async def record_history(
             failures.append(f"change feed: it stopped at {reader.next_sequence}: {task}")
     if late_monitors.changes != monitors.changes:
         failures.append("change feed: it has other changes when it is read again")
+    failures += await proofs.find_violations(traffic.calls[len(restored.calls) :], records)
     if options.hot_share:
         print("nodes of the largest table:", count := await cluster.count_largest_table_nodes())
         failures += [] if count > 1 else ["coverage: no table grew; raise --rate or --hot-share"]

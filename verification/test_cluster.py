@@ -34,7 +34,7 @@ def test_every_reply_names_the_risk_arrays_that_it_used(tmp_path: Path) -> None:
     outcomes = [outcome for call in history.calls for outcome in call.outcomes]
     assert {outcome.get("risk_array_version") for outcome in outcomes} >= {None, 1, 2}
     applied = {it["operation"] for it in outcomes if it.get("status") == "applied"}
-    assert applied >= {"book_legs", "clear_legs", "correct_legs", "list_instrument"}
+    assert applied >= {"book_legs", "clear_legs", "correct_legs", "list_instrument", "reserve_legs"}
 
 
 @pytest.mark.parametrize(

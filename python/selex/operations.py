@@ -336,7 +336,18 @@ class BookLegs(Operation[replies.WriteReply]):
     portfolio: Name
     trade_id: Name
     legs: Sequence[Leg]
+    order_id: Name | None = None
     confirm: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReserveLegs(Operation[replies.ReservationReply]):
+    """Like `ReserveMargin`, for legs that fill only together and in their ratio."""
+
+    portfolio: Name
+    order_id: Name
+    legs: Sequence[Leg]
+    duration_ms: int = 60_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -347,6 +358,8 @@ class ClearLegs(Operation[replies.ClearingReply]):
     seller: Name
     trade_id: Name
     legs: Sequence[Leg]
+    buyer_order_id: Name | None = None
+    seller_order_id: Name | None = None
     confirm: bool = False
     allow_deficit: bool = False
 

@@ -42,7 +42,11 @@ def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
         ]
         check = house.call(selex.CheckTrades(portfolio="GSI-HOUSE-01", trades=legs))
         assert (check.risk_array_version, check.margin.requirement) == (2, Decimal("205881.50"))
-        trade = selex.ClearLegs(buyer="GSI-HOUSE-01", seller="NTC-HOUSE-01", trade_id=1, legs=legs)
+        order = house.call(selex.ReserveLegs(portfolio="GSI-HOUSE-01", order_id=1, legs=legs))
+        assert (order.status, order.margin.reserved) == ("applied", 5)
+        trade = selex.ClearLegs(
+            buyer="GSI-HOUSE-01", seller="NTC-HOUSE-01", trade_id=1, legs=legs, buyer_order_id=1
+        )
         assert house.call(trade).buyer_margin == check.margin
         booked = house.call(selex.GetTrade(portfolio="NTC-HOUSE-01", trade_id=1)).trade
         assert booked and booked.legs[1] == selex.TradeLeg("NEW", 2, Decimal(2))

@@ -237,6 +237,21 @@ pub enum OperationArguments {
         trade_id: Name,
         #[command(flatten)]
         legs: Legs,
+        /// The reservation that the trade fills
+        #[arg(long = "order-id")]
+        order_id: Option<Name>,
+    },
+    /// Like reserve_margin, for legs that fill only together and in their ratio
+    ReserveLegs {
+        portfolio: Name,
+        #[arg(long = "order-id")]
+        order_id: Name,
+        /// Such as CLG7=1000 CLH7=-1000@70.98. A price is the worst at which its leg may fill
+        #[arg(required = true, value_name = "INSTRUMENT=QUANTITY[@PRICE]", value_parser = parse_leg)]
+        legs: Vec<Leg>,
+        /// The time until the reservation expires
+        #[arg(long = "duration-ms", default_value_t = DEFAULT_RESERVATION_MS)]
+        duration_ms: u32,
     },
     /// Like clear_trade, for all legs or none. The quantities are the buyer's (clearing house)
     ClearLegs {
@@ -247,6 +262,12 @@ pub enum OperationArguments {
         trade_id: Name,
         #[command(flatten)]
         legs: Legs,
+        /// The buyer's reservation that the trade fills
+        #[arg(long = "buyer-order-id")]
+        buyer_order_id: Option<Name>,
+        /// The seller's reservation that the trade fills
+        #[arg(long = "seller-order-id")]
+        seller_order_id: Option<Name>,
         /// Book a matched trade whatever the margin
         #[arg(long = "allow-deficit")]
         allow_deficit: bool,
@@ -363,12 +384,30 @@ impl From<OperationArguments> for Operation {
                 Self::ExpireInstruments { prices, confirm }
             }
             CheckTrades { portfolio, trades } => Self::CheckTrades { portfolio, trades },
-            BookLegs { portfolio, trade_id, legs: Legs { legs, confirm } } => {
-                Self::BookLegs { portfolio, trade_id, legs, confirm }
+            ReserveLegs { portfolio, order_id, legs, duration_ms } => {
+                Self::ReserveLegs { portfolio, order_id, legs, duration_ms }
             }
-            ClearLegs { buyer, seller, trade_id, legs: Legs { legs, confirm }, allow_deficit } => {
-                Self::ClearLegs { buyer, seller, trade_id, legs, confirm, allow_deficit }
+            BookLegs { portfolio, trade_id, legs: Legs { legs, confirm }, order_id } => {
+                Self::BookLegs { portfolio, trade_id, legs, order_id, confirm }
             }
+            ClearLegs {
+                buyer,
+                seller,
+                trade_id,
+                legs: Legs { legs, confirm },
+                buyer_order_id,
+                seller_order_id,
+                allow_deficit,
+            } => Self::ClearLegs {
+                buyer,
+                seller,
+                trade_id,
+                legs,
+                buyer_order_id,
+                seller_order_id,
+                confirm,
+                allow_deficit,
+            },
             CorrectLegs { booked, legs: Legs { legs, confirm } } => {
                 let BookedTrade { portfolio, trade_id, counterparty } = booked;
                 Self::CorrectLegs { portfolio, trade_id, counterparty, legs, confirm }

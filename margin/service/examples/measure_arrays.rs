@@ -44,8 +44,9 @@ fn main() {
     let dataset = Arc::new(Dataset { version, bytes: bytes.into() });
     let settings = generator.create_array_settings();
     let service = MarginService::new(settings).unwrap();
-    let objects =
-        Vec::from_iter(generator.iter_object_ids().flat_map(|id| generator.generate_object(id)));
+    let ids =
+        generator.iter_object_ids().filter(|&id| id == MARKET_OBJECT || is_portfolio_object(id));
+    let objects = Vec::from_iter(ids.flat_map(|id| generator.generate_object(id)));
     let market = MarketView::new(&objects[0]).unwrap();
     let position_counts = (0..).zip(&objects[1..]).map(|(id, object)| {
         let lots = Portfolio::decode(ObjectId(id), object, &market).unwrap().lots;

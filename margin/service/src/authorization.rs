@@ -77,6 +77,7 @@ pub(crate) fn check_roles(
         | Operation::GetTrade { .. }
         | Operation::ListPortfolios { .. }
         | Operation::ReserveMargin { .. }
+        | Operation::ReserveLegs { .. }
         | Operation::ReleaseMargin { .. } => ("firm", ROLE_FIRM | ROLE_CLEARING_HOUSE),
     };
     if roles & sufficient_roles == 0 {

@@ -112,6 +112,7 @@ impl Operation {
             }
             Self::CheckTrades { trades: legs, .. }
             | Self::BookLegs { legs, .. }
+            | Self::ReserveLegs { legs, .. }
             | Self::ClearLegs { legs, .. }
             | Self::CorrectLegs { legs, .. } => {
                 legs.iter_mut().filter_map(|leg| leg.price.as_mut()).collect()

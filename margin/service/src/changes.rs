@@ -105,11 +105,17 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
     };
     let without_terms = |name| (create_terms(name, None, None), [Side::default(); 2]);
     let with_legs = |name, legs| {
-        let create_side = |sign| Side { legs: Some(SignedLegs(legs, sign)), ..Side::default() };
-        (create_terms(name, None, None), [1, -1].map(create_side))
+        let [first, second] = operation.list_order_ids();
+        let create_side = |(sign, order_id)| Side {
+            legs: Some(SignedLegs(legs, sign)),
+            order_id,
+            ..Side::default()
+        };
+        (create_terms(name, None, None), [(1, first), (-1, second)].map(create_side))
     };
     Some(match operation {
         Operation::BookLegs { legs, .. } => with_legs("book_legs", legs),
+        Operation::ReserveLegs { legs, .. } => with_legs("reserve_legs", legs),
         Operation::ClearLegs { legs, .. } => with_legs("clear_legs", legs),
         Operation::CorrectLegs { legs, .. } => with_legs("correct_legs", legs),
         Operation::BookTrade { instrument, quantity, price, order_id, .. } => (
@@ -177,6 +183,7 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
     match body {
         ReplyBody::BookTrade { margin, .. }
         | ReplyBody::BookLegs { margin, .. }
+        | ReplyBody::ReserveLegs { margin, .. }
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],

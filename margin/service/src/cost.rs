@@ -88,6 +88,7 @@ pub(crate) fn estimate_execution_ns(
     let leg_count = match operation {
         Operation::CheckTrades { trades: legs, .. }
         | Operation::BookLegs { legs, .. }
+        | Operation::ReserveLegs { legs, .. }
         | Operation::ClearLegs { legs, .. }
         | Operation::CorrectLegs { legs, .. } => legs.len(),
         _ => 0,

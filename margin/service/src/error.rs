@@ -108,6 +108,15 @@ pub enum MarginError {
          price that is not a whole number of minor units below 268,435,456"
     )]
     MarketFull { instrument_count: usize, byte_count: usize, max_bytes: usize },
+    #[error(
+        "the trade's instrument has expired and was removed; correct its amount with adjust_collateral"
+    )]
+    RemovedInstrument,
+    #[error(
+        "portfolio {0} has a position in a removed instrument, because 8 settlements were confirmed \
+         without its report; restore the cluster to a request before the last of them"
+    )]
+    RemovedPosition(Name),
 
     #[error("expiry is {0:?}; expected a date from 1970 to 2148, such as 2027-03-19")]
     InvalidExpiry(String),

@@ -96,7 +96,7 @@ impl Exposure {
     pub fn compute_tail_loss(
         &self,
         market: &MarketView,
-        orders: &[(RiskArray, i64)],
+        orders: &[Vec<(RiskArray, i64)>],
     ) -> Result<i128, MarginError> {
         if let Some((&instrument, _)) = self.unvalued_positions.iter().find(|entry| *entry.1 != 0) {
             return Err(MarginError::MissingRiskArray(market.get_instrument_name(instrument)));
@@ -105,9 +105,12 @@ impl Exposure {
         let Some(arrays) = market.get_risk_arrays().filter(|_| is_exposed) else { return Ok(0) };
         let mut profits = self.profits.clone();
         profits.resize(arrays.get_scenario_count(), 0);
-        for &(array, quantity) in orders {
-            for (total, &profit) in profits.iter_mut().zip(array) {
-                *total += multiply(quantity, i32::from_le_bytes(profit).into()).min(0);
+        for legs in orders {
+            for (scenario, total) in profits.iter_mut().enumerate() {
+                let compute_profit = |&(array, quantity): &(RiskArray, i64)| {
+                    multiply(quantity, i32::from_le_bytes(array[scenario]).into())
+                };
+                *total += legs.iter().map(compute_profit).sum::<i128>().min(0);
             }
         }
         let tail_count = arrays.get_tail_count();

@@ -50,7 +50,7 @@ pub use generator::{StateDescription, StateGenerator, TrafficKind};
 pub use json_number::normalize_json_numbers;
 pub use market::{
     ContractTerms, ExpiryDate, Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass,
-    Settlement, is_option_type,
+    Settlement, get_instrument_slot, is_option_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use new_name::check_visible_ends;

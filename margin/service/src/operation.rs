@@ -220,6 +220,8 @@ pub enum Operation {
         portfolio: Name,
         trade_id: Name,
         legs: Vec<Leg>,
+        /// The reservation that the trade fills.
+        order_id: Option<Name>,
         /// Accepts prices outside their risk class's band. It needs the clearing-house role.
         #[serde(default)]
         confirm: bool,
@@ -231,6 +233,8 @@ pub enum Operation {
         trade_id: Name,
         /// The buyer's side. The seller gets the opposite quantities.
         legs: Vec<Leg>,
+        buyer_order_id: Option<Name>,
+        seller_order_id: Option<Name>,
         /// Accepts prices outside their risk class's band.
         #[serde(default)]
         confirm: bool,
@@ -271,6 +275,15 @@ pub enum Operation {
         #[serde(default)]
         is_last: bool,
     },
+    /// Like `reserve_margin`, for an order whose `legs` fill only together and in their ratio.
+    ReserveLegs {
+        portfolio: Name,
+        order_id: Name,
+        /// Each price is the worst at which its leg may fill.
+        legs: Vec<Leg>,
+        #[serde(default = "get_default_duration")]
+        duration_ms: u32,
+    },
 }
 
 /// A purchase or a sale of one instrument.
@@ -280,7 +293,7 @@ pub enum Operation {
 pub struct Leg {
     pub instrument: Name,
     pub quantity: i64,
-    /// Required, except in `check_trades`, where it defaults to the market price.
+    /// Required, except in `check_trades` and `reserve_legs`, where it defaults to the market price.
     pub price: Option<Decimal>,
 }
 
@@ -318,6 +331,7 @@ macro_rules! list_portfolios {
             | Self::GetPositions { portfolio, .. }
             | Self::GetTrade { portfolio, .. }
             | Self::ReserveMargin { portfolio, .. }
+            | Self::ReserveLegs { portfolio, .. }
             | Self::ReleaseMargin { portfolio, .. }
             | Self::ReportSettlement { portfolio, .. }
             | Self::SettlePortfolio { portfolio } => vec![portfolio],
@@ -361,9 +375,14 @@ impl Operation {
     /// Returns the order that each of the first portfolios reserves or fills.
     pub(crate) fn list_order_ids(&self) -> [Option<&Name>; 2] {
         match self {
-            Self::ReserveMargin { order_id, .. } => [Some(order_id), None],
-            Self::BookTrade { order_id, .. } => [order_id.as_ref(), None],
-            Self::ClearTrade { buyer_order_id, seller_order_id, .. } => {
+            Self::ReserveMargin { order_id, .. } | Self::ReserveLegs { order_id, .. } => {
+                [Some(order_id), None]
+            }
+            Self::BookTrade { order_id, .. } | Self::BookLegs { order_id, .. } => {
+                [order_id.as_ref(), None]
+            }
+            Self::ClearTrade { buyer_order_id, seller_order_id, .. }
+            | Self::ClearLegs { buyer_order_id, seller_order_id, .. } => {
                 [buyer_order_id.as_ref(), seller_order_id.as_ref()]
             }
             _ => [None; 2],
@@ -439,6 +458,11 @@ impl Operation {
             }
             Self::ReserveMargin { quantity, duration_ms, .. } => {
                 check_quantity(*quantity)?;
+                check_range("duration_ms", *duration_ms, 1..=MAX_RESERVATION_MS)
+            }
+            Self::ReserveLegs { legs, duration_ms, .. } => {
+                check_range("the number of legs", legs.len(), 1..=MAX_LEG_COUNT)?;
+                legs.iter().try_for_each(|leg| check_quantity(leg.quantity))?;
                 check_range("duration_ms", *duration_ms, 1..=MAX_RESERVATION_MS)
             }
             Self::GetGroupMargin { portfolios } => {

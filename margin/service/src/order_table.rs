@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use selex_service::{
     Digest, ObjectId, ObjectView, RetentionTable, TableFull, TableLoss, Timestamp,
 };
@@ -34,24 +35,37 @@ impl OrderKey {
         ObjectId::table(portfolio, self.0)
     }
 
-    /// The result may have expired.
+    /// Returns the order's legs, or none. They may have expired.
     pub fn find_order(
         self,
         table: &ObjectView,
         now: Timestamp,
-    ) -> Result<Option<Reservation>, MarginError> {
-        let Some(value) = RetentionTable::find_value(table, self.0, now) else { return Ok(None) };
-        let (_prefix, order, origin, limits): ([u8; 2], _, _, _) = selex_types::decode(&value)?;
-        Ok(Some(Reservation { origin, limits, ..order }))
+    ) -> Result<Vec<Reservation>, MarginError> {
+        let Some(value) = RetentionTable::find_value(table, self.0, now) else {
+            return Ok(Vec::new());
+        };
+        let (mut remaining, mut legs) =
+            (value.strip_prefix(&ORDER_PREFIX).unwrap_or_default(), Vec::new());
+        while !remaining.is_empty() {
+            let invalid =
+                |_| MarginError::InvalidObject { format: "order", byte_count: value.len() };
+            let (leg, origin, limits) =
+                BorshDeserialize::deserialize(&mut remaining).map_err(invalid)?;
+            legs.push(Reservation { origin, limits, ..leg });
+        }
+        Ok(legs)
     }
 
     pub fn insert_order(
         self,
         table: &mut ObjectView,
-        order: Reservation,
+        legs: impl Iterator<Item = Reservation>,
         now: Timestamp,
     ) -> Result<(), TableFull> {
-        let value = selex_types::encode(&(ORDER_PREFIX, order, order.origin, order.limits));
+        let mut value = ORDER_PREFIX.to_vec();
+        legs.for_each(|leg| {
+            selex_types::append_encoded(&mut value, &(leg, leg.origin, leg.limits))
+        });
         RetentionTable::insert_value(table, self.0, &value, now, RETENTION)
     }
 }

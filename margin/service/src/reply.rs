@@ -285,6 +285,12 @@ pub enum ReplyBody {
     IndexPortfolios {
         status: Status,
     },
+    ReserveLegs {
+        status: Status,
+        /// When the reservation ends, in microseconds since the Unix epoch.
+        expiry: Option<u64>,
+        margin: Margin,
+    },
 }
 
 /// A portfolio is covered if `excess` is not negative, and in deficit if `equity` is below
@@ -412,6 +418,7 @@ impl ReplyBody {
             | Self::ReportSettlement { status, .. }
             | Self::ExpireInstruments { status, .. }
             | Self::BookLegs { status, .. }
+            | Self::ReserveLegs { status, .. }
             | Self::ClearLegs { status, .. }
             | Self::CorrectLegs { status, .. }
             | Self::FinishSettlement { status, .. } => Some(status),

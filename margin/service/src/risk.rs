@@ -25,7 +25,7 @@ const CONCENTRATION_DIVISOR: u128 = 10;
 /// Times a shock of at most 2^15, the exposures of 64 classes stay below 2^125.
 const MAX_EXPOSURE: u128 = 1 << 104;
 
-/// An order that may fill, wholly or in part, until it expires.
+/// One leg of an order that may fill, wholly or in part, until it expires. An order's legs are adjacent.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reservation {
     /// The start of the digest of the order's identifier.
@@ -120,7 +120,12 @@ impl Balance {
         self.funds.collateral += other.funds.collateral;
         self.funds.cost_basis += other.funds.cost_basis;
         self.funds.pending_credit += other.funds.pending_credit;
-        self.funds.reservations.extend_from_slice(&other.funds.reservations);
+        // Two portfolios may use one identifier, for orders that fill independently.
+        let salt = self.funds.reservations.len() as u128;
+        self.funds.reservations.extend(other.funds.reservations.iter().map(|leg| Reservation {
+            key: (u128::from_le_bytes(leg.key) ^ salt).to_le_bytes(),
+            ..*leg
+        }));
     }
 
     /// Removes all reservations, and all positions at market prices, which fixes the unrealized
@@ -142,7 +147,7 @@ impl Balance {
         let mut committed = requirement;
         if !reservations.is_empty() {
             committed = self.compute_requirement(market, logic_version, reservations)?;
-            for order in reservations.iter().filter(|order| !market.is_expired(order.instrument)) {
+            for order in iter_open_orders(reservations, market).flatten() {
                 let quote = market.get_quote(order.instrument);
                 committed += multiply(order.quantity, order.value - quote.value).max(0);
             }
@@ -159,32 +164,44 @@ impl Balance {
         logic_version: u32,
         reservations: &[Reservation],
     ) -> Result<i128, MarginError> {
-        let (mut orders, mut array_orders) = (Vec::<(usize, i128)>::new(), Vec::new());
-        for &Reservation { instrument, quantity, .. } in reservations {
-            let quote = market.get_quote(instrument);
-            match market.get_risk_source(instrument) {
-                RiskSource::Array(array) => array_orders.push((array, quantity)),
-                RiskSource::Class => {
-                    orders.push((quote.risk_class.into(), multiply(quantity, quote.get_base())))
+        // A class's part of an order with one leg, and the parts of each order with several.
+        let (mut orders, mut spreads) = (Vec::<(usize, i128)>::new(), Vec::new());
+        let mut array_orders = Vec::new();
+        for legs in iter_open_orders(reservations, market) {
+            let (mut class_legs, mut array_legs) = (Vec::new(), Vec::new());
+            for &Reservation { instrument, quantity, .. } in legs {
+                let quote = market.get_quote(instrument);
+                match market.get_risk_source(instrument) {
+                    RiskSource::Array(array) => array_legs.push((array, quantity)),
+                    RiskSource::Class => class_legs
+                        .push((quote.risk_class.into(), multiply(quantity, quote.get_base()))),
+                    RiskSource::Missing => {
+                        return Err(MarginError::MissingRiskArray(
+                            market.get_instrument_name(instrument),
+                        ));
+                    }
+                    RiskSource::Expired => {}
                 }
-                RiskSource::Missing => {
-                    return Err(MarginError::MissingRiskArray(
-                        market.get_instrument_name(instrument),
-                    ));
-                }
-                RiskSource::Expired => {}
             }
+            if class_legs.len() > 1 {
+                spreads.push(class_legs)
+            } else {
+                orders.extend(class_legs)
+            }
+            array_orders.extend(Some(array_legs).filter(|legs| !legs.is_empty()));
         }
         let tail_loss = self.exposure.compute_tail_loss(market, &array_orders)?;
         let held = self.exposure.bases.iter().enumerate().filter(|(_, base)| **base != 0);
-        let classes = held.map(|(class, _)| class).chain(orders.iter().map(|order| order.0));
+        let classes = held
+            .map(|(class, _)| class)
+            .chain(orders.iter().chain(spreads.iter().flatten()).map(|order| order.0));
         let mut remaining_mask = classes.fold(0u64, |mask, class| mask | 1 << class);
         let (mut total, mut largest) = (0, 0);
         while remaining_mask != 0 {
             let first = remaining_mask.trailing_zeros() as usize;
             let member_mask = market.get_class(first).group_mask & remaining_mask | 1 << first;
             remaining_mask &= !member_mask;
-            let worst_loss = if member_mask == 1 << first {
+            let worst_loss = if member_mask == 1 << first && spreads.is_empty() {
                 self.get_class_risk(market, first, &orders)?.compute_worst_loss()
             } else {
                 let mut losses = [0; SCENARIO_COUNT];
@@ -193,6 +210,10 @@ impl Balance {
                     let risk = self.get_class_risk(market, class, &orders)?;
                     let pairs = losses.iter_mut().zip(risk.shocks);
                     pairs.for_each(|(loss, shock)| *loss += risk.compute_loss(shock));
+                }
+                for legs in &spreads {
+                    let members = legs.iter().filter(|(class, _)| member_mask >> class & 1 != 0);
+                    add_order_losses(&mut losses, market, members);
                 }
                 losses.into_iter().fold(0, i128::max)
             };
@@ -227,6 +248,29 @@ impl Balance {
         }
         Ok(ClassRisk { shocks, longest, shortest })
     }
+}
+
+/// Iterates over the legs of each order, except those that cannot fill since a leg has expired.
+fn iter_open_orders<'a>(
+    reservations: &'a [Reservation],
+    market: &MarketView,
+) -> impl Iterator<Item = &'a [Reservation]> {
+    let orders = reservations.chunk_by(|left, right| left.key == right.key);
+    orders.filter(|legs| !legs.iter().any(|leg| market.is_expired(leg.instrument)))
+}
+
+/// Adds the net loss of `legs`, which are classes and exposures, in each scenario in which they lose.
+fn add_order_losses<'a>(
+    losses: &mut [i128; SCENARIO_COUNT],
+    market: &MarketView,
+    legs: impl Iterator<Item = &'a (usize, i128)>,
+) {
+    let mut profits = [0; SCENARIO_COUNT];
+    for &(class, base) in legs {
+        let pairs = profits.iter_mut().zip(market.get_class(class).shocks);
+        pairs.for_each(|(profit, shock)| *profit += base * i128::from(shock));
+    }
+    losses.iter_mut().zip(profits).for_each(|(loss, profit)| *loss -= profit.min(0));
 }
 
 /// A risk class's shocks, and its exposure if all purchases fill and if all sales fill.

@@ -20,15 +20,22 @@ fn calendar_spread_needs_only_its_net_margin() {
     workspace.call_operation("adjust_collateral SPREAD --amount 100000.00");
     let first_leg = workspace.call_operation("--as GSI check_trades SPREAD CLG7=1000");
     assert_eq!(first_leg["margin"]["requirement"], "10714500.00");
+    let order =
+        workspace.call_operation("--as GSI reserve_legs SPREAD --order-id 7 CLG7=1000 CLH7=-1000");
+    assert_eq!(
+        (&order["status"], &order["margin"]["reserved"]),
+        (&json!("applied"), &json!("67500.00"))
+    );
     let legs = json!([
         {"instrument": "CLG7", "quantity": 1000, "price": "71.43"},
         {"instrument": "CLH7", "quantity": -1000, "price": "70.98"},
     ]);
-    let trade = json!({"operation": "clear_legs", "buyer": "SPREAD", "seller": "NTC-HOUSE-01", "trade_id": 1, "legs": legs});
+    let trade = json!({"operation": "clear_legs", "buyer": "SPREAD", "seller": "NTC-HOUSE-01", "trade_id": 1, "legs": legs, "buyer_order_id": 7});
     let gateway = Gateway::start(&workspace, "clearing-house-1", "");
     let (status, reply) = gateway.post_operation(&trade, &[("Idempotency-Key", "spread")]);
     assert_eq!((status, &reply["status"]), (200, &json!("applied")));
     assert_eq!(reply["buyer_margin"]["requirement"], "67500.00");
+    assert_eq!(reply["buyer_margin"]["reserved"], "0.00");
     let other_notation = trade.to_string().replace("71.43", "71.430");
     assert_eq!(gateway.post_operation(&other_notation, &[("Idempotency-Key", "spread")]).1, reply);
 }
@@ -69,7 +76,7 @@ fn read_book(workspace: &Workspace) -> Value {
         ("get_margin MRX-HOUSE-01", "margin"),
         ("get_positions MRX-HOUSE-01", "lots"),
         ("get_trade NTC-HOUSE-01 --trade-id S-1", "trade"),
-        ("get_instrument CLZ35-C75", "is_expired"),
+        ("get_instrument NEW", "is_expired"),
         ("get_instrument ESZ35-P5800", "expiry"),
         (&format!("clear_legs {SPREAD}"), "status"),
     ];
@@ -102,6 +109,13 @@ fn options_book_survives_new_arrays_a_restore_and_an_export() {
 
     assert_eq!(workspace.call_operation(&format!("clear_legs {SPREAD}"))["status"], "applied");
     workspace.call_operation("expire_instruments CLZ35-C75=0");
+    for id in 1..=8 {
+        workspace.run_command(&format!("settle --id {id}"));
+    }
+    workspace.assert_error("call get_instrument CLZ35-C75", "CLZ35-C75");
+    workspace.call_operation("list_instrument NEW --type future --currency USD --price 7.5 --multiplier 10 --risk-class OPTIONS");
+    workspace.call_operation("clear_legs MRX-HOUSE-01 NTC-HOUSE-01 --trade-id N-1 NEW=3@7.4");
+    workspace.call_operation("expire_instruments NEW=7.6");
     let expected = read_book(&workspace);
     assert_eq!((&expected[4], &expected[6]), (&json!(true), &json!("duplicate_trade")));
     let sequence = &workspace.call_operation("get_market")["sequence"];

@@ -12,7 +12,7 @@ use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     ContractTerms, Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView,
     Portfolio, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, decode_retained_trades,
-    find_incomplete_table, is_portfolio_object, is_trade_table,
+    find_incomplete_table, get_instrument_slot, is_portfolio_object, is_trade_table,
 };
 use selex_types::{
     ClientTable, DatasetContent, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp,
@@ -222,7 +222,7 @@ struct ObjectFormatter<'a> {
     running_time: Timestamp,
     market: MarketData,
     view: MarketView<'a>,
-    /// Each instrument's name as a cell.
+    /// The name in each slot as a cell.
     instrument_cells: Vec<NameCell>,
 }
 
@@ -235,15 +235,13 @@ impl<'a> ObjectFormatter<'a> {
     ) -> Result<Self, MarginError> {
         let uses_arrays = snapshot.control().rules.logic_version.0 >= RISK_ARRAYS_LOGIC_VERSION;
         let market = MarketData::decode(object)?;
-        let names = market.instruments.iter().map(|instrument| &instrument.name);
-        let instrument_cells = names.map(NameCell::new).collect();
-        Ok(Self {
-            snapshot,
-            running_time,
-            market,
-            view: MarketView::new(object)?.with_risk_arrays(risk_arrays.filter(|_| uses_arrays))?,
-            instrument_cells,
-        })
+        let view =
+            MarketView::new(object)?.with_risk_arrays(risk_arrays.filter(|_| uses_arrays))?;
+        let mut instrument_cells = vec![NameCell::default(); view.get_instrument_count() as usize];
+        for (id, instrument) in view.iter_instruments().zip(&market.instruments) {
+            instrument_cells[get_instrument_slot(id) as usize] = NameCell::new(&instrument.name);
+        }
+        Ok(Self { snapshot, running_time, market, view, instrument_cells })
     }
 
     fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
@@ -284,10 +282,14 @@ impl<'a> ObjectFormatter<'a> {
         })
     }
 
+    fn get_instrument_cell(&self, instrument: u32) -> &NameCell {
+        &self.instrument_cells[get_instrument_slot(instrument) as usize]
+    }
+
     /// Appends the `lots` of the portfolio `name` to `positions`.
     fn format_lots(&self, name: &NameCell, lots: &[Lot], mut positions: Rows) -> Rows {
         for lot in lots {
-            positions.add_cell(name).add_cell(&self.instrument_cells[lot.instrument as usize]);
+            positions.add_cell(name).add_cell(self.get_instrument_cell(lot.instrument));
             positions.add_integer(lot.quantity).add_decimal(lot.price);
             positions.add_name(lot.trade_id.as_ref());
             positions.add_bytes(get_lot_kind_name(lot.kind).as_bytes());
@@ -312,10 +314,14 @@ impl<'a> ObjectFormatter<'a> {
     fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
         let mut trades = Rows::default();
         let now = self.running_time;
-        for trade in decode_retained_trades(table, object, now)? {
+        let legs = decode_retained_trades(table, object, now)?;
+        // The repeat of a trade in a removed instrument is an error, so its identifier is not needed.
+        let listed = (legs.chunk_by(|left, right| left.key == right.key))
+            .filter(|legs| !legs.iter().any(|leg| self.view.is_removed(leg.instrument)));
+        for trade in listed.flatten() {
             let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
             trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));
-            trades.add_cell(&self.instrument_cells[trade.instrument as usize]);
+            trades.add_cell(self.get_instrument_cell(trade.instrument));
             trades.add_integer(trade.quantity).add_decimal(trade.price);
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
             trades.add_integer(trade.leg_index);

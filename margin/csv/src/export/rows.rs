@@ -17,6 +17,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 const OWNER_ONLY_MODE: u32 = 0o600;
 
 /// A name that is formatted once for many rows. A short one is inline, which saves a cache miss.
+#[derive(Clone, Default)]
 pub(super) struct NameCell(SmallVec<[u8; 16]>);
 
 impl NameCell {

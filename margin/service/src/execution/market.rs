@@ -14,7 +14,7 @@ use crate::operation::create_risk_class;
 use crate::revision::MarginRevision;
 use crate::{
     ContractTerms, Instrument, MarginError, MarketView, Name, Operation, PriceUpdate,
-    RISK_ARRAYS_LOGIC_VERSION, ReplyBody, Status, is_option_type,
+    RISK_ARRAYS_LOGIC_VERSION, ReplyBody, Status, get_instrument_slot, is_option_type,
 };
 
 pub(super) fn execute_operation(
@@ -45,7 +45,7 @@ pub(super) fn execute_operation(
             risk_classes.retain(|class| class.shocks != [0; SCENARIO_COUNT]);
             Ok(ReplyBody::GetMarket {
                 currency: market.get_currency().map(|currency| currency.code),
-                instrument_count: market.get_instrument_count(),
+                instrument_count: market.iter_instruments().count() as u32,
                 price_time: market.header.price_time.0,
                 risk_classes,
             })
@@ -203,6 +203,8 @@ fn write_quotes(
     max_bytes: usize,
 ) -> Result<(), MarginError> {
     let market = MarketView::from_view(object)?;
+    let quotes =
+        &Vec::from_iter(quotes.iter().map(|&(index, quote)| (get_instrument_slot(index), quote)));
     let mut header = market.header;
     header.price_time = price_time.unwrap_or(header.price_time);
     let mut new_values = SavedValues::new();

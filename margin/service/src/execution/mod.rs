@@ -110,6 +110,7 @@ pub(crate) fn predict_operation(
     | TransferPosition { .. }
     | AdjustCollateral { .. }
     | ReserveMargin { .. }
+    | ReserveLegs { .. }
     | ReleaseMargin { .. }) = operation
     else {
         return false;
@@ -280,9 +281,10 @@ impl<'m> Execution<'m> {
                 let (status, margin) = self.book_trade(account, trade_id, booking)?;
                 Ok(ReplyBody::BookTrade { status, margin })
             }
-            (BookLegs { trade_id, legs, confirm, .. }, [account]) => {
+            (BookLegs { trade_id, legs, order_id, confirm, .. }, [account]) => {
                 let legs = self.create_orders(legs, *confirm)?;
-                let (status, margin) = self.book_trade(account, trade_id, Booking::new(&legs))?;
+                let booking = Booking { order_id: order_id.as_ref(), ..Booking::new(&legs) };
+                let (status, margin) = self.book_trade(account, trade_id, booking)?;
                 Ok(ReplyBody::BookLegs { status, margin })
             }
             (
@@ -313,11 +315,30 @@ impl<'m> Execution<'m> {
                 )?;
                 Ok(ReplyBody::ClearTrade { status, buyer_margin, seller_margin })
             }
-            (ClearLegs { trade_id, legs, confirm, allow_deficit, .. }, [buyer, seller]) => {
+            (
+                ClearLegs {
+                    trade_id,
+                    legs,
+                    buyer_order_id,
+                    seller_order_id,
+                    confirm,
+                    allow_deficit,
+                    ..
+                },
+                [buyer, seller],
+            ) => {
                 let legs = self.create_orders(legs, *confirm)?;
-                let purchase = Booking { allows_deficit: *allow_deficit, ..Booking::new(&legs) };
-                let (status, [buyer_margin, seller_margin]) =
-                    self.clear_trade([buyer, seller], trade_id, purchase, None)?;
+                let purchase = Booking {
+                    legs: &legs,
+                    order_id: buyer_order_id.as_ref(),
+                    allows_deficit: *allow_deficit,
+                };
+                let (status, [buyer_margin, seller_margin]) = self.clear_trade(
+                    [buyer, seller],
+                    trade_id,
+                    purchase,
+                    seller_order_id.as_ref(),
+                )?;
                 Ok(ReplyBody::ClearLegs { status, buyer_margin, seller_margin })
             }
             (TransferPosition { instrument, quantity, .. }, [source, destination]) => {
@@ -350,7 +371,20 @@ impl<'m> Execution<'m> {
                 [account],
             ) => {
                 let order = self.create_order(instrument, *quantity, *price)?;
-                self.reserve_margin(account, order_id, order, price.is_some(), *duration_ms)
+                let (status, expiry, margin) = self.reserve_margin(
+                    account,
+                    order_id,
+                    &[(order, price.is_some())],
+                    *duration_ms,
+                )?;
+                Ok(ReplyBody::ReserveMargin { status, expiry, margin })
+            }
+            (ReserveLegs { order_id, legs, duration_ms, .. }, [account]) => {
+                let orders = self.create_orders(legs, false)?.into_iter();
+                let legs = Vec::from_iter(orders.zip(legs.iter().map(|leg| leg.price.is_some())));
+                let (status, expiry, margin) =
+                    self.reserve_margin(account, order_id, &legs, *duration_ms)?;
+                Ok(ReplyBody::ReserveLegs { status, expiry, margin })
             }
             (ReleaseMargin { order_id, .. }, [account]) => self.release_margin(account, order_id),
             (AdjustCollateral { amount, .. }, [account]) => {

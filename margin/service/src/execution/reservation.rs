@@ -1,5 +1,6 @@
 //! Reservations, which keep an order's margin from other orders until it fills or expires.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use selex_service::Digest;
@@ -7,19 +8,22 @@ use selex_service::Digest;
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
+use crate::exposure::multiply;
 use crate::limits::MAX_RESERVATION_COUNT;
 use crate::order_table::{OrderKey, has_lost_orders};
 use crate::revision::MarginRevision;
 use crate::risk::{Balance, Reservation, ReservationLimits, ReservationOrigin};
-use crate::{MarginError, Name, ReplyBody, Status};
+use crate::{Margin, MarginError, Name, ReplyBody, Status};
 
 fn compute_key(order_id: &Name) -> [u8; 16] {
     Digest::of_value("selex margin order", order_id).0.as_chunks().0[0]
 }
 
-fn find_reservation(balance: &Balance, order_id: &Name) -> Option<usize> {
-    let key = compute_key(order_id);
-    balance.funds.reservations.iter().position(|reservation| reservation.key == key)
+/// Returns the indexes of the legs of `order_id`.
+fn find_reservation(balance: &Balance, order_id: &Name) -> Option<Range<usize>> {
+    let (key, reservations) = (compute_key(order_id), &balance.funds.reservations);
+    let first = reservations.iter().position(|leg| leg.key == key)?;
+    Some(first..first + reservations[first..].iter().take_while(|leg| leg.key == key).count())
 }
 
 impl Execution<'_> {
@@ -33,31 +37,41 @@ impl Execution<'_> {
             || !reservation.origin.is_some_and(|origin| origin.is_clearing_house)
     }
 
-    /// Deducts `fill` from the reservation of `order_id`, if that has its instrument and side and
-    /// the caller may change it. Returns it if it covers the whole quantity, at its price.
+    /// Deducts `fills` from the reservation of `order_id`, if that has their instruments, sides and ratio
+    /// and the caller may change it. Returns its first leg if it covers their whole quantities and prices.
     pub(super) fn consume_reservation(
         &self,
         balance: &mut Balance,
         order_id: &Name,
-        fill: Order,
+        fills: &[Order],
     ) -> Option<Reservation> {
-        let index = find_reservation(balance, order_id)?;
-        let reservation = &mut balance.funds.reservations[index];
-        let sign = reservation.quantity.signum();
-        if reservation.instrument != fill.instrument
-            || fill.quantity.signum() != sign
-            || !self.may_change(reservation)
+        let indexes = find_reservation(balance, order_id)?;
+        let legs = &mut balance.funds.reservations[indexes.clone()];
+        let first = legs[0];
+        // The legs offset each other only in the reserved ratio.
+        let is_match = |(leg, fill): (&Reservation, &Order)| {
+            leg.instrument == fill.instrument
+                && leg.quantity.signum() == fill.quantity.signum()
+                && multiply(fill.quantity, first.quantity)
+                    == multiply(fills[0].quantity, leg.quantity)
+        };
+        if legs.len() != fills.len()
+            || !legs.iter().zip(fills).all(is_match)
+            || !self.may_change(&first)
         {
             return None;
         }
-        let is_price_covered = (reservation.value - fill.value) * sign >= 0;
-        let remaining = (reservation.quantity - fill.quantity) * sign;
-        reservation.quantity = remaining.max(0) * sign;
-        let reservation = *reservation;
-        if remaining <= 0 && !self.is_balanced() {
-            balance.funds.reservations.remove(index);
+        let mut is_covered = true;
+        for (leg, fill) in legs.iter_mut().zip(fills) {
+            let sign = leg.quantity.signum();
+            let remaining = (leg.quantity - fill.quantity) * sign;
+            is_covered &= remaining >= 0 && (leg.value - fill.value) * sign >= 0;
+            leg.quantity = remaining.max(0) * sign;
         }
-        (is_price_covered && remaining >= 0).then_some(reservation)
+        if legs[0].quantity == 0 && !self.is_balanced() {
+            balance.funds.reservations.drain(indexes);
+        }
+        is_covered.then_some(first)
     }
 
     /// Moves the reservation of `order_id` from `balance` to the table, if it is filled.
@@ -70,44 +84,49 @@ impl Execution<'_> {
         let Some(order_id) = order_id.filter(|_| self.revision.has_order_tables()) else {
             return Ok(());
         };
-        let index = find_reservation(balance, order_id);
+        let indexes = find_reservation(balance, order_id);
         let reservations = &mut balance.funds.reservations;
-        let Some(index) = index.filter(|&index| reservations[index].quantity == 0) else {
+        let Some(indexes) = indexes.filter(|it| reservations[it.start].quantity == 0) else {
             return Ok(());
         };
         let table = account.order_table.as_mut().or(account.trade_table.as_mut());
         let table = table.expect("the plan names the order's table");
         let key = OrderKey::new(account.portfolio.get_id(), order_id);
-        let result = key.insert_order(table, reservations.remove(index), self.running_time);
+        let result = key.insert_order(table, reservations.drain(indexes), self.running_time);
         result.map_err(|_| MarginError::RetentionFull(account.portfolio.summary.name.clone()))
     }
 
-    /// Returns the open or filled order of `order_id`, unless it has expired.
+    /// Returns the legs of the open or filled order of `order_id`, or none if it has expired.
     fn find_order(
         &self,
         account: &Account,
         balance: &Balance,
         order_id: &Name,
-    ) -> Result<Option<Reservation>, MarginError> {
-        if let Some(index) = find_reservation(balance, order_id) {
-            return Ok(Some(balance.funds.reservations[index]));
+    ) -> Result<Vec<Reservation>, MarginError> {
+        if let Some(indexes) = find_reservation(balance, order_id) {
+            return Ok(balance.funds.reservations[indexes].to_vec());
         }
-        let Some(table) = &account.order_table else { return Ok(None) };
+        let Some(table) = &account.order_table else { return Ok(Vec::new()) };
         let key = OrderKey::new(account.portfolio.get_id(), order_id);
-        let order = key.find_order(table, self.running_time)?;
-        if order.is_none() && has_lost_orders(table, self.running_time) {
+        let mut legs = key.find_order(table, self.running_time)?;
+        if legs.is_empty() && has_lost_orders(table, self.running_time) {
             return Err(MarginError::LostOrderTable(order_id.clone()));
         }
-        Ok(order.filter(|order| !self.is_expired(order)))
+        legs.retain(|leg| !self.is_expired(leg));
+        Ok(legs)
     }
 
-    /// Returns whether a fill of `order` lowers the requirement, both before and after the fills
+    /// Returns whether a fill of `legs` lowers the requirement, both before and after the fills
     /// of all open orders.
-    fn lowers_requirement(&self, mut balance: Balance, order: Order) -> Result<bool, MarginError> {
+    fn lowers_requirement(
+        &self,
+        mut balance: Balance,
+        legs: &[Order],
+    ) -> Result<bool, MarginError> {
         let reservations = std::mem::take(&mut balance.funds.reservations);
         let is_lowered = |mut balance: Balance| -> Result<bool, MarginError> {
             let previous = self.compute_valuation(&balance)?.get_requirement();
-            balance.add_trade(&self.market, order.get_position(), order.value, 0);
+            legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, 0));
             Ok(self.compute_valuation(&balance)?.get_requirement() < previous)
         };
         let mut filled = balance.clone();
@@ -116,40 +135,42 @@ impl Execution<'_> {
         Ok(is_lowered(balance)? && is_lowered(filled)?)
     }
 
-    /// `has_price` is false if the order's price is merely the market's.
+    /// Each of `legs` has whether its price is stated, or is merely the market's. Returns the status, the
+    /// expiry and the margin.
     pub(super) fn reserve_margin(
         &self,
         account: &mut Account,
         order_id: &Name,
-        order: Order,
-        has_price: bool,
+        legs: &[(Order, bool)],
         duration_ms: u32,
-    ) -> Result<ReplyBody, MarginError> {
+    ) -> Result<(Status, Option<u64>, Margin), MarginError> {
         let mut balance = self.compute_balance(account);
         let previous = self.compute_valuation(&balance)?;
-        let origin = ReservationOrigin {
-            quantity: order.quantity,
-            is_clearing_house: is_clearing_house(self.caller),
-        };
-        if let Some(reservation) = self.find_order(account, &balance, order_id)? {
-            let is_same = reservation.instrument == order.instrument
-                && reservation
-                    .origin
-                    .map_or(reservation.quantity == order.quantity, |first| first == origin)
-                && (!has_price || reservation.value == order.value);
-            return Ok(ReplyBody::ReserveMargin {
-                status: if is_same { Status::Unchanged } else { Status::Conflict },
-                expiry: Some(reservation.expiry.0),
-                margin: self.format_margin(&previous),
-            });
+        let is_clearing_house = is_clearing_house(self.caller);
+        let create_origin =
+            |order: Order| ReservationOrigin { quantity: order.quantity, is_clearing_house };
+        let existing = self.find_order(account, &balance, order_id)?;
+        if let Some(first) = existing.first() {
+            let is_same_leg = |(leg, &(order, has_price)): (&Reservation, &(Order, bool))| {
+                leg.instrument == order.instrument
+                    && leg
+                        .origin
+                        .map_or(leg.quantity == order.quantity, |it| it == create_origin(order))
+                    && (!has_price || leg.value == order.value)
+            };
+            let is_same =
+                existing.len() == legs.len() && existing.iter().zip(legs).all(is_same_leg);
+            let status = if is_same { Status::Unchanged } else { Status::Conflict };
+            return Ok((status, Some(first.expiry.0), self.format_margin(&previous)));
         }
         order_id.check_creation("order_id", self.revision)?;
+        let orders = Vec::from_iter(legs.iter().map(|&(order, _)| order));
         let is_reduce_only = is_reduce_only(self.caller);
         let may_raise_requirement = is_reduce_only
             && self.revision.has_strict_reduce_only()
-            && !self.lowers_requirement(balance.clone(), order)?;
+            && !self.lowers_requirement(balance.clone(), &orders)?;
         let reservations = &mut balance.funds.reservations;
-        if reservations.len() >= MAX_RESERVATION_COUNT {
+        while reservations.len() + orders.len() > MAX_RESERVATION_COUNT {
             let Some(filled_index) = reservations.iter().position(|other| other.quantity == 0)
             else {
                 return Err(MarginError::TooManyReservations(
@@ -158,22 +179,25 @@ impl Execution<'_> {
             };
             reservations.remove(filled_index);
         }
-        let Order { instrument, quantity, value, .. } = order;
         let duration = Duration::from_millis(duration_ms.into());
         let expiry = self.now + duration;
         let limits =
             ReservationLimits { running_expiry: self.running_time + duration, is_reduce_only };
         let limits = (self.revision.has_order_tables()).then_some(limits);
         let key = compute_key(order_id);
-        let origin = self.is_balanced().then_some(origin);
-        reservations.push(Reservation { key, instrument, quantity, value, expiry, origin, limits });
+        reservations.extend(orders.iter().map(|&order| {
+            let Order { instrument, quantity, value, .. } = order;
+            let origin = self.is_balanced().then_some(create_origin(order));
+            Reservation { key, instrument, quantity, value, expiry, origin, limits }
+        }));
         let valuation = self.compute_valuation(&balance)?;
         // An order that only lowers the risk reserves nothing, so it passes in deficit too.
         let is_free = valuation.get_committed() <= previous.get_committed();
-        let status = if self.is_past_trading(instrument) {
+        let positions = orders.iter().map(|order| order.get_position());
+        let status = if orders.iter().any(|order| self.is_past_trading(order.instrument)) {
             Status::Expired
-        } else if !self.has_space(account, 1)
-            || (self.is_full(account) && !account.portfolio.is_reduced_by([(instrument, quantity)]))
+        } else if !self.has_space(account, orders.len())
+            || (self.is_full(account) && !account.portfolio.is_reduced_by(positions))
         {
             Status::PortfolioFull
         } else if is_reduce_only && (!is_free || may_raise_requirement) {
@@ -185,7 +209,7 @@ impl Execution<'_> {
             Status::Applied
         };
         let expiry = (status == Status::Applied).then_some(expiry.0);
-        Ok(ReplyBody::ReserveMargin { status, expiry, margin: self.format_margin(&valuation) })
+        Ok((status, expiry, self.format_margin(&valuation)))
     }
 
     pub(super) fn release_margin(
@@ -194,22 +218,23 @@ impl Execution<'_> {
         order_id: &Name,
     ) -> Result<ReplyBody, MarginError> {
         let mut balance = self.compute_balance(account);
-        let index = find_reservation(&balance, order_id);
-        let Some(index) = index.filter(|&index| balance.funds.reservations[index].quantity != 0)
+        let indexes = find_reservation(&balance, order_id);
+        let Some(indexes) = indexes.filter(|it| balance.funds.reservations[it.start].quantity != 0)
         else {
             let margin = self.compute_margin(&balance)?;
             return Ok(ReplyBody::ReleaseMargin { status: Status::Unchanged, margin });
         };
-        if !self.may_change(&balance.funds.reservations[index]) {
+        let first = &balance.funds.reservations[indexes.start];
+        if !self.may_change(first) {
             return Err(MarginError::ReservedByClearingHouse(order_id.clone()));
         }
         if self.revision.has_order_tables()
-            && balance.funds.reservations[index].origin.is_none()
+            && first.origin.is_none()
             && !is_clearing_house(self.caller)
         {
             return Err(MarginError::UnknownReservationOrigin(order_id.clone()));
         }
-        balance.funds.reservations.remove(index);
+        balance.funds.reservations.drain(indexes);
         let margin = self.compute_margin(&balance)?;
         self.write_changes(account, balance, &[]);
         Ok(ReplyBody::ReleaseMargin { status: Status::Applied, margin })

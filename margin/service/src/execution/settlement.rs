@@ -64,6 +64,9 @@ pub(super) fn finish_settlement(
     sections.header.has_finished_prices = keeps_prices;
     if !keeps_prices {
         sections.discard_settlement_prices();
+        if sections.count_confirmed_settlement() {
+            sections.header.price_version = sections.header.price_version.wrapping_add(1);
+        }
     }
     sections.write_object(object, MAX_SHARED_OBJECT_BYTES)?;
     Ok(ReplyBody::FinishSettlement { status: Status::Applied, settlement_id })
@@ -127,6 +130,7 @@ impl Execution<'_> {
             // The settlement's amount may cancel an unreported one, and its prices are discarded later.
             let has_changes = amount != 0
                 || portfolio.has_newly_settled_credit
+                || !portfolio.list_expired_positions(&self.market, &[]).is_empty()
                 || (portfolio.has_newly_settled_amount && self.revision.retains_settlements());
             self.write_settled_balance(account, balance, has_changes)
         };

@@ -62,7 +62,7 @@ impl Order {
 #[derive(Clone, Copy)]
 pub(super) struct Booking<'a> {
     pub legs: &'a [Order],
-    /// The reservation that the only leg fills.
+    /// The reservation that the legs fill.
     pub order_id: Option<&'a Name>,
     /// Whether it passes whatever the margin.
     pub allows_deficit: bool,
@@ -119,6 +119,9 @@ impl Execution<'_> {
         quantity: i64,
         price: Option<Decimal>,
     ) -> Result<Order, MarginError> {
+        if self.market.is_removed(instrument) {
+            return Err(MarginError::RemovedInstrument);
+        }
         let quote = self.market.get_quote(instrument);
         let (price, value) = match price {
             Some(price) => (price, self.market.convert_price(instrument, price)?),
@@ -300,8 +303,7 @@ impl Execution<'_> {
         let Booking { legs, order_id, allows_deficit } = booking;
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
-        let reservation =
-            order_id.and_then(|id| self.consume_reservation(&mut balance, id, legs[0]));
+        let reservation = order_id.and_then(|id| self.consume_reservation(&mut balance, id, legs));
         legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, leg.compute_contract_credit()));
         let valuation = self.compute_valuation(&balance)?;
         let is_reducing =

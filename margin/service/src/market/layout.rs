@@ -36,9 +36,12 @@ pub(super) const CLASS_BYTES: usize = 44;
 pub(super) const CLASS_NAMES_OFFSET: usize = CLASSES_OFFSET + RISK_CLASS_COUNT * CLASS_BYTES;
 /// The longest names end before it. Objects of earlier releases have an empty list here.
 pub(super) const EARLIER_SETTLEMENTS_OFFSET: usize = PAGE_BYTES - 64;
-/// This byte is 1 if any instrument is an option or has expired. The list before it ends earlier.
+/// This byte is 1 if any instrument is an option, has expired or has a reused slot. The list before it ends earlier.
 pub(super) const SPECIAL_RISK_OFFSET: usize = PAGE_BYTES - 1;
 const TERMS_OFFSET: usize = 1 + MAX_SYMBOL_BYTES;
+/// It has [`ContractTerms::is_expired`] as any value but 0.
+pub(super) const STATE_OFFSET: usize = TERMS_OFFSET + 1;
+pub(super) const GENERATION_OFFSET: usize = 38;
 pub(super) const QUOTES_OFFSET: usize = PAGE_BYTES;
 pub(super) const QUOTE_BYTES: usize = 16;
 pub(super) const MARK_BYTES: usize = 8;
@@ -199,7 +202,8 @@ impl Quote {
     }
 }
 
-/// An instrument's name, after its length, from byte 33 its terms, and from byte 39 the scale and mantissa of its multiplier.
+/// An instrument's name, after its length, from byte 33 its terms, in byte 38 its slot's generation, and
+/// from byte 39 the scale and mantissa of its multiplier.
 #[derive(Clone, Copy)]
 pub(crate) struct Details(pub [u8; DETAILS_BYTES]);
 
@@ -213,13 +217,21 @@ impl Details {
         Self(bytes)
     }
 
+    fn from_instrument(instrument: &Instrument) -> Self {
+        let mut details = Self::new(&instrument.name, instrument.multiplier.normalize());
+        details.set_terms(instrument.terms);
+        details
+    }
+
     pub(super) fn get_terms(&self) -> ContractTerms {
-        ContractTerms::deserialize(&mut &self.0[TERMS_OFFSET..]).expect("set_terms wrote them")
+        let mut bytes = self.0;
+        bytes[STATE_OFFSET] = bytes[STATE_OFFSET].min(1);
+        ContractTerms::deserialize(&mut &bytes[TERMS_OFFSET..]).expect("set_terms wrote them")
     }
 
     fn set_terms(&mut self, terms: ContractTerms) {
         terms
-            .serialize(&mut &mut self.0[TERMS_OFFSET..39])
+            .serialize(&mut &mut self.0[TERMS_OFFSET..GENERATION_OFFSET])
             .expect("the terms have at most 5 bytes");
     }
 
@@ -264,13 +276,16 @@ impl CompactSections {
 }
 
 impl StoredMarket {
-    /// Validates and appends `instrument`, whose name is new.
+    /// Validates and adds `instrument`, whose name is new.
     pub fn add_instrument(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
-        self.add_with_any_shocks(instrument)?;
+        let quote = instrument.compute_quote(self.header.get_unit())?;
+        if !self.reuse_slot(quote, Details::from_instrument(instrument)) {
+            self.add_with_any_shocks(instrument)?;
+        }
         self.risk_classes[usize::from(instrument.risk_class)].validate()
     }
 
-    /// As [`Self::add_instrument`], but the instrument's class only has to exist.
+    /// As [`Self::add_instrument`], but it appends, and the instrument's class only has to exist.
     pub fn add_with_any_shocks(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
         let quote = instrument.compute_quote(self.header.get_unit())?;
         if usize::from(quote.risk_class) >= self.risk_classes.len() {
@@ -281,9 +296,7 @@ impl StoredMarket {
             && instrument.multiplier == Decimal::ONE
             && instrument.terms == ContractTerms::default();
         if !is_numbered {
-            let mut details = Details::new(&instrument.name, instrument.multiplier.normalize());
-            details.set_terms(instrument.terms);
-            self.details.push(details);
+            self.details.push(Details::from_instrument(instrument));
         }
         self.quotes.push(quote);
         if !self.snapshot.is_empty() {
@@ -294,6 +307,7 @@ impl StoredMarket {
 
     /// A numbered instrument then needs details, and so do all after it.
     pub fn mark_expired(&mut self, index: u32) {
+        let index = super::get_instrument_slot(index);
         let numbered_count = self.quotes.len() - self.details.len();
         let create_details = |number| Details::new(&Name::Number(number), Decimal::ONE);
         self.details.splice(0..0, (index.into()..numbered_count as u64).map(create_details));
@@ -341,14 +355,19 @@ impl StoredMarket {
         bytes.resize(EARLIER_SETTLEMENTS_OFFSET, 0);
         append_encoded(&mut bytes, &self.earlier_price_versions);
         bytes.resize(QUOTES_OFFSET, 0);
-        let mut terms = self.details.iter().map(Details::get_terms);
-        bytes[SPECIAL_RISK_OFFSET] = terms.any(|terms| terms.is_option || terms.is_expired).into();
+        let is_special = |details: &Details| {
+            let terms = details.get_terms();
+            terms.is_option || terms.is_expired || details.0[GENERATION_OFFSET] > 0
+        };
+        bytes[SPECIAL_RISK_OFFSET] = self.details.iter().any(is_special).into();
         quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
         marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));
         words.iter().for_each(|word| bytes.extend_from_slice(&word.0.to_le_bytes()));
         self.details.iter().for_each(|details| bytes.extend_from_slice(&details.0));
         let mut slots = vec![[0; SLOT_BYTES]; self.details.len() * SLOTS_PER_NAME];
-        for (index, details) in (header.numbered_count..).zip(&self.details) {
+        for (index, details) in
+            (header.numbered_count..).zip(&self.details).filter(|(_, it)| !it.is_removed())
+        {
             let free = header.iter_slots(details.get_symbol()).find(|&slot| slots[slot] == [0; 4]);
             slots[free.expect("half of the slots stay free")] = (index + 1).to_le_bytes();
         }

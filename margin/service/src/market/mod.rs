@@ -3,6 +3,7 @@
 mod compact;
 mod layout;
 mod settlement;
+mod slots;
 mod terms;
 mod view;
 
@@ -16,6 +17,7 @@ use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
 pub use settlement::Settlement;
 pub(crate) use settlement::{SavedValues, encode_saved_values};
+pub use slots::get_instrument_slot;
 pub(crate) use terms::LINEAR_TYPES;
 pub use terms::{ContractTerms, ExpiryDate, is_option_type};
 pub use view::MarketView;
@@ -167,13 +169,12 @@ impl MarketData {
 
     pub fn decode(object: &Object) -> Result<Self, MarginError> {
         let view = MarketView::new(object)?;
-        let indexes = 0..view.get_instrument_count();
         Ok(Self {
             price_version: view.header.price_version,
             price_time: view.header.price_time,
             currency: view.get_currency(),
             risk_classes: view.list_risk_classes()?,
-            instruments: indexes.map(|index| view.get_instrument(index)).collect(),
+            instruments: view.iter_instruments().map(|index| view.get_instrument(index)).collect(),
         })
     }
 }

@@ -67,6 +67,7 @@ impl MarketView<'_> {
     }
 
     pub(crate) fn find_saved_value(&self, index: u32) -> Option<i64> {
+        let index = super::get_instrument_slot(index);
         if self.header.has_snapshot {
             return (index < self.header.saved_value_count)
                 .then(|| self.read_snapshot_value(index));

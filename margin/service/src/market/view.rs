@@ -15,7 +15,7 @@ use super::layout::{
     DETAILS_BYTES, EARLIER_SETTLEMENTS_OFFSET, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES,
     QUOTES_OFFSET, SLOT_BYTES, SPECIAL_RISK_OFFSET, WORD_BYTES,
 };
-use super::{Details, Header, Quote, StoredMarket};
+use super::{Details, Header, Quote, StoredMarket, get_instrument_slot};
 use crate::error::check_version;
 use crate::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::risk_arrays::RiskArray;
@@ -34,8 +34,8 @@ pub struct MarketView<'a> {
     pub(crate) header: Header,
     pages: Vec<&'a [u8]>,
     arrays: Option<RiskArrays<'a>>,
-    /// Whether any instrument is an option or has expired.
-    has_special_risk: bool,
+    /// Whether any instrument is an option, has expired or has a reused slot.
+    pub(super) has_special_risk: bool,
 }
 
 /// What determines the risk of a position in an instrument.
@@ -47,6 +47,14 @@ pub(crate) enum RiskSource<'a> {
     Missing,
     /// Its price is final, so it has no risk.
     Expired,
+}
+
+/// Returns the terms of `instrument`, whose slot has `details`. A removed one counts as expired.
+fn resolve_terms(details: Option<&Details>, instrument: u32) -> ContractTerms {
+    match details {
+        Some(details) if details.describes(instrument) => details.get_terms(),
+        _ => ContractTerms { is_expired: details.is_some(), ..ContractTerms::default() },
+    }
 }
 
 impl<'a> MarketView<'a> {
@@ -118,7 +126,7 @@ impl<'a> MarketView<'a> {
             return RiskSource::Class;
         }
         let details = self.get_details(index);
-        let terms = details.as_ref().map(Details::get_terms).unwrap_or_default();
+        let terms = resolve_terms(details.as_ref(), index);
         let array = self.arrays.as_ref().and_then(|arrays| match &details {
             Some(details) => arrays.find_array(details.get_symbol()),
             None => arrays.find_array(index.to_string().as_bytes()),
@@ -131,8 +139,14 @@ impl<'a> MarketView<'a> {
         }
     }
 
+    /// Returns whether any instrument may have expired.
+    #[inline]
+    pub(crate) fn may_have_expired(&self) -> bool {
+        self.has_special_risk
+    }
+
     pub(crate) fn get_terms(&self, index: u32) -> ContractTerms {
-        self.get_details(index).map(|details| details.get_terms()).unwrap_or_default()
+        resolve_terms(self.get_details(index).as_ref(), index)
     }
 
     #[inline]
@@ -145,6 +159,7 @@ impl<'a> MarketView<'a> {
         self.header.format_version == 1
     }
 
+    /// Returns the number of slots, which includes those of removed instruments.
     pub fn get_instrument_count(&self) -> u32 {
         self.header.instrument_count
     }
@@ -173,17 +188,20 @@ impl<'a> MarketView<'a> {
         let offset = self.header.get_index_offset();
         let read_slot = |slot| u32::from_le_bytes(self.read_aligned(offset + slot * SLOT_BYTES));
         let slots = self.header.iter_slots(symbol).map(read_slot);
-        let has_symbol = |details: Details| details.get_symbol() == symbol;
-        slots
-            .map_while(|slot| slot.checked_sub(1))
-            .find(|&index| self.get_details(index).is_some_and(has_symbol))
+        slots.map_while(|slot| slot.checked_sub(1)).find_map(|index| {
+            let details = self.get_details(index).filter(|it| it.get_symbol() == symbol)?;
+            Some(details.get_instrument(index))
+        })
     }
 
     /// # Panics
     ///
-    /// If `index` is not below [`Self::get_instrument_count`].
+    /// If the slot of `index` is not below [`Self::get_instrument_count`].
     pub fn get_instrument(&self, index: u32) -> Instrument {
-        assert!(index < self.header.instrument_count, "instrument {index} does not exist");
+        assert!(
+            get_instrument_slot(index) < self.header.instrument_count,
+            "instrument {index} does not exist"
+        );
         let (unit, quote) = (self.get_unit(), self.get_quote(index));
         let multiplier = self.get_multiplier(index);
         let [price, price_floor] = [quote.value, quote.floor]
@@ -199,7 +217,10 @@ impl<'a> MarketView<'a> {
         }
     }
 
-    pub(crate) fn get_instrument_name(&self, index: u32) -> Name {
+    pub fn get_instrument_name(&self, index: u32) -> Name {
+        if self.is_removed(index) {
+            return "removed instrument".parse().expect("the name is valid");
+        }
         self.get_details(index).map_or(Name::Number(index.into()), |details| {
             String::from_utf8_lossy(details.get_symbol()).parse().expect("a listed name is valid")
         })
@@ -223,6 +244,7 @@ impl<'a> MarketView<'a> {
 
     #[inline(always)]
     pub(crate) fn get_quote(&self, index: u32) -> Quote {
+        let index = get_instrument_slot(index);
         if self.header.format_version == u64::from(FORMAT_VERSION) {
             return self.read_quote(index as usize);
         }
@@ -373,8 +395,8 @@ impl<'a> MarketView<'a> {
 
     /// Returns `None` for a numbered instrument.
     #[inline]
-    fn get_details(&self, index: u32) -> Option<Details> {
-        let position = index.checked_sub(self.header.numbered_count)? as usize;
+    pub(super) fn get_details(&self, index: u32) -> Option<Details> {
+        let position = get_instrument_slot(index).checked_sub(self.header.numbered_count)? as usize;
         let offset = self.header.get_details_offset() + position * DETAILS_BYTES;
         let mut bytes = [0; DETAILS_BYTES];
         for (word_index, word) in bytes.as_chunks_mut::<8>().0.iter_mut().enumerate() {

@@ -33,7 +33,8 @@ use crate::{Decimal, Margin, MarginError, MarketView, Name};
 /// Part of a position. The position in an instrument is the sum of its lots' quantities.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lot {
-    /// An index into [`crate::MarketData::instruments`].
+    /// An index into [`crate::MarketData::instruments`], until a slot is reused. In general, an item of
+    /// [`MarketView::iter_instruments`].
     pub instrument: u32,
     pub quantity: i64,
     /// The trade's price, or the market price at the time of a transfer or of netting.
@@ -133,7 +134,7 @@ impl Lot {
     /// Validates the lot, and returns its value at its own price.
     #[inline]
     fn compute_cost(&self, market: &MarketView) -> Result<i128, MarginError> {
-        if self.instrument >= market.get_instrument_count() {
+        if crate::get_instrument_slot(self.instrument) >= market.get_instrument_count() {
             return Err(MarginError::UnknownInstrument(u64::from(self.instrument).into()));
         }
         check_quantity(self.quantity)?;
@@ -258,9 +259,12 @@ impl Portfolio {
         lots.extend(view.iter_lots_with_pending_credits());
         let migrated = lots.iter_mut().take(view.count_migrated_lots(market));
         migrated.filter(|lot| lot.trade_id.is_some()).for_each(|lot| lot.kind = LotKind::Migrated);
+        // They sum to no position, and `settled_profit` takes over their profit.
+        lots.retain(|lot| !market.is_removed(lot.instrument));
         let cost = sum_costs(&lots, market)?;
         let mut closed_lots: Vec<_> =
             view.iter_closed_lots().map(|lot| Lot { credit: None, ..lot }).collect();
+        closed_lots.retain(|lot| !market.is_removed(lot.instrument));
         let Summary { name, owner, funds, settlement, .. } = view.summary;
         if sum_credits(&lots) == funds.pending_credit {
             lots.iter_mut().for_each(|lot| _ = lot.credit.take_if(|it| *it == LotCredit::ZERO));

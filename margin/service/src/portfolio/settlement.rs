@@ -4,9 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::Revision;
 
 use super::PortfolioView;
-use crate::MarketView;
+use super::netting::{create_netted_lots, sum_positions};
+use crate::exposure::multiply;
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
 use crate::revision::MarginRevision;
+use crate::risk::Funds;
+use crate::{Lot, MarginError, MarketView};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SettlementRecord {
@@ -60,6 +63,51 @@ impl SettlementRecord {
 }
 
 impl PortfolioView<'_> {
+    /// Returns the net positions in expired instruments after `new_lots`.
+    pub fn list_expired_positions(&self, market: &MarketView, new_lots: &[Lot]) -> Vec<(u32, i64)> {
+        if !market.may_have_expired() {
+            return Vec::new();
+        }
+        let positions =
+            self.iter_positions().chain(new_lots.iter().map(|it| (it.instrument, it.quantity)));
+        sum_positions(positions.filter(|&(instrument, _)| market.is_expired(instrument)))
+    }
+
+    /// Returns the lots that close the expired positions after `new_lots` at their final prices, and
+    /// deducts their value from `funds`. The first write after each settlement's start does that, and any
+    /// write that changes such a position.
+    pub(super) fn close_expired_positions(
+        &self,
+        market: &MarketView,
+        new_lots: &[Lot],
+        funds: &mut Funds,
+    ) -> Vec<Lot> {
+        if !self.has_new_settlement && !new_lots.iter().any(|lot| market.is_expired(lot.instrument))
+        {
+            return Vec::new();
+        }
+        let positions = self.list_expired_positions(market, new_lots);
+        for &(instrument, quantity) in &positions {
+            funds.cost_basis -= multiply(quantity, market.get_quote(instrument).value);
+        }
+        create_netted_lots(
+            positions.into_iter().map(|(instrument, quantity)| (instrument, -quantity)),
+            market,
+        )
+    }
+
+    /// Fails if a position has lost its final price. That takes a false `confirm` in each retained settlement.
+    pub(super) fn check_removed_positions(&self, market: &MarketView) -> Result<(), MarginError> {
+        let has_missed_settlements =
+            self.summary.settlement.settled_id.saturating_add(1) < market.header.settlement.id;
+        let is_removed = |&(instrument, _): &(u32, i64)| market.is_removed(instrument);
+        if has_missed_settlements && self.list_expired_positions(market, &[]).iter().any(is_removed)
+        {
+            return Err(MarginError::RemovedPosition(self.summary.name.clone()));
+        }
+        Ok(())
+    }
+
     /// Applies the latest settlement, unless the portfolio includes it. Every write stores the
     /// result, so the lots and the funds here are those at the settlement's start.
     pub(super) fn apply_open_settlement(&mut self, market: &MarketView) {
@@ -67,6 +115,7 @@ impl PortfolioView<'_> {
         if market.header.has_settlement_prices()
             && self.summary.settlement.settled_id != settlement.id
         {
+            self.has_new_settlement = true;
             self.has_newly_settled_credit = self.summary.funds.pending_credit != 0;
             let amount = self.settle_profit(|index| market.get_settlement_value(index));
             self.has_newly_settled_amount = amount != 0;

@@ -25,6 +25,8 @@ pub(crate) struct PortfolioView<'a> {
     pub has_newly_settled_credit: bool,
     /// The latest settlement has changed the collateral, and the object does not store that yet.
     pub has_newly_settled_amount: bool,
+    /// The object does not store the latest settlement yet.
+    pub(super) has_new_settlement: bool,
     record_count: usize,
 }
 
@@ -57,12 +59,14 @@ impl<'a> PortfolioView<'a> {
             summary,
             has_newly_settled_credit: false,
             has_newly_settled_amount: false,
+            has_new_settlement: false,
             record_count,
         };
         if has_format_1 {
             portfolio.summary.funds.cost_basis =
                 portfolio.sum_values(|index| market.get_mark(index));
         }
+        portfolio.check_removed_positions(market)?;
         portfolio.apply_open_settlement(market);
         Ok(portfolio)
     }
@@ -120,7 +124,7 @@ impl<'a> PortfolioView<'a> {
 
     /// Iterates over instruments and quantities whose sums are the positions.
     #[inline]
-    fn iter_positions(&self) -> impl Iterator<Item = (u32, i64)> {
+    pub(super) fn iter_positions(&self) -> impl Iterator<Item = (u32, i64)> {
         let records = self.iter_range(self.get_position_indexes()).flatten();
         records.filter(|record| record::has_position(record)).map(record::get_position)
     }
@@ -311,18 +315,19 @@ impl<'a> PortfolioView<'a> {
     /// Appends `lots`, for which the caller has checked the space, and stores the summary.
     pub fn write_changes(
         &mut self,
-        funds: Funds,
+        mut funds: Funds,
         lots: &[Lot],
         market: &MarketView,
         now: Timestamp,
         revision: Revision,
     ) {
+        let closing_lots = self.close_expired_positions(market, lots, &mut funds);
         self.summary.funds = funds;
         if self.summary.imported_expiry == Timestamp(0) {
             self.summary.imported_expiry = now + TRADE_RETENTION;
         }
         let mut records = Vec::new();
-        lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
+        lots.iter().chain(&closing_lots).for_each(|lot| record::append_lot(&mut records, lot));
         let record_count = self.record_count + records.len();
         if record_count >= self.summary.netting_record_count as usize
             || record_count > MAX_RECORD_COUNT

@@ -181,3 +181,113 @@ fn damaged_dataset_is_refused_and_never_panics() {
         assert!(result.as_ref().err().is_none_or(|error| !error.contains("panic")), "{result:?}");
     }
 }
+
+/// Runs the next settlement with a `confirm`, and returns the amounts of `portfolios`.
+fn settle_book(fixture: &mut Fixture, settlement_id: u32, portfolios: &[u64]) -> Vec<Value> {
+    fixture.call(HOUSE, "start_settlement", json!({"settlement_id": settlement_id}));
+    let amounts = Vec::from_iter(portfolios.iter().map(|portfolio| {
+        let report = json!({"portfolio": portfolio, "settlement_id": settlement_id});
+        fixture.call(HOUSE, "report_settlement", report)["amount"].take()
+    }));
+    fixture.call(
+        HOUSE,
+        "finish_settlement",
+        json!({"settlement_id": settlement_id, "confirm": true}),
+    );
+    amounts
+}
+
+#[test]
+fn market_data_stops_growing_while_instruments_are_listed_and_expire() {
+    let (mut fixture, mut byte_counts) = (Fixture::with_empty_portfolios(), Vec::new());
+    for day in 1..=40 {
+        let name = format!("F{day}");
+        let listing = json!({"instrument": name, "type": "future", "price": 100 + day, "multiplier": 1, "risk_class": "B"});
+        fixture.call(HOUSE, "list_instrument", listing);
+        let reply =
+            fixture.call(HOUSE, "clear_trade", create_trade(day, &name, 2, 100 + i64::from(day)));
+        assert_eq!(reply["status"], "applied");
+        fixture.call(
+            HOUSE,
+            "expire_instruments",
+            json!({"prices": [{"instrument": name, "price": 103 + day}]}),
+        );
+        assert_eq!(settle_book(&mut fixture, day, &[1, 3]), [6, -6], "day {day}");
+        byte_counts.push(fixture.objects[&MARKET_OBJECT].len());
+    }
+    assert!(byte_counts[8..].iter().all(|&count| count == byte_counts[7]), "{byte_counts:?}");
+    assert_fields(
+        &fixture.get_margin(3),
+        json!({"equity": 760, "unrealized_profit": 0, "requirement": 0}),
+    );
+    assert_eq!(fixture.call(FIRM, "get_market", json!({}))["instrument_count"], 3 + 7);
+    assert_eq!(fixture.call(FIRM, "get_positions", json!({"portfolio": 1}))["lot_count"], 0);
+    let trade = json!({"portfolio": 1, "trade_id": 2});
+    assert_eq!(fixture.call(FIRM, "get_trade", trade)["trade"]["instrument"], "removed instrument");
+    let cancellation = json!({"portfolio": 1, "trade_id": 2, "counterparty": 3});
+    fixture.assert_error(HOUSE, "cancel_trade", cancellation, "was removed");
+    fixture.assert_error(HOUSE, "clear_trade", create_trade(2, "F2", 2, 102), "F2");
+}
+
+#[test]
+fn cancellation_after_the_closing_of_a_position_leaves_none_and_a_missed_position_is_an_error() {
+    let mut fixture = create_fixture();
+    fixture.call(HOUSE, "clear_trade", create_trade(1, "C", 10, 5));
+    let trade =
+        json!({"portfolio": 2, "trade_id": 1, "instrument": "C", "quantity": 1, "price": 5});
+    assert_eq!(fixture.call(HOUSE, "book_trade", trade)["status"], "applied");
+    fixture.call(
+        HOUSE,
+        "expire_instruments",
+        json!({"prices": [{"instrument": "C", "price": 12}]}),
+    );
+    (1..8).for_each(|id| _ = settle_book(&mut fixture, id, &[1, 3]));
+    fixture.call(HOUSE, "start_settlement", json!({"settlement_id": 8}));
+    fixture.call(HOUSE, "adjust_collateral", json!({"portfolio": 3, "amount": 1}));
+    fixture.call(HOUSE, "cancel_trade", json!({"portfolio": 1, "trade_id": 1, "counterparty": 3}));
+    fixture.call(HOUSE, "finish_settlement", json!({"settlement_id": 8, "confirm": true}));
+    fixture.call(HOUSE, "list_instrument", create_listing());
+    assert_eq!(fixture.get_margin(3)["equity"], 1001);
+    fixture.assert_error(HOUSE, "get_margin", json!({"portfolio": 2}), "removed instrument");
+}
+
+#[test]
+fn reserved_spread_needs_only_its_net_loss_and_fills_only_in_its_ratio() {
+    let mut fixture = create_fixture();
+    let create_legs = |first: i64, second: i64| json!([{"instrument": 0, "quantity": first, "price": 100}, {"instrument": "C", "quantity": second, "price": 5}]);
+    let order = json!({"portfolio": 1, "order_id": "O", "legs": create_legs(6, -8)});
+    for status in ["applied", "unchanged"] {
+        let reply = fixture.call(FIRM, "reserve_legs", order.clone());
+        assert_eq!(
+            (&reply["status"], &reply["margin"]["reserved"]),
+            (&json!(status), &json!(19)),
+            "(30 + 8) / 2"
+        );
+    }
+    let other = json!({"portfolio": 1, "order_id": "O", "instrument": 0, "quantity": 6});
+    assert_eq!(fixture.call(FIRM, "reserve_margin", other)["status"], "conflict");
+    fixture.call(
+        FIRM,
+        "reserve_legs",
+        json!({"portfolio": 2, "order_id": "O", "legs": create_legs(-6, 8)}),
+    );
+    let group = fixture.call(HOUSE, "get_group_margin", json!({"portfolios": [1, 2]}));
+    assert_eq!(group["margin"]["reserved"], 20, "(30 + 10) / 2");
+    let mut fill_order = |trade_id: u32, legs| {
+        let trade = json!({"portfolio": 1, "trade_id": trade_id, "order_id": "O", "legs": legs});
+        fixture.call(FIRM, "book_legs", trade)["margin"]["reserved"].as_i64().unwrap()
+    };
+    assert!(fill_order(1, create_legs(3, -4)) > 0);
+    assert!(fill_order(2, create_legs(3, -3)) > 0);
+    assert_eq!(fill_order(3, create_legs(3, -4)), 0);
+    assert_eq!(fixture.call(FIRM, "reserve_legs", order)["status"], "unchanged");
+
+    let legs = json!(vec![json!({"instrument": 1, "quantity": 1, "price": 100}); 12]);
+    let order = json!({"portfolio": 2, "order_id": "P", "legs": legs});
+    fixture.call(FIRM, "reserve_legs", order.clone());
+    let trade = json!({"portfolio": 2, "trade_id": 9, "order_id": "P", "legs": legs});
+    assert_eq!(fixture.call(FIRM, "book_legs", trade)["status"], "applied");
+    assert_eq!(fixture.call(FIRM, "reserve_legs", order)["status"], "unchanged");
+    let reply = fixture.call(FIRM, "release_margin", json!({"portfolio": 2, "order_id": "O"}));
+    assert_eq!(reply["margin"]["reserved"], 0);
+}

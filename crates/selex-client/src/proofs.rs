@@ -198,3 +198,55 @@ impl ProofCollector {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_testing::history::{CLUSTER, create_membership, create_proof, list_seeds};
+
+    use super::*;
+
+    /// Returns the result after each response in epoch 2, from replica 0 on.
+    fn collect_results(
+        responses: Vec<Result<ResultProof, ProofRefusal>>,
+    ) -> Vec<Option<Result<ResultProof, ProofFetchError>>> {
+        let (mut collector, membership) =
+            (ProofCollector::new(CLUSTER, Sequence(3)), create_membership(2, list_seeds(2)));
+        let results = (0..).map(ReplicaId).zip(responses).map(|(replica, response)| {
+            collector.add_response(
+                &membership,
+                replica,
+                Ok(QueryResponse::Proof(response.map(Box::new))),
+            )
+        });
+        results.collect()
+    }
+
+    #[test]
+    fn one_replica_neither_forges_nor_withholds_a_proof_or_its_epochs() {
+        let expected = create_proof(2, list_seeds(2), 2);
+        let mut changed = expected.clone();
+        changed.record.outcome.result = Ok("forged".into());
+        let without_epochs = create_proof(2, list_seeds(2), 0);
+        let forged = create_proof(2, [list_seeds(2)[0], 31, 32, 33], 2);
+        let refusals =
+            [ProofRefusal::OtherClient, ProofRefusal::Discarded, ProofRefusal::EarlierRelease];
+        for lie in [changed, without_epochs, forged].map(Ok).into_iter().chain(refusals.map(Err)) {
+            assert_eq!(
+                collect_results(vec![lie, Ok(expected.clone())]),
+                [None, Some(Ok(expected.clone()))]
+            );
+        }
+    }
+
+    #[test]
+    fn refusal_needs_f_plus_1_replicas_and_a_discarded_record_2f_plus_1() {
+        for (refusal, count) in [(ProofRefusal::OtherClient, 2), (ProofRefusal::Discarded, 3)] {
+            let mut results = collect_results(vec![Err(refusal); count]);
+            assert_eq!(
+                results.pop(),
+                Some(Some(Err(ProofFetchError::Refused(Sequence(3), refusal))))
+            );
+            assert!(results.iter().all(Option::is_none));
+        }
+    }
+}

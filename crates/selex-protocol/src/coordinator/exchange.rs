@@ -13,7 +13,7 @@ use selex_types::{
 
 use super::admission::PendingCall;
 use super::descriptor::BlockDescriptors;
-use super::history::ChangeQuery;
+use super::history::{ChangeQuery, ProofQuery};
 use super::state::{Cut, Prediction};
 use super::{AgreementCommand, ConnectionId, PlannedRequest, Requester};
 use crate::PeerError;
@@ -42,6 +42,7 @@ pub(crate) enum OrderingEvent {
     /// A query that its sender may ask.
     Query(Requester, Query),
     ChangeQuery(ChangeQuery),
+    ProofQuery(ProofQuery),
     Voting(bool),
     Status(Box<OrderingStatus>),
     Broadcast(PeerMessage),

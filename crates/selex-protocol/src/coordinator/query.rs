@@ -52,19 +52,7 @@ impl TrackingHalf {
             Query::HistoryCheckpoint { after } => {
                 self.history.serve_checkpoint(&mut self.outbox, requester, after)?
             }
-            Query::Proof { client, sequence } => {
-                let keys = &self.context.administrator_keys;
-                let is_administrator = requester.key.is_some_and(|key| keys.contains(&key));
-                let access = selex_types::KeyAccess {
-                    roles: 0,
-                    is_read_only: false,
-                    is_limited: false,
-                    is_administrator,
-                };
-                let query = super::history::ProofQuery { requester, client, access, sequence };
-                self.history.serve_proof(&mut self.outbox, query);
-                return None;
-            }
+            Query::Proof { .. } => unreachable!("it arrives as a ProofQuery"),
             Query::AcknowledgeArchive(range) => {
                 self.history.acknowledge_archive(range);
                 self.history.confirm_archived_sequence(requester)?

@@ -1,32 +1,5 @@
-use bytes::Bytes;
+use selex_testing::history::{ORIGIN, create_chunk};
 use selex_types::*;
-
-pub const ORIGIN: HistoryPosition = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
-
-/// Returns the chunk after `base` with `old_count` records of revision 0, then `new_count` current ones.
-pub fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> HistoryChunk {
-    let (key, mut builder) = (SecretKey::from_seed([1; 32]), ChunkBuilder::default());
-    for index in 0..old_count + new_count {
-        let (client, time) = (ClientId(1), Timestamp(index));
-        let body = RequestBody {
-            id: RequestId { client, session: SessionId(1), number: RequestNumber(index) },
-            key: key.public_key(),
-            acknowledged: RequestNumber(0),
-            command: Command::Service(Bytes::new()),
-            terms: (index >= old_count).then(|| RequestTerms::new(time, RequestOptions::default())),
-        };
-        builder.push_record(HistoryRecord {
-            sequence: Sequence(base.sequence.0 + index + 1),
-            time,
-            caller: Caller { client, roles: 0 },
-            request: &key.sign(ClusterId([0; 16]), body),
-            outcome: &Outcome::from_result(Ok(Bytes::new())),
-            running_time: time,
-            full_node: None,
-        });
-    }
-    builder.finish(base).0.remove(0)
-}
 
 #[test]
 fn only_a_chunk_without_a_current_record_has_one_link_per_record() {

@@ -5,7 +5,7 @@ use selex_types::{Query, QueryResponse, ServerMessage};
 use super::OrderingHalf;
 use crate::coordinator::Requester;
 use crate::coordinator::exchange::OrderingEvent;
-use crate::coordinator::history::ChangeQuery;
+use crate::coordinator::history::{ChangeQuery, ProofQuery};
 
 impl OrderingHalf {
     pub(super) fn authorize_query(&mut self, requester: Requester, query: Query) {
@@ -32,9 +32,9 @@ impl OrderingHalf {
                     })
                 })
             }
-            Query::Proof { client, .. } => (find_access(client)
-                .filter(|access| !access.is_limited))
-            .map(|_| OrderingEvent::Query(requester, query)),
+            Query::Proof { client, sequence } => find_access(client).map(|access| {
+                OrderingEvent::ProofQuery(ProofQuery { requester, client, access, sequence })
+            }),
             _ => (requester.key)
                 .is_some_and(|key| state.registry.get_administrator_keys().contains(&key))
                 .then_some(OrderingEvent::Query(requester, query)),

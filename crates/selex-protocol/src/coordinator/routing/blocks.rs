@@ -38,6 +38,7 @@ impl TrackingHalf {
             OrderingEvent::ChangeQuery(query) => {
                 self.history.serve_changes(outbox, query, context.now)
             }
+            OrderingEvent::ProofQuery(query) => self.history.serve_proof(outbox, query),
             OrderingEvent::Voting(is_voting) => context.is_voting = is_voting,
             OrderingEvent::Status(status) => {
                 outbox.counters.refused_request_count += status.refused_request_count;

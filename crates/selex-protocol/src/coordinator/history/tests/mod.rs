@@ -1,5 +1,6 @@
 mod fixture;
 mod limiting;
+mod proving;
 mod refilling;
 mod retention;
 

@@ -106,6 +106,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [appended-entries](appended-entries.md) | Tables that append their entries, so that a fetch carries insertions instead of pages, a day's keys, the worker's overhead, and longer segments of hot chains |
 | [page-diffs](page-diffs.md) | Where the bytes of a keyed write go: diffs of pages, a smaller key index, and staggered checkpoints |
+| [result-proofs](result-proofs.md) | The proof of one result, and the evidence of a demotion |
 | [history-tree](history-tree.md) | A Merkle tree for each chunk of the history, and its readers at 200,000 requests/s |
 | [object-store](object-store.md) | A page log instead of fjall or redb |
 | [incremental-writeback](incremental-writeback.md) | Writing bulk data in small chunks, so that the agreement log's syncs do not wait |
@@ -130,6 +131,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [margin-rules](margin-rules.md) | Profit and loss, units and trade identifiers |
 | [trade-tables](trade-tables.md) | Trade identifiers in the growing table, their migration, and the time of `close_out` |
 | [balanced-book](balanced-book.md) | One rule for the book, what a lot records of its counterparty, and refused amendments |
+| [removing-instruments](removing-instruments.md) | Removing expired instruments without a request for each lot, and reservations with legs |
 | [settlement](settlement.md) | Settling the book at one position in the order |
 | [largest-market](largest-market.md) | Why a shared object may have 24 MiB |
 | [csv-import-export](csv-import-export.md) | Streaming the import and the export |

@@ -51,6 +51,15 @@ reply with a second account that was paid the rate of the version that the reply
 
 Each replica's peak memory was 2.3 GiB.
 
+Later, commit `7fabe8c` ran `DATASET_MIB=1024 cargo test --release replacement_under_load` in `examples/accounts` three times on an idle 32-core machine. Each run replaces 1 GiB twice under
+8 callers, once with a replica down. The six replacements took 9.5 to 12.3 s. None of about 25,000 calls per run failed, each reply matched the one version that it named, and the slowest took 238, 243 and 911 ms.
+
+## The count of copies moved to the replicas
+
+With the count in the client, any program with an administrator's key could activate a version that no replica had, by mistake too. Its readers, and with them all checkpoints, would then wait.
+The activation now has signed statements of 2f + 1 members, which each replica puts in its status. Every replica verifies them when it applies the command, so ordering never waits for a file.
+A replay does not follow the membership, and takes this outcome from the certified record.
+
 ## Next
 
 - Count a wrong chunk as evidence for a demotion. Now it is only logged.

@@ -49,11 +49,29 @@ The medians differ by a factor of **2.45**, and the worst pair by 2.26.
 now assumes 3.6 GB/s, and the workload's portfolios are a third as large. That size has not been measured on the idle machine. In one run on a busy one, `get_margin`
 took 1.4 ms on one thread, and 5.2 ms on 30. That is 74 GB/s, beside 122 GB/s for the corrected plain read.
 
+### The smaller portfolios
+
+Commit `7fabe8c` on an otherwise idle 32-core AMD EPYC virtual machine, alternately, with seeds 4611 to 4613, every reply checked and no violation:
+
+```sh
+selex bench --workload workloads/risk_arrays.toml --report out.json --shared-connections --seed 4611 \
+    --set state.portfolio_count=8000 --set phase.duration_s=8 --execution selective --set phase.load=1.75   # or full, with 0.7
+```
+
+| Mode | Accepted per second | Executions per request | Mean execution |
+|---|---|---|---|
+| full | 547, 581, 567 | 9.80 to 9.86 | 4.1 to 4.4 ms |
+| selective | 1,239, 1,377, 1,295 | 4.03 to 4.06 | 4.0 to 4.3 ms |
+
+The medians differ by **2.28**, which misses the target of 2.3, and the pairs by 2.27, 2.37 and 2.28. The executions alone would give 2.43. Both modes were offered about 2.4 times
+what they accepted, so the selective one also refused more requests per second on the same cores. That may be the difference; it was not profiled.
+
+The tests now run every kernel that the processor has against sums in 128 bits. Before, they ran only the fastest.
+
 Converting 50,000 arrays of 2,500 scenarios (835 MB of CSV) took 1.4 s on a busy 32-core machine.
 
 ## Next
 
 1. A busy portfolio sums all its arrays for each trade. Caching its 2,500 sums per version of the portfolio and the dataset would make a trade cost one array. The cache
    must stay out of the object, or `predict_writes` would need the calculation.
-2. Expired instruments stay in the market data, also through an export. A book that lists thousands of options a month needs their removal.
-3. A plan could declare each portfolio's own cost if the selector scaled it by the object's size class.
+2. A plan could declare each portfolio's own cost if the selector scaled it by the object's size class.

@@ -65,7 +65,7 @@ class StatusSample:
 
 
 def is_read(operation: Json) -> bool:
-    return bool(operation["operation"].startswith(("get_", "check_")))
+    return bool(operation["operation"].startswith(("get_", "check_", "list_portfolios")))
 
 
 def describe_change(model: Model, operation: Json, reply: Json) -> Json | None:
@@ -179,6 +179,9 @@ def _explain_records(
         sequence, operation = record["sequence"], record.get("operation")
         if sequence in executed or not operation or "error" in record or is_read(operation):
             continue
+        if operation["operation"] == "index_portfolios":
+            # `selex index-portfolios` sent it. The listings show whether it was right.
+            continue
         if "repeats_sequence" in record:
             first = executed.get(record["repeats_sequence"])
             if not first or not first.idempotency_key:
@@ -252,6 +255,8 @@ def _check_serial_execution(
             changes.append({name: record[name] for name in ("sequence", "time_us")} | change)
         for outcome in call.outcomes[:1]:
             actual = {key: value for key, value in outcome.items() if key not in UNMODELED_FIELDS}
+            if "portfolios" in actual:
+                actual["portfolios"] = sorted(actual["portfolios"])
             if actual != expected or outcome.get("time", record["time_us"]) != record["time_us"]:
                 keys = [key for key in expected | actual if expected.get(key) != actual.get(key)]
                 differences = {key: (expected.get(key), actual.get(key)) for key in keys}

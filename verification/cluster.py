@@ -24,6 +24,7 @@ REPLICAS = range(10)
 FAULT_LIMIT = 3
 # Some commands wait forever for a cluster that has stopped.
 COMMAND_TIMEOUT_S = 90
+GATEWAY_TIMEOUT_S = 5
 # The four high bits of a table node's identifier.
 TABLE_NODE_KIND = 0b1011
 # The identifiers of one table's nodes differ only in this many low bits.
@@ -96,6 +97,7 @@ class Cluster:
         self.port_reservation.bind(("127.0.0.1", 0))
         self.gateway_port: int = self.port_reservation.getsockname()[1]
         self.gateway_token = secrets.token_hex(32)
+        self.gateway_key_path = work_directory / "gateway.key"
 
     def get_key_path(self, name: str) -> Path:
         return self.directory / "clients" / f"{name}.key"
@@ -164,7 +166,8 @@ class Cluster:
         token_path.touch(0o600)
         token_path.write_text(self.gateway_token)
         arguments = ["--cluster", self.directory, "--listen", f"127.0.0.1:{self.gateway_port}"]
-        arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 5]
+        shutil.copy(self.get_key_path("firm-100"), self.gateway_key_path)
+        arguments += ["--key-file", self.gateway_key_path, "--timeout", GATEWAY_TIMEOUT_S]
         self.start_process("gateway", "gateway", "--token-file", token_path, *arguments)
 
     async def send_gateway_request(

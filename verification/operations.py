@@ -74,6 +74,7 @@ class OperationGenerator:
         confirm = self._choose_option("confirm", True)
         unopened = {"portfolio": f"NEW-{self.opened_count}"}
         restricted = {"portfolio": RESTRICTED_PORTFOLIO}
+        listing = {"limit": 10_000} | self._choose_option("owner", FIRM, OTHER_FIRM)
         anyone = generator.choice([FIRM, FIRM, HOUSE])
         choices: list[Choice] = [
             (8, anyone, "get_margin", portfolio),
@@ -89,6 +90,8 @@ class OperationGenerator:
             (4, RESTRICTED_FIRM, "reserve_margin", restricted | order_id | terms | duration),
             (0.3, RESTRICTED_FIRM, "adjust_collateral", restricted | {"amount": f"-{amount}"}),
             (0.5, FIRM, "open_portfolio", unopened),
+            (0.1, OTHER_FIRM, "open_portfolio", unopened),
+            (0.3, generator.choice([anyone, OTHER_FIRM]), "list_portfolios", listing),
             (1.5, HOUSE, "adjust_collateral", unopened | {"amount": amount}),
             (0.3, FIRM, "adjust_collateral", portfolio | {"amount": amount}),
             (

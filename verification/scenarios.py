@@ -15,6 +15,7 @@ import selex
 
 from book import HOUSE, OWNER, get_portfolio_name
 from cluster import FAULT_LIMIT, REPLICAS, Cluster, get_process_name
+from keys import rotate_keys
 from risk import Json
 
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
@@ -310,6 +311,11 @@ async def kill_all_in_overload(cluster: Cluster, targets: list[int]) -> None:
         flood.kill()
 
 
+async def rotate_keys_among_liars(cluster: Cluster, targets: list[int]) -> None:
+    await cluster.set_faults(targets, dict.fromkeys(LIES, True))
+    await rotate_keys(cluster)
+
+
 SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
@@ -329,5 +335,6 @@ SCENARIOS: dict[str, Scenario] = {
         drain_and_wipe_workers,
         drain_coordinators,
         kill_all_in_overload,
+        rotate_keys_among_liars,
     )
 }

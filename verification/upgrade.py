@@ -106,6 +106,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     await asyncio.sleep(generator.uniform(0, 3))
     # The traffic repeats each old call with its original key, which is found if it was applied.
     await cluster.administer_cluster("finish-upgrade")
+    await cluster.run_command("index-portfolios")
     cluster.kill_replicas(correct)
     cluster.start_replicas(REPLICAS)
 

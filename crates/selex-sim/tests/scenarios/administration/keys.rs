@@ -87,3 +87,24 @@ fn only_an_unlimited_key_of_an_administrator_administers() {
     cluster.abandon_request(request);
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
 }
+
+#[test]
+fn flood_of_a_read_only_key_does_not_delay_the_writes_of_its_client() {
+    let mut cluster = Cluster::start(Options { thread_count: 1, ..Options::new(1) });
+    let key = add_key(&mut cluster, CLIENT, 9, true);
+    cluster.open_session(CLIENT, key);
+    // The cluster executes half of these, and the others stay pooled.
+    let reads = Vec::from_iter((0..400).map(|index| {
+        cluster.run_for(5 * MILLISECOND);
+        let read = Operation { cost_us: 20_000, ..Operation::read(ObjectId(index % 40)) };
+        cluster.submit_operation(CLIENT, read)
+    }));
+    // The write is from another process.
+    reads.into_iter().for_each(|read| cluster.abandon_request(read));
+    cluster.restart_client_tracker(Duration::ZERO);
+    cluster.run_for(20 * MILLISECOND);
+    cluster.open_session(CLIENT, create_client_key(CLIENT));
+    let write = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let latency = cluster.wait_for_answer(write).get_latency();
+    assert!(latency < Some(300 * MILLISECOND), "{latency:?}");
+}

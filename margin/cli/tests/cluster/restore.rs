@@ -109,6 +109,10 @@ fn restore_names_omitted_objects_and_repeats_no_request_whose_key_they_had() {
     workspace.assert_error(keyed_deposit, "may have used the idempotency key");
     assert_eq!(workspace.call_operation("get_margin 51")["margin"], deposit["margin"]);
     workspace.call_operation("adjust_collateral 51 --amount 7 --idempotency-key second");
+    workspace.assert_error("portfolios --as firm-102", "selex index-portfolios");
+    workspace.run_command("index-portfolios");
+    let listing = workspace.run_command("portfolios --as firm-102");
+    assert_eq!(Vec::from_iter(listing.lines()).join(" "), "2 12 22 32 42 62 72 82 92");
 }
 
 /// Sends `transfer`, which names the portfolios 50 and 51 and changes neither, and then loses every copy

@@ -11,6 +11,7 @@ from collections.abc import Container, Coroutine
 from book import (
     CONTRACTS,
     FIRM,
+    FIRM_IDS,
     HOUSE,
     PORTFOLIO_COUNT,
     compute_portfolio_number,
@@ -83,6 +84,9 @@ class Traffic:
         """Reads each margin, and enough pages even if each call appended all the lots it can."""
         names = (call.operation.get(name) for call in self.calls for name in PORTFOLIO_PARAMETERS)
         call_counts = Counter(names)
+        for owner in FIRM_IDS:
+            listing = {"operation": "list_portfolios", "owner": owner, "limit": 10_000}
+            self._start_final_read(listing)
         for index in range(PORTFOLIO_COUNT):
             portfolio = {"portfolio": get_portfolio_name(index)}
             added_count = call_counts[portfolio["portfolio"]] * len(CONTRACTS)

@@ -174,6 +174,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [parallel-start](parallel-start.md) | Opening the stores on all cores |
 | [workers-and-sites](workers-and-sites.md) | Durability by bucket, drains, and the loss of a site |
 | [lost-votes](lost-votes.md) | Lost votes stopped ordering for seconds |
+| [several-keys](several-keys.md) | Keys with their own roles, read-only keys without sessions, and the gateway's reload |
+| [owner-index](owner-index.md) | Listing a firm's portfolios without reading the book |
 | [forbidden-request-limit](forbidden-request-limit.md) | Unsigned requests used up a client's limit on forbidden requests |
 
 ## Bugs

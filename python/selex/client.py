@@ -32,7 +32,7 @@ _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
 
 # The margins that `list_deficits` requests at a time.
-_CONCURRENT_READ_COUNT = 64
+_CONCURRENT_READ_COUNT = 1000
 
 _REPEATABLE_ERRORS = {
     "expired": errors.ExpiredError,
@@ -177,6 +177,39 @@ class _BaseClient:
         request._renew_if_key_refused()
         return request
 
+    async def _await_call(
+        self, request: _AnyRequest, timeout: float | None, idempotency_key: str | None
+    ) -> Any:
+        deadline = _native.Deadline(self._get_timeout(timeout))
+        prepared = self._ensure_prepared(request, idempotency_key)
+
+        def start_call(completions: _native.Completions, call_id: int) -> _native.Call:
+            return self._connection.start_call(prepared._native, deadline, completions, call_id)
+
+        try:
+            return prepared._decode_outcome(await _wait_for_outcome(start_call))
+        finally:
+            prepared._finish_call()
+
+    async def _find_deficits(self, names: list[Name]) -> Deficits:
+        remaining, results = iter(names), list[tuple[Name, MarginResult]]()
+
+        async def fetch_margins() -> None:
+            for name in remaining:
+                try:
+                    reply = await self._await_call(GetMargin(portfolio=name), None, None)
+                    results.append((name, reply))
+                except errors.RejectedError as error:
+                    results.append((name, error))
+
+        tasks = [asyncio.create_task(fetch_margins()) for _ in names[:_CONCURRENT_READ_COUNT]]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return collect_deficits(results)
+
     def _bind_dataset_call(
         self, name: str | None, path: str | PathLike[str] | None, timeout: float | None
     ) -> _Start:
@@ -237,15 +270,10 @@ class Client(_BaseClient):
 
     def list_deficits(self, owner: Name | None = None) -> Deficits:
         """Reads the margin of each of `list_portfolios`, each at the prices of its own moment."""
-
-        def fetch_margin(name: Name) -> tuple[Name, MarginResult]:
-            try:
-                return name, self.call(GetMargin(portfolio=name))
-            except errors.RejectedError as error:
-                return name, error
-
-        with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as pool:
-            return collect_deficits(pool.map(fetch_margin, self.list_portfolios(owner)))
+        names = self.list_portfolios(owner)
+        # This thread may be running an event loop already.
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(asyncio.run, self._find_deficits(names)).result()
 
     def fetch_position(self, timeout: float | None = None) -> str:
         """Opens a feed, and returns its `from_position`.
@@ -421,16 +449,7 @@ class AsyncClient(_BaseClient):
         idempotency_key: str | None = None,
     ) -> Any:
         """Like `Client.call`. Cancellation ends the retries, and leaves the outcome unknown."""
-        deadline = _native.Deadline(self._get_timeout(timeout))
-        prepared = self._ensure_prepared(request, idempotency_key)
-
-        def start_call(completions: _native.Completions, call_id: int) -> _native.Call:
-            return self._connection.start_call(prepared._native, deadline, completions, call_id)
-
-        try:
-            return prepared._decode_outcome(await _wait_for_outcome(start_call))
-        finally:
-            prepared._finish_call()
+        return await self._await_call(request, timeout, idempotency_key)
 
     async def list_portfolios(self, owner: Name | None = None) -> list[Name]:
         """Like `Client.list_portfolios`."""
@@ -443,22 +462,7 @@ class AsyncClient(_BaseClient):
 
     async def list_deficits(self, owner: Name | None = None) -> Deficits:
         """Like `Client.list_deficits`."""
-        names, results = iter(await self.list_portfolios(owner)), list[tuple[Name, MarginResult]]()
-
-        async def fetch_margins() -> None:
-            for name in names:
-                try:
-                    results.append((name, await self.call(GetMargin(portfolio=name))))
-                except errors.RejectedError as error:
-                    results.append((name, error))
-
-        tasks = [asyncio.create_task(fetch_margins()) for _ in range(_CONCURRENT_READ_COUNT)]
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
-        return collect_deficits(results)
+        return await self._find_deficits(await self.list_portfolios(owner))
 
     async def fetch_position(self, timeout: float | None = None) -> str:
         """Like `Client.fetch_position`."""

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use selex_agreement::BatchCopies;
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{
-    Block, BlockPayload, Digest, Height, Membership, Position, ReplicaId, ReplicaSet,
-    StableCheckpoint, Timestamp,
+    Block, BlockPayload, Digest, Height, Membership, Position, ProposedPayload, ReplicaId,
+    ReplicaSet, StableCheckpoint, Timestamp,
 };
 
 use crate::Cluster;
@@ -114,12 +114,12 @@ impl Cluster {
         let height = self.agreement.get_height().next();
         let time =
             self.get_clock(proposer).max(Timestamp(parent.map_or(0, |block| block.time.0 + 1)));
-        let payload = self.propose_payload(proposer, time)?;
+        let ProposedPayload { bytes: payload, copies } = self.propose_payload(proposer, time)?;
         let digest = Digest::of_value("block", &(height, time, &payload));
         let block = Block { height, time, digest, payload };
         let accepting: Vec<NodeId> = voters
             .into_iter()
-            .filter(|&voter| self.collect_vote(voter, proposer, &block))
+            .filter(|&voter| self.collect_vote(voter, proposer, &block, &copies))
             .collect();
         if self.count_replicas(accepting.iter().copied()) < self.placement.quorums().strong() {
             return Some(ROUND_TIMEOUT);
@@ -129,19 +129,27 @@ impl Cluster {
         Some(interval + self.draw_delay(self.conditions.max_message_delay))
     }
 
-    fn propose_payload(&mut self, node: NodeId, time: Timestamp) -> Option<Bytes> {
+    /// A Byzantine proposer keeps the copies of the payload that it has rewritten, so they are false.
+    fn propose_payload(&mut self, node: NodeId, time: Timestamp) -> Option<ProposedPayload> {
         let is_due = self.now() >= self.agreement.last_block_at + EMPTY_BLOCK_INTERVAL;
         if !is_due && !self.get_participant(node).has_work {
             return None;
         }
         let ancestors = self.get_ancestors(node).to_vec();
-        let payload = self
-            .call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors).bytes)?;
+        let ProposedPayload { bytes: payload, copies } =
+            self.call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors))?;
         self.get_process(node).participant.has_work = !payload.is_empty();
-        (is_due || !payload.is_empty()).then(|| self.rewrite_proposal(node, payload))
+        (is_due || !payload.is_empty())
+            .then(|| ProposedPayload { bytes: self.rewrite_proposal(node, payload), copies })
     }
 
-    fn collect_vote(&mut self, voter: NodeId, proposer: NodeId, block: &Block) -> bool {
+    fn collect_vote(
+        &mut self,
+        voter: NodeId,
+        proposer: NodeId,
+        block: &Block,
+        copies: &BatchCopies,
+    ) -> bool {
         if voter == proposer || !self.nodes[voter].behaviors.is_empty() {
             return voter == proposer || self.is_linked(proposer, voter);
         }
@@ -149,7 +157,7 @@ impl Cluster {
             return false;
         }
         let ancestors = self.get_ancestors(voter).to_vec();
-        let verdict = self.check_block(voter, block, &ancestors);
+        let verdict = self.check_block(voter, block, copies, &ancestors);
         verdict.unwrap_or_else(|reason| {
             assert!(
                 self.nodes[proposer].is_byzantine,
@@ -164,10 +172,11 @@ impl Cluster {
         &mut self,
         voter: NodeId,
         block: &Block,
+        copies: &BatchCopies,
         ancestors: &[Block],
     ) -> Result<bool, String> {
         let verdict = self.call_ordering(voter, |ordering, now| {
-            ordering.check_block(now, &DecodedBlock::new(block), ancestors)
+            ordering.check_block(now, &DecodedBlock::new(block, copies), ancestors)
         });
         match verdict.expect("a voter is running") {
             BlockVerdict::Valid { unverified } => {

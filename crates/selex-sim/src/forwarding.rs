@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{
-    ConnectionId, OrderingInput, VerifiedRequest, decode_batch, verify_requests,
+    ConnectionId, OrderingInput, PlannedBatch, VerifiedRequest, decode_batch, verify_requests,
 };
 use selex_types::{ForwardedRequest, RequestBatch, decode, encode};
 
@@ -47,7 +47,19 @@ impl Cluster {
 
     pub(crate) fn flush_entry_queue(&mut self, node: NodeId) {
         let submissions = std::mem::take(&mut self.get_process(node).entry_queue);
-        self.handle_ordering_input(node, OrderingInput::Submit(submissions));
+        self.submit_requests(node, submissions);
+    }
+
+    pub(crate) fn submit_requests(
+        &mut self,
+        node: NodeId,
+        submissions: Vec<(ConnectionId, VerifiedRequest)>,
+    ) {
+        let (connections, requests) = submissions.into_iter().unzip();
+        self.call_ordering(node, |ordering, now| {
+            let batch = PlannedBatch::new(&ordering.get_batch_context(now), requests, None);
+            ordering.handle_input(now, OrderingInput::Submit(batch, connections));
+        });
     }
 
     pub(crate) fn forward_batch(&mut self, node: NodeId, batch: RequestBatch) {
@@ -75,6 +87,10 @@ impl Cluster {
     pub(crate) fn handle_batch(&mut self, node: NodeId, checked: CheckedBatch) {
         let CheckedBatch { batch, verified } = checked;
         self.add_simplex_batch(node, &batch);
-        self.call_ordering(node, |ordering, now| ordering.submit_forwarded_requests(now, verified));
+        self.call_ordering(node, |ordering, now| {
+            let planned =
+                PlannedBatch::new(&ordering.get_batch_context(now), verified, Some(&batch));
+            ordering.submit_forwarded_batch(now, &planned)
+        });
     }
 }

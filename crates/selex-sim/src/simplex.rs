@@ -238,9 +238,9 @@ impl Cluster {
                 self.get_simplex(node).node.handle_payload(payload);
                 self.schedule_simplex_step(node, Duration::ZERO);
             }
-            Action::Verify { block, ancestors, .. } => {
+            Action::Verify { block, copies, ancestors } => {
                 let verdict = match self.nodes[node].behaviors.is_empty() {
-                    true => self.check_block(node, &block, &ancestors),
+                    true => self.check_block(node, &block, &copies, &ancestors),
                     false => Ok(true),
                 };
                 self.get_simplex(node).node.handle_verdict(match verdict {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortVote, DecodeError, Digest, Height, ObjectId, ReplicaId, Request, Signable, Signed,
-    StartNonce, Timestamp,
+    StartNonce, Timestamp, decode_prefix,
 };
 
 /// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
@@ -89,38 +89,70 @@ impl<R: BorshSerialize> BorshSerialize for BlockPayload<R> {
     }
 }
 
+impl<R> BlockPayload<R> {
+    /// Decodes a payload, with `decode_request` for each request. That must consume the request's bytes.
+    pub fn decode_with(
+        mut bytes: &[u8],
+        mut decode_request: impl FnMut(&mut &[u8]) -> Result<R, DecodeError>,
+    ) -> Result<Self, DecodeError> {
+        let (mut payload, byte_count) = (Self::create_empty(), bytes.len());
+        if bytes.is_empty() {
+            return Ok(payload);
+        }
+        payload.reports = decode_prefix(&mut bytes)?;
+        for _ in 0..decode_prefix::<u32>(&mut bytes)? {
+            payload.requests.push(decode_request(&mut bytes)?);
+        }
+        payload
+            .decode_hints(bytes)
+            .map_err(|error| DecodeError::new::<BlockPayload>(byte_count, error))?;
+        Ok(payload)
+    }
+
+    /// Sets the fields that follow the requests.
+    fn decode_hints(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let hints = &mut self.hints;
+        hints.load_corrections_us = BorshDeserialize::deserialize(&mut bytes)?;
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        (hints.thread_count, hints.size_classes, hints.full_nodes, self.start_nonces) =
+            BorshDeserialize::deserialize(&mut bytes)?;
+        if !bytes.is_empty() {
+            self.abort_votes = BorshDeserialize::deserialize(&mut bytes)?;
+            let mut is_last_field_empty = self.abort_votes.is_empty();
+            if !bytes.is_empty() {
+                hints.chain_segments = borsh::from_slice(bytes)?;
+                is_last_field_empty = hints.chain_segments.is_empty();
+            }
+            if is_last_field_empty {
+                return Err(io::Error::other("the last optional field is encoded but empty"));
+            }
+        }
+        if !self.has_extension() {
+            return Err(io::Error::other("all fields after load_corrections_us are empty"));
+        }
+        Ok(())
+    }
+}
+
 /// The payload must be the last field of its input.
 impl BorshDeserialize for BlockPayload {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut payload = Self::default();
-        (payload.reports, payload.requests, payload.hints.load_corrections_us) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let mut extension = Vec::new();
-        if reader.read_to_end(&mut extension)? > 0 {
-            let (hints, mut remaining) = (&mut payload.hints, extension.as_slice());
-            (hints.thread_count, hints.size_classes, hints.full_nodes, payload.start_nonces) =
-                BorshDeserialize::deserialize(&mut remaining)?;
-            if !remaining.is_empty() {
-                payload.abort_votes = BorshDeserialize::deserialize(&mut remaining)?;
-                let mut is_last_field_empty = payload.abort_votes.is_empty();
-                if !remaining.is_empty() {
-                    hints.chain_segments = borsh::from_slice(remaining)?;
-                    is_last_field_empty = hints.chain_segments.is_empty();
-                }
-                if is_last_field_empty {
-                    return Err(io::Error::other("the last optional field is encoded but empty"));
-                }
-            }
-            if !payload.has_extension() {
-                return Err(io::Error::other("all fields after load_corrections_us are empty"));
-            }
-        }
-        Ok(payload)
+        let mut bytes = vec![u8::deserialize_reader(reader)?];
+        reader.read_to_end(&mut bytes)?;
+        Self::decode(&bytes).map_err(io::Error::other)
     }
 }
 
 impl Default for BlockPayload {
     fn default() -> Self {
+        Self::create_empty()
+    }
+}
+
+impl<R> BlockPayload<R> {
+    fn create_empty() -> Self {
         Self {
             reports: Vec::new(),
             requests: Vec::new(),
@@ -149,7 +181,7 @@ impl BlockPayload {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.is_empty() { Ok(Self::default()) } else { crate::decode(bytes) }
+        Self::decode_with(bytes, decode_prefix)
     }
 }
 

@@ -13,6 +13,12 @@ pub struct DecodeError {
     pub cause: String,
 }
 
+impl DecodeError {
+    pub(crate) fn new<T>(byte_count: usize, error: io::Error) -> Self {
+        Self { type_name: std::any::type_name::<T>(), byte_count, cause: error.to_string() }
+    }
+}
+
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Bytes {
     let mut bytes = Vec::with_capacity(get_encoded_length(value));
     append_encoded(&mut bytes, value);
@@ -53,11 +59,13 @@ pub fn get_encoded_length<T: BorshSerialize + ?Sized>(value: &T) -> usize {
 
 /// Decodes one value that fills `bytes` exactly.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    borsh::from_slice(bytes).map_err(|error| DecodeError {
-        type_name: std::any::type_name::<T>(),
-        byte_count: bytes.len(),
-        cause: error.to_string(),
-    })
+    borsh::from_slice(bytes).map_err(|error| DecodeError::new::<T>(bytes.len(), error))
+}
+
+/// Decodes the value at the start of `bytes`, and removes it from them.
+pub fn decode_prefix<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+    let byte_count = bytes.len();
+    T::deserialize(bytes).map_err(|error| DecodeError::new::<T>(byte_count, error))
 }
 
 /// Encodes a list of at most 255 items, with a length of one byte.

@@ -104,7 +104,7 @@ impl RequestBatch {
 }
 
 /// Where a request's encoding starts in a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct BatchOffset {
     pub batch: BatchId,
     pub offset: u32,

@@ -1,7 +1,7 @@
 //! Measures the CPU time that the coordinator's state machine needs per request.
 //!
-//! Ten coordinators run on a thread each, in steps of simulated time. Agreement, workers and disks
-//! are replaced by fixed delays. Only the calls to the state machine are timed.
+//! Each half of each coordinator runs on its own thread, in steps of simulated time. Agreement, workers
+//! and disks are replaced by fixed delays. Only the calls to the state machine are timed.
 
 mod workload;
 
@@ -19,30 +19,46 @@ use workload::{CLUSTER, PlanService};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const REPLICA_COUNT: usize = 10;
+const REPLICA_COUNT: usize = 4;
 const WORKER_COUNT: u16 = 20;
 const THREAD_COUNT: u16 = 16;
+const QUORUMS: Quorums = Quorums { replica_count: REPLICA_COUNT };
 const LEADER: ReplicaId = ReplicaId(0);
 
 const STEP: Duration = Duration::from_millis(2);
 const REQUESTS_PER_STEP: usize = 400;
-const STEP_COUNT: usize = 1750;
+const STEP_COUNT: usize = 1500;
+const RAMP_STEP_COUNT: usize = 500;
 const WARM_UP_STEP_COUNT: usize = 750;
 const STEPS_PER_BLOCK: usize = 4;
 const STEPS_PER_TICK: usize = 5;
 const STEPS_PER_EXECUTION: usize = 3;
 const STEPS_PER_JOB: usize = 100;
-const VERIFICATION_BATCH_LENGTH: usize = 16_384;
 
 struct Network {
     barrier: Barrier,
     inboxes: [Mutex<Vec<Input>>; REPLICA_COUNT],
-    latest_block: Mutex<Option<Block>>,
+    /// The batches that each replica has not yet verified.
+    batches: [Mutex<Vec<RequestBatch>>; REPLICA_COUNT],
+    latest_block: Mutex<Option<(Block, ProposedPayload)>>,
+}
+
+/// The inputs of an ordering half in one step.
+struct OrderingStep {
+    now: Now,
+    forwarded: Vec<PlannedBatch>,
+    inputs: Vec<OrderingInput>,
+    submitted: Vec<(ConnectionId, UnverifiedRequest)>,
+    proposal: Option<DecodedBlock>,
+    is_proposing: bool,
 }
 
 struct Replica<'a> {
     id: ReplicaId,
     ordering: OrderingHalf,
+    ordering_thread: rayon::ThreadPool,
+    /// The submitted requests that the previous step has screened.
+    screened: Vec<(ConnectionId, UnverifiedRequest)>,
     tracking: TrackingHalf,
     tracking_events: Option<TrackingEvents>,
     network: &'a Network,
@@ -56,8 +72,8 @@ struct Replica<'a> {
 fn main() {
     let genesis = workload::create_genesis(REPLICA_COUNT);
     let requests = workload::create_requests(STEP_COUNT * REQUESTS_PER_STEP);
-    let (inboxes, latest_block) = Default::default();
-    let network = Network { barrier: Barrier::new(REPLICA_COUNT), inboxes, latest_block };
+    let (inboxes, batches, latest_block) = Default::default();
+    let network = Network { barrier: Barrier::new(REPLICA_COUNT), inboxes, batches, latest_block };
     std::thread::scope(|scope| {
         for id in ReplicaSet::all(REPLICA_COUNT).iter() {
             let (genesis, network, requests) = (genesis.clone(), &network, &requests);
@@ -103,27 +119,48 @@ impl<'a> Replica<'a> {
             );
             tracking.handle_input(get_time(0), Input::WorkerJoined(info));
         }
-        let (worker_events, jobs, cpu_times, tracking_events) = Default::default();
-        Self { id, ordering, tracking, tracking_events, network, worker_events, jobs, cpu_times }
+        for client in (0..workload::CLIENT_COUNT).map(ClientId) {
+            let proof = AddressProof::new(Digest::of_value("secret", &client), QUORUMS, id);
+            let keys = vec![workload::create_key("client", client.0).public_key()];
+            let subscription = ReplySubscription { proof: Some(proof), keys };
+            ordering.handle_input(
+                get_time(0),
+                OrderingInput::Subscribe(get_connection(client), subscription),
+            );
+        }
+        let builder = rayon::ThreadPoolBuilder::new().thread_name(move |_| format!("ordering{id}"));
+        let ordering_thread = builder.num_threads(1).build().expect("a thread can be started");
+        let (worker_events, jobs, cpu_times, tracking_events, screened) = Default::default();
+        Self {
+            id,
+            ordering,
+            ordering_thread,
+            screened,
+            tracking,
+            tracking_events,
+            network,
+            worker_events,
+            jobs,
+            cpu_times,
+        }
     }
 
-    fn run_steps(mut self, requests: &[Request]) {
-        let mut requests = verify_on_other_thread(requests).into_iter();
+    fn run_steps(mut self, mut remaining: &[Request]) {
         for step in 0..STEP_COUNT {
-            let batch = requests.by_ref().take(REQUESTS_PER_STEP).collect();
+            // The rate rises gradually, since the limits on bytes follow the final blocks.
+            let request_count = REQUESTS_PER_STEP * step.min(RAMP_STEP_COUNT) / RAMP_STEP_COUNT;
+            let requests =
+                remaining.split_off(..request_count).expect("each step has its requests");
             if step == WARM_UP_STEP_COUNT {
                 self.cpu_times = Default::default();
             }
-            let inputs = self.collect_inputs(step);
-            let proposal =
-                (step % STEPS_PER_BLOCK == 1).then(|| DecodedBlock::new(&self.get_block()));
+            let (inputs, ordering_step) =
+                (self.collect_inputs(step), self.prepare_ordering_step(step, requests));
             self.network.barrier.wait();
+            let events = self.run_ordering_step(ordering_step);
             let started_at = get_thread_time();
-            let events = self.run_ordering_step(step, batch, proposal.as_ref());
-            let ordered_at = get_thread_time();
             let mut actions = self.run_tracking_step(step, inputs, events);
-            self.cpu_times[0] += ordered_at - started_at;
-            self.cpu_times[1] += get_thread_time() - ordered_at;
+            self.cpu_times[1] += get_thread_time() - started_at;
             actions.drain(..).for_each(|action| self.perform_action(step, action));
             self.tracking.reuse_actions(actions);
             self.network.barrier.wait();
@@ -154,35 +191,95 @@ impl<'a> Replica<'a> {
         inputs
     }
 
-    #[inline(never)]
-    fn run_ordering_step(
-        &mut self,
-        step: usize,
-        requests: Vec<VerifiedRequest>,
-        proposal: Option<&DecodedBlock>,
-    ) -> Option<OrderingEvents> {
-        let (ordering, now) = (&mut self.ordering, get_time(step as u32));
-        let events = self.tracking_events.take().map(OrderingInput::Tracking);
-        let tick = step.is_multiple_of(STEPS_PER_TICK).then_some(OrderingInput::Tick);
-        events.into_iter().chain(tick).for_each(|input| ordering.handle_input(now, input));
-        let submissions = requests.into_iter().map(|request| (ConnectionId(1), request));
-        ordering.handle_input(now, OrderingInput::Submit(submissions.collect()));
-        proposal.inspect(|block| drop(ordering.check_block(now, block, &[])));
-        match step % STEPS_PER_BLOCK {
-            0 if self.id == LEADER => {
-                let height = ordering.get_position().height.next();
-                let payload = ordering.propose(now, now.block, &[]).bytes;
-                let block = Block { height, time: now.block, digest: Digest::ZERO, payload };
-                *self.network.latest_block.lock().unwrap() = Some(block);
+    /// Does what the other threads of a coordinator do for the ordering half.
+    fn prepare_ordering_step(&mut self, step: usize, requests: &[Request]) -> OrderingStep {
+        let context = self.ordering.get_batch_context(get_time(step as u32));
+        let create_batch = |requests, source| {
+            let results = verify_requests(CLUSTER, requests).into_iter();
+            PlannedBatch::new(
+                &context,
+                results.map(|result| result.expect("it is signed")).collect(),
+                source,
+            )
+        };
+        let batches = std::mem::take(&mut *self.network.batches[self.id.index()].lock().unwrap());
+        let decode_requests = |batch| decode_batch(&PlanService, batch).expect("it is well-formed");
+        let forwarded =
+            batches.iter().map(|batch| create_batch(decode_requests(batch), Some(batch))).collect();
+        let (connections, screened) = std::mem::take(&mut self.screened).into_iter().unzip();
+        let mut inputs = Vec::from_iter(self.tracking_events.take().map(OrderingInput::Tracking));
+        inputs.extend(step.is_multiple_of(STEPS_PER_TICK).then_some(OrderingInput::Tick));
+        inputs.push(OrderingInput::Submit(create_batch(screened, None), connections));
+        let latest_block = self.network.latest_block.lock().unwrap().clone();
+        let mut proposal = None;
+        match (step % STEPS_PER_BLOCK, latest_block) {
+            (1, Some((block, payload))) if self.id != LEADER => {
+                proposal = Some(DecodedBlock::new(&block, &payload.copies))
             }
-            3 => self.ordering.handle_input(now, OrderingInput::Block(self.get_block())),
+            (3, Some((block, _))) => inputs.push(OrderingInput::Block(block)),
             _ => {}
         }
-        self.ordering.predict_proposal();
-        self.ordering.drain_actions().into_iter().find_map(|action| match action {
-            OrderingAction::SendToTracking(events) => Some(events),
-            _ => None,
-        })
+        let progress = CallProgress { needs_forwarding: true, ..CallProgress::default() };
+        let plan_request = |request: &Request| {
+            let planned = UnverifiedRequest::with_progress(&PlanService, request.clone(), progress);
+            (get_connection(request.body.id.client), planned.expect("it is well-formed"))
+        };
+        let is_own = |request: &&Request| {
+            request.body.id.client.0 as usize % REPLICA_COUNT == self.id.index()
+        };
+        let submitted = requests.iter().filter(is_own).map(plan_request).collect();
+        let is_proposing = self.id == LEADER && step.is_multiple_of(STEPS_PER_BLOCK);
+        OrderingStep {
+            now: get_time(step as u32),
+            forwarded,
+            inputs,
+            submitted,
+            proposal,
+            is_proposing,
+        }
+    }
+
+    fn run_ordering_step(&mut self, step: OrderingStep) -> Option<OrderingEvents> {
+        let Self { ordering, network, screened, cpu_times, .. } = self;
+        let OrderingStep { now, forwarded, inputs, submitted, proposal, is_proposing } = step;
+        let actions = self.ordering_thread.install(|| {
+            let started_at = get_thread_time();
+            forwarded
+                .into_iter()
+                .for_each(|batch| _ = ordering.submit_forwarded_batch(now, &batch));
+            inputs.into_iter().for_each(|input| ordering.handle_input(now, input));
+            *screened = ordering.filter_new_requests(now, submitted);
+            proposal.as_ref().inspect(|block| drop(ordering.check_block(now, block, &[])));
+            if is_proposing {
+                let (height, proposed) =
+                    (ordering.get_position().height.next(), ordering.propose(now, now.block, &[]));
+                let block = Block {
+                    height,
+                    time: now.block,
+                    digest: Digest::ZERO,
+                    payload: proposed.bytes.clone(),
+                };
+                *network.latest_block.lock().unwrap() = Some((block, proposed));
+            }
+            ordering.predict_proposal();
+            let actions = ordering.drain_actions();
+            cpu_times[0] += get_thread_time() - started_at;
+            actions
+        });
+        let mut events = None;
+        for action in actions {
+            match action {
+                OrderingAction::SendToTracking(sent) => events = Some(sent),
+                OrderingAction::Forward(batch) => {
+                    for peer in QUORUMS.all().without(self.id).iter() {
+                        let copy = RequestBatch::new(self.id, batch.get_bytes().to_vec().into());
+                        self.network.batches[peer.index()].lock().unwrap().push(copy);
+                    }
+                }
+                _ => {}
+            }
+        }
+        events
     }
 
     #[inline(never)]
@@ -197,10 +294,6 @@ impl<'a> Replica<'a> {
         }
         self.tracking.handle_timeouts();
         self.tracking.drain_actions()
-    }
-
-    fn get_block(&self) -> Block {
-        self.network.latest_block.lock().unwrap().clone().expect("the leader has proposed")
     }
 
     fn perform_action(&mut self, step: usize, action: Action) {
@@ -260,20 +353,8 @@ impl<'a> Replica<'a> {
     }
 }
 
-/// Returns copies of `requests` that another thread has allocated, as in a replica's process.
-fn verify_on_other_thread(requests: &[Request]) -> Vec<VerifiedRequest> {
-    let verify_batch = |batch: &[Request]| {
-        let copies: Vec<Request> = decode(&encode(batch)).expect("requests are decodable");
-        let planned =
-            copies.into_iter().flat_map(|copy| UnverifiedRequest::new(&PlanService, copy));
-        let results = verify_requests(CLUSTER, planned.collect()).into_iter();
-        results.map(|result| result.expect("the request is valid"))
-    };
-    let verify_all = || requests.chunks(VERIFICATION_BATCH_LENGTH).flat_map(verify_batch).collect();
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().name("verify".into());
-        thread.spawn_scoped(scope, verify_all).expect("a thread can be started").join().unwrap()
-    })
+fn get_connection(client: ClientId) -> ConnectionId {
+    ConnectionId(client.0.into())
 }
 
 fn get_thread_time() -> Duration {

@@ -11,7 +11,7 @@ use selex_types::*;
 
 pub const CLUSTER: ClusterId = ClusterId([1; 16]);
 const OBJECT_COUNT: u64 = 2_000_000;
-const CLIENT_COUNT: u32 = 3000;
+pub const CLIENT_COUNT: u32 = 3000;
 const SHARED_OBJECT: ObjectId = ObjectId::shared(0);
 const ZIPF_EXPONENT: f64 = 0.7;
 const REPLY_BYTES: usize = 50;
@@ -24,6 +24,10 @@ pub struct PlanService;
 impl Service for PlanService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
         decode(payload).map_err(|error| error.to_string())
+    }
+
+    fn authorize(&self, _: Caller, payload: &[u8]) -> Result<(), String> {
+        self.plan(payload).map(drop)
     }
 
     fn execute(&self, _: &Context, _: &[u8], _: &mut [ObjectView]) -> Result<Vec<u8>, String> {
@@ -73,7 +77,7 @@ pub fn create_requests(request_count: usize) -> Vec<Request> {
     let mut random = StdRng::seed_from_u64(1);
     let (mut sent_counts, mut acknowledged_counts) = (vec![0; keys.len()], vec![0; keys.len()]);
     let mut unacknowledged = VecDeque::new();
-    let deadline = crate::get_time(0).block + std::time::Duration::from_secs(60);
+    let deadline = crate::get_time(0).block + std::time::Duration::from_secs(10);
     let create_body = |_| {
         let plan = draw_plan(&mut random);
         let client = (plan.accesses[0].object.0 % u64::from(CLIENT_COUNT)) as usize;
@@ -115,6 +119,16 @@ fn draw_plan(random: &mut StdRng) -> Plan {
             accesses.push(access);
         }
     }
-    accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
+    if mode == AccessMode::Write {
+        let key = Digest(random.random());
+        let tables = accesses
+            .iter()
+            .map(|access| Access { object: ObjectId::table(access.object, key), mode });
+        accesses.extend(tables.collect::<Vec<_>>());
+    }
+    accesses.extend(
+        [SHARED_OBJECT, ObjectId::dataset("data")]
+            .map(|object| Access { object, mode: AccessMode::Read }),
+    );
     Plan { accesses, cost_us: random.random_range(50..150), max_reply_bytes: 128 }
 }

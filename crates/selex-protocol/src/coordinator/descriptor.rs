@@ -10,12 +10,12 @@ use selex_types::{
     Caller, ClientId, Digest, LogicVersion, Outcome, Position, ResultSlot, Sequence, Timestamp,
 };
 
-use super::PlannedRequest;
+use super::SharedRequest;
 use super::admission::Charge;
 use super::state::{Assignment, OrderedRequest};
 
 pub(crate) struct RequestDescriptor {
-    pub request: Arc<PlannedRequest>,
+    pub request: SharedRequest,
     pub result_slot: ResultSlot,
     /// Set once this replica trusts it. If `assignment` has no executors, the order has set it.
     pub outcome: OnceLock<Arc<Outcome>>,
@@ -32,11 +32,7 @@ pub(crate) struct RequestDescriptor {
 }
 
 impl RequestDescriptor {
-    pub fn new(
-        request: Arc<PlannedRequest>,
-        ordered: OrderedRequest,
-        block_time: Timestamp,
-    ) -> Self {
+    pub fn new(request: SharedRequest, ordered: OrderedRequest, block_time: Timestamp) -> Self {
         let OrderedRequest {
             caller,
             account,

@@ -15,7 +15,7 @@ use super::admission::PendingCall;
 use super::descriptor::BlockDescriptors;
 use super::history::{ChangeQuery, ProofQuery};
 use super::state::{Cut, Prediction};
-use super::{AgreementCommand, ConnectionId, PlannedRequest, Requester};
+use super::{AgreementCommand, ConnectionId, Requester, SharedRequest};
 use crate::PeerError;
 
 /// A batch of events from the ordering half, for [`super::Input::Ordering`].
@@ -34,7 +34,7 @@ impl std::fmt::Debug for OrderingEvents {
 pub(crate) enum OrderingEvent {
     /// Verified requests of a proposed block that this replica will probably execute. Their inputs
     /// up to the last applied block are right.
-    Predicted(Vec<(Arc<PlannedRequest>, Prediction)>),
+    Predicted(Vec<(SharedRequest, Prediction)>),
     Applied(Box<AppliedBlock>),
     Subscribed(Subscription),
     /// Answers [`TrackingEvent::Installed`]. The events above describe the replaced state until then.

@@ -58,11 +58,12 @@ use std::sync::Arc;
 use selex_service::Service;
 use selex_types::{AbortVoteState, Height, Now, StableCheckpoint, StoredHistory};
 
-use admission::PlannedRequest;
 pub use admission::{
-    DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL, UnverifiedRequest,
-    VerifiedRequest, are_requests_signed, decode_batch, verify_requests,
+    BatchContext, DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL,
+    PlannedBatch, UnverifiedRequest, VerifiedRequest, are_requests_signed, decode_batch,
+    verify_requests,
 };
+use admission::{PlannedRequest, SharedRequest};
 use announcer::Announcer;
 pub use announcer::HEARTBEAT_INTERVAL;
 use checkpointer::Checkpointer;

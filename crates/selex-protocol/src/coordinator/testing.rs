@@ -76,7 +76,10 @@ pub(super) fn create_planned_request(
     let accesses = vec![Access { object, mode: AccessMode::Write }];
     PlannedRequest {
         digest: request.compute_digest(),
+        encoding: selex_types::encode(&request),
         request,
+        declared_plan: None,
+        authorized_roles: None,
         plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
         byte_count: 0,
         rejection: None,

@@ -197,12 +197,12 @@ impl Application for DriverApplication {
     fn verify(
         &mut self,
         block: Block,
-        _copies: BatchCopies,
+        copies: BatchCopies,
         ancestors: Vec<Block>,
     ) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
         let (events, verified) = (self.0.clone(), OrderingInput::SignaturesVerified(block.digest));
-        let block = Arc::new(DecodedBlock::new(&block));
+        let block = Arc::new(DecodedBlock::new(&block, &copies));
         self.0.send_agreement_event(AgreementEvent::CheckBlock {
             block: block.clone(),
             ancestors,

@@ -133,7 +133,7 @@ async fn start_drivers(
     let drain_time = config.tuning.suspicion_silence;
     let now = agreement::HandleSlot::default().read_clocks();
     let snapshot = stable.as_ref().map(|stable| stable.snapshot.clone());
-    let ordering = OrderingHalf::new(config.clone(), service.clone(), snapshot, now)?;
+    let mut ordering = OrderingHalf::new(config.clone(), service.clone(), snapshot, now)?;
     let tracking = TrackingHalf::new(config, service.clone(), stable, history, now)
         .with_abort_votes(abort_votes);
 
@@ -171,7 +171,8 @@ async fn start_drivers(
         events: events.clone(),
     };
     tasks.spawn_blocking(|| scrubber.serve_requests());
-    let verifier = Verifier::new(cluster.id, service, thread_count)?;
+    let batch_context = ordering.get_batch_context(agreement.slot.read_clocks());
+    let verifier = Verifier::new(cluster.id, service, batch_context, thread_count)?;
     let (slot, clients) = (agreement.slot.clone(), ClientTable::new(shards.clone(), peers.clone()));
     let driver =
         OrderingDriver::new(ordering, ordering_inbox, verifier, agreement, clients, events.clone());

@@ -53,7 +53,7 @@ impl Driver for OrderingDriver {
             self.handle_input(OrderingInput::Tracking(events));
             event_count += 1;
         }
-        self.verifier.checkpoint = Some(self.half.get_stable_checkpoint().clone());
+        self.verifier.context = self.half.get_batch_context(self.now);
         event_count += self.poll_verifier(context)?;
         let started_at = Instant::now();
         event_count += self.poll_agreement(context)?;
@@ -281,18 +281,12 @@ impl OrderingDriver {
         for connection in batch.closed_connections {
             self.handle_input(OrderingInput::ConnectionClosed(connection));
         }
-        // A clone would make the screening copy each request.
-        let mut submitted = batch.requests.into_iter().peekable();
-        while let Some(&(connection, _)) = submitted.peek() {
-            let turn = std::iter::from_fn(|| submitted.next_if(|next| next.0 == connection));
-            let requests = turn.map(|(_, request)| request).collect();
-            for request in self.half.filter_new_requests(self.now, connection, requests) {
-                count_request();
-                let origin = Origin { connection, _permit: permit.clone() };
-                match request.needs_forwarding() {
-                    true => self.entry_queue.push_request(request, origin),
-                    false => self.verifier.add_request(request, origin),
-                }
+        for (connection, request) in self.half.filter_new_requests(self.now, batch.requests) {
+            count_request();
+            let origin = Origin { connection, _permit: permit.clone() };
+            match request.needs_forwarding() {
+                true => self.entry_queue.push_request(request, origin),
+                false => self.verifier.add_request(request, origin),
             }
         }
         for (connection, invalid) in batch.invalid_requests {
@@ -312,17 +306,15 @@ impl OrderingDriver {
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
         for (permit, requests) in batch.forwarded {
-            permit
-                .entry
-                .charge_redundant_requests(self.half.submit_forwarded_requests(self.now, requests));
+            let redundant_count = self.half.submit_forwarded_batch(self.now, &requests);
+            permit.entry.charge_redundant_requests(redundant_count);
         }
-        let mut submissions = Vec::with_capacity(batch.submitted.len());
-        for (Origin { connection, .. }, result) in batch.submitted {
-            match result {
-                Ok(request) => submissions.push((connection, request)),
-                Err(invalid) => self.clients.send_message(connection, invalid.into_reply()),
-            }
+        for (origin, invalid) in batch.invalid {
+            self.clients.send_message(origin.connection, invalid.into_reply());
         }
-        self.handle_input(OrderingInput::Submit(submissions));
+        if let Some((requests, origins)) = batch.submitted {
+            let connections = origins.iter().map(|origin| origin.connection).collect();
+            self.handle_input(OrderingInput::Submit(requests, connections));
+        }
     }
 }

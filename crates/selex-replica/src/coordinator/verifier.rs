@@ -14,11 +14,11 @@ use futures::StreamExt;
 use futures::executor::ThreadPool;
 use futures::stream::FuturesOrdered;
 use selex_protocol::coordinator::{
-    ConnectionId, InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed,
-    decode_batch, verify_requests,
+    BatchContext, ConnectionId, InvalidRequest, PlannedBatch, UnverifiedRequest,
+    are_requests_signed, decode_batch, verify_requests,
 };
 use selex_service::Service;
-use selex_types::{ClusterId, RequestBatch, Snapshot};
+use selex_types::{ClusterId, RequestBatch};
 use tokio::sync::oneshot;
 
 use super::client_shard::ClientPermit;
@@ -39,8 +39,8 @@ const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 pub(super) struct Verifier {
     checker: SignatureChecker,
     service: Arc<dyn Service>,
-    /// The ordering half's stable checkpoint.
-    pub checkpoint: Option<Arc<Snapshot>>,
+    /// The ordering half's, as of the current round.
+    pub context: BatchContext,
     is_continuous: bool,
     /// The ticks since the last batch.
     waiting_tick_count: u32,
@@ -68,8 +68,10 @@ struct UnverifiedBatch {
 
 #[derive(Default)]
 pub(super) struct VerifiedBatch {
-    pub submitted: Vec<(Origin, Result<VerifiedRequest, InvalidRequest>)>,
-    pub forwarded: Vec<(BatchPermit, Vec<VerifiedRequest>)>,
+    /// With one origin per request.
+    pub submitted: Option<(PlannedBatch, Vec<Origin>)>,
+    pub invalid: Vec<(Origin, InvalidRequest)>,
+    pub forwarded: Vec<(BatchPermit, PlannedBatch)>,
 }
 
 impl UnverifiedBatch {
@@ -78,7 +80,7 @@ impl UnverifiedBatch {
         self,
         cluster: ClusterId,
         service: &dyn Service,
-        checkpoint: Option<&Snapshot>,
+        context: &BatchContext,
     ) -> VerifiedBatch {
         let (mut requests, mut lengths) = (self.submitted, Vec::new());
         for (batch, permit) in
@@ -86,27 +88,38 @@ impl UnverifiedBatch {
         {
             match decode_batch(service, &batch) {
                 Ok(decoded) => {
-                    lengths.push((permit, decoded.len()));
+                    lengths.push((batch, permit, decoded.len()));
                     requests.extend(decoded);
                 }
                 Err(error) => permit.entry.start_ban(&error),
             }
         }
-        let mut results = verify_requests(cluster, requests);
-        if let Some(checkpoint) = checkpoint {
-            VerifiedRequest::look_up_inputs(checkpoint, results.iter_mut().flatten());
+        let mut results = verify_requests(cluster, requests).into_iter();
+        let (mut valid, mut origins, mut invalid) = (Vec::new(), Vec::new(), Vec::new());
+        for (origin, result) in self.origins.into_iter().zip(&mut results) {
+            match result {
+                Ok(request) => {
+                    valid.push(request);
+                    origins.push(origin);
+                }
+                Err(error) => invalid.push((origin, error)),
+            }
         }
-        let mut results = results.into_iter();
-        let submitted = self.origins.into_iter().zip(&mut results).collect();
-        let take_results = |(permit, length): (BatchPermit, usize)| {
+        let submitted =
+            (!valid.is_empty()).then(|| (PlannedBatch::new(context, valid, None), origins));
+        let take_results = |(source, permit, length): (RequestBatch, BatchPermit, usize)| {
             let results = results.by_ref().take(length);
             let verified = results.filter_map(|result| {
                 result.inspect_err(|error| permit.entry.start_ban(error)).ok()
             });
-            let verified = verified.collect();
-            (permit, verified)
+            let batch = PlannedBatch::new(context, verified.collect(), Some(&source));
+            (permit, batch)
         };
-        VerifiedBatch { submitted, forwarded: lengths.into_iter().map(take_results).collect() }
+        VerifiedBatch {
+            submitted,
+            invalid,
+            forwarded: lengths.into_iter().map(take_results).collect(),
+        }
     }
 }
 
@@ -114,6 +127,7 @@ impl Verifier {
     pub fn new(
         cluster: ClusterId,
         service: Arc<dyn Service>,
+        context: BatchContext,
         protocol_thread_count: u16,
     ) -> anyhow::Result<Self> {
         let (_, thread_count) = threads::divide_threads(protocol_thread_count);
@@ -126,7 +140,7 @@ impl Verifier {
         Ok(Self {
             checker: SignatureChecker { cluster, pool, thread_count },
             service,
-            checkpoint: None,
+            context,
             is_continuous: protocol_thread_count > 1,
             waiting_tick_count: 0,
             waiting: UnverifiedBatch::default(),
@@ -212,8 +226,8 @@ impl Verifier {
         self.waiting_tick_count = 0;
         let (cluster, service) = (self.checker.cluster, self.service.clone());
         let batch = Some(take(&mut self.waiting)).filter(|batch| batch.request_count > 0)?;
-        let checkpoint = self.checkpoint.clone();
-        Some(move || batch.verify_requests(cluster, service.as_ref(), checkpoint.as_deref()))
+        let context = self.context.clone();
+        Some(move || batch.verify_requests(cluster, service.as_ref(), &context))
     }
 }
 

@@ -159,16 +159,14 @@ impl Cluster {
     pub(crate) fn handle_submitted(&mut self, node: NodeId, submitted: Submitted) {
         let needs_forwarding = submitted.unverified.needs_forwarding();
         let new_requests = self.call_ordering(node, |ordering, now| {
-            ordering.filter_new_requests(now, CONNECTION, vec![submitted.unverified])
+            ordering.filter_new_requests(now, vec![(CONNECTION, submitted.unverified)])
         });
         match submitted.verified {
             _ if new_requests.is_none_or(|requests| requests.is_empty()) => {}
             Ok(request) if needs_forwarding => {
                 self.queue_entry_request(node, (CONNECTION, request))
             }
-            Ok(request) => {
-                self.handle_ordering_input(node, OrderingInput::Submit(vec![(CONNECTION, request)]))
-            }
+            Ok(request) => self.submit_requests(node, vec![(CONNECTION, request)]),
             Err(invalid) => self.send_to_client(node, CONNECTION, invalid.into_reply()),
         }
     }

@@ -107,20 +107,20 @@ impl Backlog {
         request: &PlannedRequest,
         time_ns: u64,
     ) -> u64 {
-        let cost_us = request.get_charged_cost_us();
+        let (plan, cost_us) = (request.get_declared_plan(), request.get_charged_cost_us());
         let is_normal = !request.request.body.has_low_priority();
         self.time_ns += time_ns;
         self.normal_time_ns += u64::from(is_normal) * time_ns;
         self.cost_us += cost_us;
         *self.client_times_ns.entry(client).or_default() += time_ns;
-        for object in request.plan.iter_writes().filter(|_| !is_normal) {
+        for object in plan.iter_writes().filter(|_| !is_normal) {
             *self.low_write_counts.entry(get_chain_object(object)).or_default() += 1;
         }
-        self.tables.add_writes(&request.plan);
+        self.tables.add_writes(plan);
         let digest_hash = self.hash_digest(request.digest);
         *self.proposed_counts.entry(digest_hash).or_default() += 1;
-        let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
-        let write = link.map(|link| (request.plan.clone(), link));
+        let (chain_us, link) = self.chains.add_request(plan, cost_us);
+        let write = link.map(|link| (plan.clone(), link));
         self.proposed.push_back(Item { digest_hash, client, cost_us, time_ns, is_normal, write });
         chain_us
     }

@@ -8,7 +8,7 @@
 
 mod timeouts;
 
-use selex_types::{ClientId, ObjectId, prefetch};
+use selex_types::{ClientId, ObjectId};
 
 use self::timeouts::Timeouts;
 pub(super) use self::timeouts::{Timeout, is_reply_late};
@@ -54,6 +54,8 @@ pub(super) struct Demand {
     pub timeout: Timeout,
     /// The request is urgent from its arrival, so it passes those with longer timeouts.
     pub is_urgent: bool,
+    /// The pooled requests could not make it late, whatever their order.
+    pub is_queue_short: bool,
 }
 
 impl Demand {
@@ -74,13 +76,17 @@ impl Demand {
 /// A request's position in the fair order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Tag {
-    class: Class,
+    pub class: Class,
     virtual_start: u64,
     arrival_number: u64,
     pub is_urgent: bool,
 }
 
 impl Tag {
+    /// Stands for the tag of a request that has none yet.
+    pub const UNASSIGNED: Self =
+        Self { class: Class::Normal, virtual_start: 0, arrival_number: 0, is_urgent: false };
+
     /// Returns the earlier tag of an urgent request. The flow's later tags still include the request.
     pub fn to_urgent(self, demand: Demand) -> Self {
         let lead = if self.is_urgent { 0 } else { URGENCY_LEAD_NS / u64::from(demand.weight) };
@@ -117,9 +123,19 @@ impl Default for ClassState {
     }
 }
 
+/// Sums over pooled requests, with or without a tag.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    byte_count: usize,
+    /// A client's is the time of executing them one by one, in µs. A class's is the cluster's time, in ns.
+    time: u64,
+}
+
 #[derive(Default)]
 pub(super) struct FairQueue {
     pub timeouts: Timeouts,
+    client_loads: RandomHashMap<(ClientId, Class), Load>,
+    class_loads: [Load; 3],
     /// Each client's main flow, and that for hot objects.
     flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
     classes: [ClassState; 3],
@@ -129,8 +145,11 @@ pub(super) struct FairQueue {
 }
 
 impl FairQueue {
-    pub fn prefetch_flows(&self, client: ClientId) {
-        self.flows.get(&(client, Class::Normal)).inspect(|&flows| prefetch(flows));
+    /// Returns an upper bound of [`Self::estimate_wait_s`] for a request of `class`, which also counts the
+    /// requests without a tag.
+    pub fn compute_wait_bound_s(&self, class: Class, speed: f64) -> f64 {
+        let time_ns: u64 = self.class_loads[..=class as usize].iter().map(|load| load.time).sum();
+        MAX_PASSING_FACTOR * 1e-9 * time_ns as f64 / speed
     }
 
     /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of
@@ -167,7 +186,7 @@ impl FairQueue {
 
     /// Returns the time of executing the client's pooled requests one by one.
     pub fn get_client_cost_us(&self, client: ClientId, class: Class) -> u64 {
-        self.flows.get(&(client, class)).map_or(0, |[main, hot]| main.cost_us + hot.cost_us)
+        self.client_loads.get(&(client, class)).map_or(0, |load| load.time)
     }
 
     /// Returns the most that the chains of hot objects execute while the client's flow for them drains.
@@ -179,17 +198,46 @@ impl FairQueue {
 
     /// Returns whether the client's and its class's limits on memory allow another request.
     pub fn has_space(&self, demand: Demand, client_count: usize) -> bool {
-        let usages = self.classes[demand.class as usize].usages;
-        let limit = if usages.iter().map(|usage| usage.byte_count).sum::<usize>() < POOL_BYTES {
+        let class_bytes = self.class_loads[demand.class as usize].byte_count;
+        let limit = if class_bytes < POOL_BYTES {
             CLIENT_BYTES_PER_WEIGHT * usize::from(demand.weight)
         } else {
             POOL_BYTES / client_count.max(1)
         };
-        let [main_bytes, hot_bytes] = self.get_flows(demand).map(|flow| flow.usage.byte_count);
-        main_bytes + hot_bytes < limit && (demand.hot_object.is_none() || hot_bytes < limit / 2)
+        let load = self.client_loads.get(&(demand.client, demand.class));
+        load.is_none_or(|load| load.byte_count < limit)
+            && (demand.hot_object.is_none()
+                || self.get_flows(demand)[1].usage.byte_count < limit / 2)
     }
 
-    pub fn add_request(&mut self, demand: Demand) -> Tag {
+    /// Counts a pooled request in the limits. It has no position in the order until [`Self::assign_tag`].
+    pub fn add_request(&mut self, demand: &Demand) {
+        let client_load = self.client_loads.entry((demand.client, demand.class)).or_default();
+        for (load, time) in [
+            (client_load, demand.cost_us),
+            (&mut self.class_loads[demand.class as usize], demand.time_ns),
+        ] {
+            load.byte_count += demand.byte_count;
+            load.time += time;
+        }
+        if demand.class == Class::Normal {
+            self.timeouts.add_request(demand.timeout, demand.get_normal_time_ns());
+        }
+    }
+
+    pub fn remove_request(&mut self, demand: &Demand) {
+        let client_load = self.client_loads.entry((demand.client, demand.class)).or_default();
+        for (load, time) in [
+            (client_load, demand.cost_us),
+            (&mut self.class_loads[demand.class as usize], demand.time_ns),
+        ] {
+            load.byte_count -= demand.byte_count;
+            load.time -= time;
+        }
+        self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
+    }
+
+    pub fn assign_tag(&mut self, demand: Demand) -> Tag {
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         let main_start = flows[0].next_start.max(class.virtual_time);
@@ -208,16 +256,12 @@ impl FairQueue {
         let flow_ns = flow.usage.time_ns;
         self.update_longest_flow(demand, flow_ns);
         self.arrival_count += 1;
-        if demand.class == Class::Normal {
-            self.timeouts.add_request(demand.timeout, demand.get_normal_time_ns());
-        }
         let arrival_number = self.arrival_count;
         let tag = Tag { class: demand.class, virtual_start, arrival_number, is_urgent: false };
         if demand.is_urgent { tag.to_urgent(demand) } else { tag }
     }
 
-    pub fn remove_request(&mut self, demand: Demand, tag: Tag) {
-        self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
+    pub fn release_tag(&mut self, demand: Demand, tag: Tag) {
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         if demand.hot_object.is_some() {

@@ -3,28 +3,21 @@
 //! A faulty entry replica can alter an attempt without changing its digest. So a forwarded request is
 //! refused only after its signature check, and is never answered as invalid.
 
-use std::borrow::Borrow;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    BatchOffset, BlockPayload, DecodeError, Digest, ForwardedRequest, ProposedPayload, PublicKey,
-    ReplyAddress, ReplySubscription, Request, RequestBatch, ServerMessage, decode, encode,
-    get_encoded_length,
+    BatchOffset, DecodeError, Digest, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
+    ReplySubscription, Request, RequestBatch, ServerMessage, append_encoded, decode, decode_prefix,
 };
 
 use super::requests::find_new_request_client;
-use super::stored_inputs::look_up_inputs;
-use super::{Admission, PlannedBlock, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use super::{Admission, PlannedBatch, PlannedRequest, UnverifiedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
 use crate::coordinator::ordering::{Context, OrderingAction, Outbox};
-use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::coordinator::state::session::Disposition;
-
-/// The encoded length of a vector without its elements.
-const VECTOR_HEADER_BYTES: usize = size_of::<u32>();
 
 /// How a forwarded request reached this replica.
 #[derive(Clone, Copy, Debug)]
@@ -81,45 +74,26 @@ pub fn decode_batch(
     service: &dyn Service,
     batch: &RequestBatch,
 ) -> Result<Vec<UnverifiedRequest>, DecodeError> {
-    let forwarded: Vec<ForwardedRequest> = decode(batch.get_bytes())?;
-    let routes = list_routes(batch, &forwarded);
-    let plan_request = |(forwarded, route): (ForwardedRequest, _)| {
-        let ForwardedRequest { call_progress, request, .. } = forwarded;
-        let planned = PlannedRequest::new(service, request).ok()?;
-        let route = Some(route);
-        Some(UnverifiedRequest(Arc::new(PlannedRequest { call_progress, route, ..planned })))
-    };
-    Ok(forwarded.into_iter().zip(routes).filter_map(plan_request).collect())
-}
-
-/// `forwarded` are the contents of `batch`.
-fn list_routes<R: Borrow<Request>>(
-    batch: &RequestBatch,
-    forwarded: &[ForwardedRequest<R>],
-) -> Vec<Route> {
-    let mut end = VECTOR_HEADER_BYTES;
-    let create_route =
-        |&ForwardedRequest { reply_address, call_progress, ref request }: &ForwardedRequest<R>| {
-            let offset = end + get_encoded_length(&(reply_address, call_progress));
-            end = offset + get_encoded_length::<Request>(request.borrow());
-            Route {
-                source: BatchOffset { batch: batch.get_id(), offset: offset as u32 },
-                reply_address,
-            }
-        };
-    forwarded.iter().map(create_route).collect()
-}
-
-impl PlannedBlock {
-    /// Returns the payload, with the location in a batch of each request that has one.
-    pub fn to_proposed_payload(&self) -> ProposedPayload {
-        let mut end = BlockPayload::compute_request_offset(&self.reports);
-        let copies = self.requests.iter().filter_map(|request| {
-            end += request.byte_count;
-            Some((end - request.byte_count..end, request.route?.source))
-        });
-        ProposedPayload { bytes: self.payload.clone(), copies: copies.collect() }
+    let bytes = batch.get_bytes();
+    let (mut remaining, mut requests) = (&bytes[..], Vec::new());
+    for _ in 0..decode_prefix::<u32>(&mut remaining)? {
+        let ForwardedRequest { reply_address, call_progress, request: () } =
+            decode_prefix(&mut remaining)?;
+        let offset = bytes.len() - remaining.len();
+        let request: Request = decode_prefix(&mut remaining)?;
+        let (digest, encoding) =
+            (request.compute_digest(), bytes.slice(offset..bytes.len() - remaining.len()));
+        if let Ok(planned) = PlannedRequest::from_parts(service, request, digest, encoding) {
+            let source = BatchOffset { batch: batch.get_id(), offset: offset as u32 };
+            let route = Some(Route { source, reply_address });
+            requests.push(UnverifiedRequest(Box::new(PlannedRequest {
+                call_progress,
+                route,
+                ..planned
+            })));
+        }
     }
+    decode::<()>(remaining).map(|()| requests)
 }
 
 impl Admission {
@@ -184,17 +158,17 @@ impl Admission {
         if forwarder.queue.is_empty() {
             return;
         }
-        let create_forwarded = |&(digest, reply_address)| {
+        let (mut bytes, mut offsets) = (Vec::with_capacity(forwarder.queued_bytes), Vec::new());
+        append_encoded(&mut bytes, &(forwarder.queue.len() as u32));
+        for &(digest, reply_address) in &forwarder.queue {
             let planned = &pool.get(digest).expect("a queued request is pooled").request;
-            let (call_progress, request) = (planned.call_progress, &planned.request);
-            ForwardedRequest { reply_address, call_progress, request }
-        };
-        let forwarded: Vec<_> = forwarder.queue.iter().map(create_forwarded).collect();
-        let batch = RequestBatch::new(context.config.replica, encode(&forwarded));
-        let routes = list_routes(&batch, &forwarded);
-        for ((digest, _), route) in forwarder.queue.drain(..).zip(routes) {
-            let pooled = pool.get_mut(digest).expect("a queued request is pooled");
-            Arc::make_mut(&mut pooled.request).route = Some(route);
+            let (call_progress, request) = (planned.call_progress, EncodedValue(&planned.encoding));
+            append_encoded(&mut bytes, &ForwardedRequest { reply_address, call_progress, request });
+            offsets.push((bytes.len() - planned.encoding.len()) as u32);
+        }
+        let batch = RequestBatch::new(context.config.replica, bytes.into());
+        for ((digest, _), offset) in forwarder.queue.drain(..).zip(offsets) {
+            pool.set_source(digest, BatchOffset { batch: batch.get_id(), offset });
         }
         forwarder.queued_bytes = 0;
         outbox.push(OrderingAction::Forward(batch));
@@ -204,44 +178,46 @@ impl Admission {
     ///
     /// An ordered request subscribes only while it has no result, and once per batch. Otherwise a faulty
     /// entry replica could repeat it, and make all replicas flood any client with its reply.
-    pub fn handle_forwarded_requests(
+    pub fn handle_forwarded_batch(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        mut requests: Vec<VerifiedRequest>,
+        batch: &PlannedBatch,
     ) -> usize {
         let (mut subscribed, mut redundant_count) = (BTreeSet::new(), 0);
-        look_up_inputs(&context.state.base, requests.iter_mut().map(|request| &mut request.0));
-        let handle_request = |this: &mut Self, VerifiedRequest(mut request)| {
-            Arc::make_mut(&mut request).received_at = Some(context.now);
-            let (digest, connection) = (request.digest, this.forwarder.find_connection(&request));
-            let client = find_new_request_client(context, &this.recent_reads, &request);
-            if let Some(pooled) = this.pool.get_mut(digest) {
-                connection.inspect(|&connection| pooled.subscribers.add(connection, false));
-                if client.is_ok() && request.supersedes(&pooled.request) {
-                    this.pool.update_attempt(&request, context.block_clock);
-                    return;
+        let mut indexes = 0..;
+        for group in batch.get_requests().chunks(GROUP_LENGTH) {
+            self.prefetch_clients(context, group.iter());
+            let connections: Group<_> =
+                group.iter().map(|request| self.forwarder.find_connection(request)).collect();
+            for ((request, connection), index) in group.iter().zip(connections).zip(&mut indexes) {
+                let client = find_new_request_client(context, &self.recent_reads, request);
+                if let Some(pooled) = self.pool.get_mut(request.digest) {
+                    connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+                    if client.is_ok() && request.supersedes(&pooled.request) {
+                        self.pool.update_attempt(&batch.share_request(index), context.block_clock);
+                        continue;
+                    }
+                } else if let Ok(record) = client {
+                    self.admit_request(
+                        context,
+                        outbox,
+                        connection,
+                        record,
+                        batch.share_request(index),
+                    );
+                    continue;
                 }
-            } else if let Ok(record) = client {
-                return this.admit_request(context, outbox, connection, record, request);
+                redundant_count += 1;
+                if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
+                    (&client, connection)
+                    && slot.0.get().is_none()
+                    && subscribed.insert(*sequence)
+                {
+                    self.answer_connection(outbox, connection, false, request.digest, ordered);
+                }
             }
-            redundant_count += 1;
-            if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
-                (&client, connection)
-                && slot.0.get().is_none()
-                && subscribed.insert(*sequence)
-            {
-                this.answer_connection(outbox, connection, false, digest, ordered);
-            }
-        };
-        let prefetch_group = |this: &Self, group: &[VerifiedRequest]| {
-            this.prefetch_clients(context, group.iter().map(|request| &*request.0));
-            for VerifiedRequest(request) in group {
-                request.prefetch_payload();
-                std::hint::black_box(this.forwarder.find_connection(request));
-            }
-        };
-        handle_in_groups(self, requests, prefetch_group, handle_request);
+        }
         redundant_count
     }
 }

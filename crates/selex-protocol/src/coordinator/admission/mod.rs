@@ -4,18 +4,23 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Answer, refuse or queue a request | `verification`, `signatures`, `stored_inputs`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
+//! | Prepare requests, on any thread | `verification`, `signatures`, `batch`, `stored_inputs`, `decoded_block` |
+//! | Answer, refuse or queue a request | `requests`, `shedding`, `pool`, `hash_index`, `arrivals`, `fairness`, `lanes`, `timers` |
 //! | Pass requests between replicas | `forwarding` |
 //! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `block_builder`, `voting` |
 
+mod arrivals;
 mod backlog;
+mod batch;
 mod block_builder;
 mod byte_window;
 mod chains;
 mod cost;
+mod decoded_block;
 mod fairness;
 mod forwarding;
+mod hash_index;
 mod index_set;
 mod lanes;
 mod pacing;
@@ -46,9 +51,11 @@ use super::exchange::{ExecutionCost, Progress};
 use super::ordering::{Context, Outbox};
 use super::state::{OrderedRequest, SequencedRequest, session};
 use crate::PeerError;
+pub(super) use batch::SharedRequest;
+pub use batch::{BatchContext, PlannedBatch};
+pub use decoded_block::DecodedBlock;
 pub use forwarding::decode_batch;
 pub use pacing::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
-pub use planning::DecodedBlock;
 pub(super) use planning::PlannedBlock;
 pub(super) use pool::Subscribers;
 pub(super) use proposing::ProposalContents;
@@ -60,6 +67,7 @@ pub(super) struct Admission {
     pool: pool::Pool,
     forwarder: forwarding::Forwarder,
     recent_reads: recent_reads::RecentReads,
+    recent_roles: batch::RecentRoles,
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
     window: window::Window,
@@ -81,6 +89,7 @@ impl Admission {
             pool: Default::default(),
             forwarder: Default::default(),
             recent_reads: Default::default(),
+            recent_roles: Default::default(),
             forbidden_request_limits: Default::default(),
             costs: Default::default(),
             window: Default::default(),
@@ -95,6 +104,15 @@ impl Admission {
 
     pub fn get_service(&self) -> &dyn Service {
         self.service.as_ref()
+    }
+
+    pub fn get_batch_context(&self, context: &Context) -> BatchContext {
+        BatchContext {
+            service: self.service.clone(),
+            checkpoint: context.state.base.clone(),
+            roles: self.recent_roles.clone(),
+            now: context.now,
+        }
     }
 
     pub fn count_timely_requests(&self) -> usize {

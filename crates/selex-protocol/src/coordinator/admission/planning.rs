@@ -1,45 +1,20 @@
 //! Turns a block's payload into planned requests, once for voting, for the block's descendants and
 //! for applying it. A request that is in the pool keeps the plan that it got on arrival.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{
-    AbortVote, Block, BlockPayload, Digest, LocalTime, Report, Request, Revision, SelectionHints,
-    Signed, StartNonce, Timestamp,
+    AbortVote, BatchOffset, Block, LocalTime, Report, Request, Revision, SelectionHints, Signed,
+    StartNonce, Timestamp, decode,
 };
 
+use super::decoded_block::BlockEntry;
 use super::proposing::get_max_report_count;
-use super::stored_inputs::look_up_inputs;
-use super::{Admission, PlannedRequest};
+use super::{Admission, DecodedBlock, PlannedBatch, PlannedRequest, SharedRequest};
 use crate::coordinator::ordering::Context;
-use crate::coordinator::prefetching::GROUP_LENGTH;
-
-/// A block's payload, decoded and hashed. That needs no state, so any thread can do it.
-pub struct DecodedBlock {
-    pub(crate) digest: Digest,
-    time: Timestamp,
-    payload: Bytes,
-    /// The entries and each request's digest, or why the payload is malformed.
-    contents: Result<(BlockPayload, Vec<Digest>), String>,
-}
-
-impl DecodedBlock {
-    pub fn new(block: &Block) -> Self {
-        let (payload, byte_count) = (block.payload.clone(), block.payload.len());
-        let entries = if byte_count > MAX_BLOCK_BYTES {
-            Err(format!("the block has {byte_count} bytes; the limit is {MAX_BLOCK_BYTES}"))
-        } else {
-            BlockPayload::decode(&payload).map_err(|error| error.to_string())
-        };
-        let add_digests = |entries: BlockPayload| {
-            let digests = entries.requests.iter().map(Request::compute_digest).collect();
-            (entries, digests)
-        };
-        Self { digest: block.digest, time: block.time, payload, contents: entries.map(add_digests) }
-    }
-}
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 
 /// A well-formed block payload.
 pub(crate) struct PlannedBlock {
@@ -47,8 +22,10 @@ pub(crate) struct PlannedBlock {
     pub payload: Bytes,
     /// Present if this replica proposed the block.
     pub proposed_at: Option<LocalTime>,
+    /// See [`selex_types::ProposedPayload`]. Empty unless this replica proposed the block.
+    pub copies: Vec<(Range<usize>, BatchOffset)>,
     pub reports: Vec<Signed<Report>>,
-    pub requests: Vec<Arc<PlannedRequest>>,
+    pub requests: Vec<SharedRequest>,
     /// The sum of the requests' charged costs.
     pub cost_us: u64,
     pub hints: SelectionHints,
@@ -111,8 +88,12 @@ impl Admission {
         block: &Block,
     ) -> Result<(), String> {
         let known = self.unapplied_blocks.get(index);
-        if known.is_none_or(|known| known.time != block.time || known.payload != block.payload) {
-            let (planned, _) = self.plan_block(context, &DecodedBlock::new(block))?;
+        let is_same = |known: &Arc<PlannedBlock>| {
+            let (own, other) = (&known.payload[..], &block.payload[..]);
+            known.time == block.time && (std::ptr::eq(own, other) || own == other)
+        };
+        if !known.is_some_and(is_same) {
+            let (planned, _) = self.plan_block(context, &DecodedBlock::new(block, &[]))?;
             self.truncate_unapplied_blocks(index);
             planned.requests.iter().for_each(|request| _ = self.add_to_backlog(context, request));
             self.unapplied_blocks.push_back(Arc::new(planned));
@@ -142,8 +123,11 @@ impl Admission {
 
     /// Returns whether an attempt of each request of `block` is in the pool.
     pub fn has_all_requests(&self, block: &DecodedBlock) -> bool {
-        let digests = block.contents.iter().flat_map(|(_, digests)| digests);
-        digests.rev().all(|&digest| self.pool.get(digest).is_some())
+        let mut entries = block.contents.iter().flat_map(|contents| &contents.requests).rev();
+        entries.all(|entry| match entry {
+            BlockEntry::Decoded(decoded) => self.pool.get(decoded.1).is_some(),
+            BlockEntry::Copied(_, source) => self.pool.find_by_source(*source).is_some(),
+        })
     }
 
     /// Returns the plan of `block`, and the indexes of its requests that are not pooled.
@@ -152,45 +136,81 @@ impl Admission {
         context: &Context,
         block: &DecodedBlock,
     ) -> Result<(PlannedBlock, Vec<usize>), String> {
-        let (entries, digests) = block.contents.as_ref()?;
+        let entries = block.contents.as_ref()?;
         let (count, limit) = (entries.reports.len(), get_max_report_count(context));
         if count > limit {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }
-        let (mut unpooled_indexes, mut cost_us) = (Vec::new(), 0);
-        let mut requests = Vec::with_capacity(digests.len());
-        for (group, digests) in
-            entries.requests.chunks(GROUP_LENGTH).zip(digests.chunks(GROUP_LENGTH))
+        let Some((mut found, unpooled)) = self.find_pooled_attempts(block, &entries.requests)
+        else {
+            return self.plan_block(context, &block.decode_without_copies());
+        };
+        let plan_request = |request| PlannedRequest::new(self.service.as_ref(), request);
+        let unpooled: Result<Vec<_>, _> = unpooled.into_iter().map(plan_request).collect();
+        let unpooled = unpooled.map_err(|error| error.to_string())?;
+        let (batch, mut unpooled_indexes) =
+            (PlannedBatch::from_requests(&context.state.base, unpooled, 0), Vec::new());
+        for (index, request) in
+            found.iter_mut().enumerate().filter(|(_, request)| request.is_none())
         {
-            self.prefetch_pooled_requests(digests);
-            for (request, &digest) in group.iter().zip(digests) {
-                let planned = match self.pool.find_attempt(digest, request) {
-                    Some(pooled) => pooled.clone(),
-                    None => {
-                        unpooled_indexes.push(requests.len());
-                        let planned = PlannedRequest::new(self.service.as_ref(), request.clone());
-                        Arc::new(planned.map_err(|error| error.to_string())?)
-                    }
-                };
-                cost_us += planned.get_charged_cost_us();
-                requests.push(planned);
-            }
+            *request = Some(batch.share_request(unpooled_indexes.len()));
+            unpooled_indexes.push(index);
         }
-        let unpooled = requests.iter_mut().enumerate().filter_map(|(index, request)| {
-            unpooled_indexes.binary_search(&index).is_ok().then_some(request)
-        });
-        look_up_inputs(&context.state.base, unpooled);
+        let requests: Vec<_> =
+            found.into_iter().map(|request| request.expect("each request is planned")).collect();
         let planned = PlannedBlock {
             time: block.time,
             payload: block.payload.clone(),
             proposed_at: None,
+            copies: Vec::new(),
             reports: entries.reports.clone(),
+            cost_us: requests.iter().map(|request| request.get_charged_cost_us()).sum(),
             requests,
-            cost_us,
             hints: entries.hints.clone(),
             start_nonces: entries.start_nonces.clone(),
             abort_votes: entries.abort_votes.clone(),
         };
         Ok((planned, unpooled_indexes))
+    }
+
+    /// Returns the pooled attempt of each of the `entries` of `block`, and the requests that have none.
+    /// Returns `None` if a copy is not one request.
+    fn find_pooled_attempts(
+        &self,
+        block: &DecodedBlock,
+        entries: &[BlockEntry],
+    ) -> Option<(Vec<Option<SharedRequest>>, Vec<Request>)> {
+        let (mut found, mut unpooled) = (Vec::with_capacity(entries.len()), Vec::new());
+        for group in entries.chunks(GROUP_LENGTH) {
+            let find_candidate = |entry: &BlockEntry| match entry {
+                BlockEntry::Decoded(decoded) => self.pool.get(decoded.1),
+                BlockEntry::Copied(_, source) => self.pool.find_by_source(*source),
+            };
+            let candidates: Group<_> =
+                group.iter().map(|entry| Some(&find_candidate(entry)?.request)).collect();
+            candidates.iter().flatten().for_each(|request| selex_types::prefetch(&***request));
+            candidates.iter().flatten().for_each(|request| request.prefetch_contents());
+            for (entry, candidate) in group.iter().zip(candidates) {
+                let attempt = match entry {
+                    BlockEntry::Decoded(decoded) => candidate
+                        .filter(|pooled| pooled.is_same_attempt(&decoded.0))
+                        .ok_or_else(|| decoded.0.clone()),
+                    BlockEntry::Copied(range, _) => {
+                        let bytes = &block.payload[range.clone()];
+                        match candidate.filter(|pooled| pooled.encoding == bytes) {
+                            Some(pooled) => Ok(pooled),
+                            None => {
+                                let request: Request = decode(bytes).ok()?;
+                                self.pool
+                                    .find_attempt(request.compute_digest(), &request)
+                                    .ok_or(request)
+                            }
+                        }
+                    }
+                };
+                found.push(attempt.map_err(|request| unpooled.push(request)).ok().cloned());
+            }
+        }
+        Some((found, unpooled))
     }
 }

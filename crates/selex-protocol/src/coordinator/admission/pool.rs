@@ -1,31 +1,29 @@
 //! Verified requests that wait to be ordered.
 //!
 //! No operation takes longer with more pooled requests, apart from lookups in trees. A request enters
-//! those trees only in a backlog, or when a proposal leaves it waiting.
+//! the fair queue and those trees only in a backlog, or when a proposal leaves it waiting.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 use std::ops::Bound;
-use std::sync::Arc;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use selex_types::{
-    Digest, ForwardedRequest, LocalTime, Now, ObjectId, Plan, Request, RequestId, RequestNumber,
-    Timestamp, prefetch,
+    BatchOffset, Digest, ForwardedRequest, LocalTime, Now, ObjectId, Plan, Request, RequestId,
+    RequestNumber, Timestamp, prefetch,
 };
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::PlannedRequest;
+use super::SharedRequest;
+use super::arrivals::{Arrival, Arrivals};
 use super::backlog::subtract_from_entry;
-use super::fairness::{Demand, FairQueue, Tag};
+use super::fairness::{Class, Demand, FairQueue, Tag};
+use super::hash_index::HashIndex;
 use super::index_set::IndexSet;
 use super::lanes::{Lane, Lanes};
-use super::prefetching::Group;
 use super::timers::Timers;
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
+use crate::coordinator::prefetching::Group;
 
 const MAX_SUBSCRIBER_COUNT: usize = 8;
 /// One call ranks, moves or expires at most this many requests. Further ones are ranked on arrival.
@@ -50,13 +48,13 @@ impl Subscribers {
 
 pub(super) struct PooledRequest {
     /// The latest attempt.
-    pub request: Arc<PlannedRequest>,
+    pub request: SharedRequest,
     pub subscribers: Subscribers,
     pub arrived_at: LocalTime,
     pub demand: Demand,
     tag: Tag,
-    /// A copy, so that lookups need not read `request`.
-    digest: Digest,
+    /// Where an entry replica's batch has the attempt.
+    source: Option<BatchOffset>,
     /// When the request becomes urgent, and then when it expires.
     timer: Timestamp,
     state: State,
@@ -72,6 +70,10 @@ impl PooledRequest {
         self.tag.is_urgent
     }
 
+    pub fn get_source(&self) -> Option<BatchOffset> {
+        self.source
+    }
+
     fn get_lane(&self, awaited_object: Option<ObjectId>) -> Lane {
         (self.demand.client, self.demand.class, awaited_object)
     }
@@ -79,13 +81,17 @@ impl PooledRequest {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
+    /// It has this number among the [`Arrivals`], and no tag.
+    Arrived(usize),
     Unranked,
-    Ranked(Lane),
+    /// It is in the lane for this awaited object.
+    Ranked(Option<ObjectId>),
     /// See [`Visit::Withdraw`].
     Withdrawn,
 }
 
 /// A proposer's decision on one pooled request.
+#[derive(Clone, Copy)]
 pub(super) enum Visit {
     /// It is in an unapplied block, has expired or needs a checkpoint. It is not visited again until
     /// it is restored.
@@ -96,13 +102,44 @@ pub(super) enum Visit {
     Stop,
 }
 
+/// Sums over requests that a proposer would visit, except those with a low priority.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WaitingSums {
+    pub request_count: usize,
+    pub byte_count: usize,
+    pub time_ns: u64,
+    pub cost_us: u64,
+}
+
+impl WaitingSums {
+    fn add_request(&mut self, demand: &Demand) {
+        if demand.class != Class::Low {
+            self.request_count += 1;
+            self.byte_count += demand.byte_count;
+            self.time_ns += demand.time_ns;
+            self.cost_us += demand.cost_us;
+        }
+    }
+
+    fn remove_request(&mut self, demand: &Demand) {
+        if demand.class != Class::Low {
+            self.request_count -= 1;
+            self.byte_count -= demand.byte_count;
+            self.time_ns -= demand.time_ns;
+            self.cost_us -= demand.cost_us;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pool {
     pub queue: FairQueue,
     requests: Slab<PooledRequest>,
-    /// Indexes of `requests`, by the hash of their digests.
-    indexes: HashTable<u32>,
-    hasher: RandomState,
+    by_digest: HashIndex<Digest>,
+    by_source: HashIndex<BatchOffset>,
+    arrivals: Arrivals,
+    /// The unranked and the ranked requests.
+    waiting: WaitingSums,
     unranked: IndexSet,
     timely_count: usize,
     forwarded_bytes: usize,
@@ -154,16 +191,27 @@ impl Pool {
     }
 
     /// Returns the pooled request if it is the attempt `request`, whose signature is then checked.
-    pub fn find_attempt(&self, digest: Digest, request: &Request) -> Option<&Arc<PlannedRequest>> {
+    pub fn find_attempt(&self, digest: Digest, request: &Request) -> Option<&SharedRequest> {
         let pooled = &self.get(digest)?.request;
         pooled.is_same_attempt(request).then_some(pooled)
     }
 
+    /// Returns a request that is probably at `source`. An entry replica can forge a batch's identifier.
+    pub fn find_by_source(&self, source: BatchOffset) -> Option<&PooledRequest> {
+        Some(&self.requests[self.by_source.find_index(&source, |_| true)?])
+    }
+
+    /// Records that this replica has forwarded a pooled request.
+    pub fn set_source(&mut self, digest: Digest, source: BatchOffset) {
+        let index = self.find_index(digest).expect("a forwarded request is pooled");
+        self.replace_source(index, Some(source));
+    }
+
     /// Prefetches the entries that probably have `digests`.
     pub fn prefetch_entries(&self, digests: impl Iterator<Item = Digest>) {
-        let find_bucket = |digest| self.indexes.iter_hash(self.hasher.hash_one(digest)).next();
-        let buckets: Group<_> = digests.filter_map(find_bucket).collect();
-        buckets.into_iter().for_each(|&index| prefetch(&self.requests[index as usize]));
+        let indexes: Group<_> =
+            digests.filter_map(|digest| self.by_digest.find_index(&digest, |_| true)).collect();
+        indexes.into_iter().for_each(|index| prefetch(&self.requests[index]));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
@@ -193,7 +241,7 @@ impl Pool {
         for index in indexes {
             let pooled = &self.requests[index];
             if pooled.request.get_deadline() < time {
-                expired.push(pooled.digest);
+                expired.push(pooled.request.digest);
             } else {
                 self.promote_request(index);
             }
@@ -214,52 +262,106 @@ impl Pool {
     /// Adds a request that is not in the pool.
     pub fn insert(
         &mut self,
-        request: Arc<PlannedRequest>,
+        request: SharedRequest,
         demand: Demand,
         now: Now,
     ) -> &mut PooledRequest {
         let (digest, deadline) = (request.digest, request.get_deadline());
-        let tag = self.queue.add_request(demand);
-        for object in request.plan.iter_writes().filter(|_| demand.is_client_backlogged) {
-            *self.write_costs_us.entry(object).or_default() += demand.cost_us;
-        }
+        self.queue.add_request(&demand);
         if demand.is_client_backlogged {
+            for object in request.get_declared_plan().iter_writes() {
+                *self.write_costs_us.entry(object).or_default() += demand.cost_us;
+            }
             self.backlogged_requests.insert((request.request.body.id, digest));
         }
-        let index = self.requests.insert(PooledRequest {
+        if self.arrivals.len() == MAX_STEP_COUNT {
+            self.queue_arrivals();
+        }
+        let (source, timer) =
+            (request.route.map(|route| route.source), compute_urgency_time(now.block, deadline));
+        let entry = self.requests.vacant_entry();
+        let index = entry.key();
+        let number = self.arrivals.push(Arrival { index, arrived_at: now.local, timer });
+        entry.insert(PooledRequest {
             request,
             subscribers: Subscribers::default(),
             arrived_at: now.local,
-            tag,
+            tag: Tag::UNASSIGNED,
             demand,
-            digest,
-            timer: deadline,
-            state: State::Unranked,
+            source: None,
+            timer,
+            state: State::Arrived(number),
             is_timely: false,
             forwarded_bytes: 0,
         });
-        let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
-        self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
-        self.record_arrival(index, now.block);
-        if self.unranked.len() < MAX_STEP_COUNT {
-            self.unranked.insert(index);
-        } else {
-            self.rank_request(index, demand.hot_object);
+        self.by_digest.insert(&digest, index);
+        self.replace_source(index, source);
+        self.record_timeliness(index, now.block);
+        if !demand.is_queue_short || demand.class != Class::Normal || demand.hot_object.is_some() {
+            self.queue_request(index);
         }
         &mut self.requests[index]
+    }
+
+    /// Gives all arrivals their positions in the fair order.
+    pub fn queue_arrivals(&mut self) {
+        self.queue_arrivals_through(|_| true);
+    }
+
+    /// Does so for those that arrived before `arrived_before`, or whose timers precede `time`.
+    pub fn queue_old_arrivals(&mut self, arrived_before: LocalTime, time: Timestamp) {
+        self.queue_arrivals_through(|arrival| {
+            arrival.arrived_at < arrived_before || arrival.timer < time
+        });
+    }
+
+    fn queue_arrivals_through(&mut self, predicate: impl Fn(&Arrival) -> bool) {
+        self.arrivals
+            .list_through(predicate)
+            .into_iter()
+            .for_each(|index| self.queue_request(index));
+    }
+
+    /// Gives a request its tag and its timer, if it is among the arrivals.
+    fn queue_request(&mut self, index: usize) {
+        let pooled = &mut self.requests[index];
+        let State::Arrived(number) = pooled.state else { return };
+        self.arrivals.remove(number);
+        // It may outlive the other requests of its batch by far.
+        pooled.request.detach_from_batch();
+        pooled.tag = self.queue.assign_tag(pooled.demand);
+        self.timers.insert(pooled.timer, index);
+        if self.unranked.len() < MAX_STEP_COUNT {
+            pooled.state = State::Unranked;
+            self.waiting.add_request(&pooled.demand);
+            self.unranked.insert(index);
+        } else {
+            self.rank_request(index, self.requests[index].demand.hot_object);
+        }
+    }
+
+    pub fn sum_waiting_requests(&self) -> WaitingSums {
+        let mut sums = self.waiting;
+        self.arrivals
+            .iter_unvisited()
+            .for_each(|(_, index)| sums.add_request(&self.requests[index].demand));
+        sums
     }
 
     /// Replaces the pooled attempt by `request` if that is newer, and keeps its position.
     pub fn update_attempt(
         &mut self,
-        request: &Arc<PlannedRequest>,
+        request: &SharedRequest,
         time: Timestamp,
     ) -> Option<&mut PooledRequest> {
         let index = self.find_index(request.digest)?;
-        let pooled = &mut self.requests[index];
-        if request.supersedes(&pooled.request) {
-            pooled.request = request.clone();
-            self.record_arrival(index, time);
+        if request.supersedes(&self.requests[index].request) {
+            self.queue_request(index);
+            self.requests[index].request = request.clone();
+            self.requests[index].request.detach_from_batch();
+            self.replace_source(index, request.route.map(|route| route.source));
+            self.record_timeliness(index, time);
+            self.set_timer(index, compute_urgency_time(time, request.get_deadline()));
             self.restore_request(request.digest);
         }
         Some(&mut self.requests[index])
@@ -267,80 +369,115 @@ impl Pool {
 
     /// Lets proposers visit the request again, if it is pooled and was withdrawn.
     pub fn restore_request(&mut self, digest: Digest) {
-        if let Some(index) = self.find_index(digest)
-            && self.requests[index].state == State::Withdrawn
-        {
-            self.rank_request(index, self.requests[index].demand.hot_object);
+        let Some(index) = self.find_index(digest) else { return };
+        match self.requests[index].state {
+            State::Arrived(number) => self.arrivals.restore_from(number),
+            State::Withdrawn => self.rank_request(index, self.requests[index].demand.hot_object),
+            State::Unranked | State::Ranked(_) => {}
         }
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
-        let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
-        let (index, _) =
-            self.indexes.find_entry(self.hasher.hash_one(digest), is_match).ok()?.remove();
-        self.withdraw_request(index as usize);
-        let pooled = self.requests.remove(index as usize);
-        self.timers.remove(pooled.timer, index as usize);
+        let index = self
+            .by_digest
+            .remove(&digest, |index| self.requests[index].request.digest == digest)?;
+        self.replace_source(index, None);
+        if let State::Arrived(number) = self.requests[index].state {
+            self.arrivals.remove(number);
+        } else {
+            self.withdraw_request(index);
+            let pooled = &self.requests[index];
+            self.timers.remove(pooled.timer, index);
+            self.queue.release_tag(pooled.demand, pooled.tag);
+        }
+        let pooled = self.requests.remove(index);
         self.forwarded_bytes -= pooled.forwarded_bytes as usize;
         if pooled.is_timely {
             self.timely_count -= 1;
             self.timely_normal_time_ns -= pooled.demand.get_normal_time_ns();
         }
-        self.queue.remove_request(pooled.demand, pooled.tag);
-        for object in
-            pooled.request.plan.iter_writes().filter(|_| pooled.demand.is_client_backlogged)
-        {
-            subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
-        }
+        self.queue.remove_request(&pooled.demand);
         if pooled.demand.is_client_backlogged {
+            for object in pooled.request.get_declared_plan().iter_writes() {
+                subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
+            }
             self.backlogged_requests.remove(&(pooled.request.request.body.id, digest));
         }
         Some(pooled)
     }
 
-    /// Offers requests to `visit` in fair order.
+    /// Offers requests to `visit` in fair order, with the arrivals as the last ones of their class.
     pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
-        let arrivals = self.sort_arrivals();
-        let mut arrivals = arrivals.as_slice();
-        let (mut start, mut step_count) = (Bound::Unbounded, 0);
-        while step_count < MAX_STEP_COUNT
-            && let Some(index) = self.find_next_request(start, &mut arrivals)
-        {
-            let pooled = &self.requests[index];
-            start = Bound::Excluded(pooled.tag);
-            let decision = visit(pooled);
-            if !matches!(decision, Visit::Withdraw) && pooled.state == State::Unranked {
-                self.move_request(index, pooled.demand.hot_object);
+        let unranked = self.sort_unranked();
+        let mut unranked = unranked.as_slice();
+        let (mut start, mut step_count, mut has_visited_arrivals) = (Bound::Unbounded, 0, false);
+        while step_count < MAX_STEP_COUNT {
+            let next = self.find_next_request(start, &mut unranked);
+            if next.is_none_or(|index| self.requests[index].tag.class == Class::Low)
+                && !std::mem::replace(&mut has_visited_arrivals, true)
+                && !self.visit_arrivals(&mut visit)
+            {
+                break;
             }
-            match (decision, self.requests[index].state) {
-                (Visit::Withdraw, _) => self.withdraw_request(index),
-                // A request moves only once, or the requests for two hot objects would move with each block.
-                (Visit::WaitFor(object), State::Ranked((_, _, None))) => {
-                    self.move_request(index, Some(object))
-                }
-                (Visit::WaitFor(_) | Visit::SkipLane, _) => continue,
-                (Visit::Stop, _) => break,
+            let Some(index) = next else { break };
+            start = Bound::Excluded(self.requests[index].tag);
+            let decision = visit(&self.requests[index]);
+            step_count += usize::from(self.apply_decision(index, decision));
+            if matches!(decision, Visit::Stop) {
+                break;
             }
-            step_count += 1;
         }
-        for &(_, index) in arrivals {
+        for &(_, index) in unranked {
             self.move_request(index, self.requests[index].demand.hot_object);
         }
     }
 
-    /// Returns the first head of a lane from `start` on, or the first of `arrivals` if that precedes it
-    /// and its lane is empty. The earlier ones of `arrivals` join their lanes.
+    /// Returns false if `visit` has ended the block.
+    fn visit_arrivals(&mut self, visit: &mut impl FnMut(&PooledRequest) -> Visit) -> bool {
+        let unvisited: Vec<_> = self.arrivals.iter_unvisited().collect();
+        for (position, &(number, index)) in unvisited.iter().enumerate() {
+            self.prefetch_requests(&unvisited[position..]);
+            match visit(&self.requests[index]) {
+                Visit::Withdraw => {}
+                Visit::Stop => return false,
+                decision => {
+                    self.queue_request(index);
+                    self.apply_decision(index, decision);
+                }
+            }
+            self.arrivals.mark_visited(number);
+        }
+        true
+    }
+
+    /// Returns whether the request has left its lane.
+    fn apply_decision(&mut self, index: usize, decision: Visit) -> bool {
+        let pooled = &self.requests[index];
+        if !matches!(decision, Visit::Withdraw) && pooled.state == State::Unranked {
+            self.move_request(index, pooled.demand.hot_object);
+        }
+        match (decision, self.requests[index].state) {
+            (Visit::Withdraw, _) => self.withdraw_request(index),
+            // A request moves only once, or the requests for two hot objects would move with each block.
+            (Visit::WaitFor(object), State::Ranked(None)) => self.move_request(index, Some(object)),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Returns the first head of a lane from `start` on, or the first of `unranked` if that precedes it
+    /// and its lane is empty. The earlier ones of `unranked` join their lanes.
     fn find_next_request(
         &mut self,
         start: Bound<Tag>,
-        arrivals: &mut &[(Tag, usize)],
+        unranked: &mut &[(Tag, usize)],
     ) -> Option<usize> {
         let mut head = self.lanes.find_head(start);
-        while let Some((&(tag, index), later)) = arrivals.split_first()
+        while let Some((&(tag, index), later)) = unranked.split_first()
             && head.is_none_or(|(head_tag, _)| tag < head_tag)
         {
-            *arrivals = later;
-            self.prefetch_arrivals(later);
+            *unranked = later;
+            self.prefetch_requests(later);
             let pooled = &self.requests[index];
             if !self.lanes.contains(pooled.get_lane(pooled.demand.hot_object)) {
                 return Some(index);
@@ -351,9 +488,10 @@ impl Pool {
         head.map(|(_, index)| index)
     }
 
-    fn prefetch_arrivals(&self, arrivals: &[(Tag, usize)]) {
+    /// `upcoming` has the indexes of the next visits.
+    fn prefetch_requests<T>(&self, upcoming: &[(T, usize)]) {
         let get_pooled = |level| {
-            arrivals.get(level * PREFETCH_DISTANCE).map(|&(_, index)| &self.requests[index])
+            upcoming.get(level * PREFETCH_DISTANCE).map(|&(_, index)| &self.requests[index])
         };
         get_pooled(3).inspect(|&pooled| prefetch(pooled));
         get_pooled(2).inspect(|pooled| prefetch(&*pooled.request));
@@ -361,24 +499,23 @@ impl Pool {
     }
 
     fn find_index(&self, digest: Digest) -> Option<usize> {
-        let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
-        self.indexes.find(self.hasher.hash_one(digest), is_match).map(|&index| index as usize)
+        self.by_digest.find_index(&digest, |index| self.requests[index].request.digest == digest)
     }
 
-    fn record_arrival(&mut self, index: usize, time: Timestamp) {
+    fn replace_source(&mut self, index: usize, source: Option<BatchOffset>) {
+        if let Some(previous) = std::mem::replace(&mut self.requests[index].source, source) {
+            self.by_source.remove(&previous, |other| other == index);
+        }
+        source.inspect(|source| self.by_source.insert(source, index));
+    }
+
+    fn record_timeliness(&mut self, index: usize, time: Timestamp) {
         let pooled = &mut self.requests[index];
         if !pooled.is_timely && time <= pooled.request.get_deadline() {
             pooled.is_timely = true;
             self.timely_count += 1;
             self.timely_normal_time_ns += pooled.demand.get_normal_time_ns();
         }
-        self.schedule_urgency(index, time);
-    }
-
-    /// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.
-    fn schedule_urgency(&mut self, index: usize, time: Timestamp) {
-        let deadline = self.requests[index].request.get_deadline();
-        self.set_timer(index, time + deadline.duration_since(time) * 2 / 3);
     }
 
     /// Replaces the request's timer, if it has one.
@@ -391,7 +528,8 @@ impl Pool {
     fn promote_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
         let tag = pooled.tag.to_urgent(pooled.demand);
-        if let State::Ranked(lane) = pooled.state {
+        if let State::Ranked(awaited_object) = pooled.state {
+            let lane = pooled.get_lane(awaited_object);
             self.lanes.remove(lane, pooled.tag);
             self.lanes.insert(lane, tag, index);
         }
@@ -401,12 +539,12 @@ impl Pool {
     }
 
     /// Returns the tag and the index of each unranked request, in fair order.
-    fn sort_arrivals(&self) -> Vec<(Tag, usize)> {
-        let mut arrivals = Vec::with_capacity(self.unranked.len());
-        arrivals.extend(self.unranked.iter().map(|index| (self.requests[index].tag, index)));
+    fn sort_unranked(&self) -> Vec<(Tag, usize)> {
+        let mut unranked = Vec::with_capacity(self.unranked.len());
+        unranked.extend(self.unranked.iter().map(|index| (self.requests[index].tag, index)));
         // The slab reuses indexes in runs, which this sort merges.
-        arrivals.sort_by_key(|&(tag, _)| tag);
-        arrivals
+        unranked.sort_by_key(|&(tag, _)| tag);
+        unranked
     }
 
     fn move_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
@@ -416,19 +554,26 @@ impl Pool {
 
     fn rank_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
         let pooled = &mut self.requests[index];
-        let lane = pooled.get_lane(awaited_object);
-        pooled.state = State::Ranked(lane);
-        self.lanes.insert(lane, pooled.tag, index);
+        pooled.state = State::Ranked(awaited_object);
+        self.waiting.add_request(&pooled.demand);
+        self.lanes.insert(pooled.get_lane(awaited_object), pooled.tag, index);
     }
 
+    /// The request must have a tag.
     fn withdraw_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
         match std::mem::replace(&mut pooled.state, State::Withdrawn) {
             State::Unranked => _ = self.unranked.remove(index),
-            State::Ranked(lane) => self.lanes.remove(lane, pooled.tag),
-            State::Withdrawn => {}
+            State::Ranked(object) => self.lanes.remove(pooled.get_lane(object), pooled.tag),
+            State::Arrived(_) | State::Withdrawn => return,
         }
+        self.waiting.remove_request(&pooled.demand);
     }
+}
+
+/// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.
+fn compute_urgency_time(time: Timestamp, deadline: Timestamp) -> Timestamp {
+    Timestamp(time.0 + deadline.0.saturating_sub(time.0).saturating_mul(2) / 3)
 }
 
 #[cfg(test)]
@@ -440,7 +585,8 @@ mod tests {
     use selex_types::{ClientId, RequestNumber, RequestTerms, Revision};
 
     use super::*;
-    use crate::coordinator::admission::fairness::{Class, Timeout};
+    use crate::coordinator::admission::PlannedRequest;
+    use crate::coordinator::admission::fairness::Timeout;
     use crate::coordinator::testing::create_planned_request;
 
     fn insert_request(
@@ -463,8 +609,9 @@ mod tests {
             hot_object: None,
             timeout: Timeout::MAX,
             is_urgent: false,
+            is_queue_short: false,
         };
-        pool.insert(Arc::new(planned), demand, Now { local: LocalTime(0), block: Timestamp(0) })
+        pool.insert(planned.into(), demand, Now { local: LocalTime(0), block: Timestamp(0) })
     }
 
     #[test]
@@ -475,7 +622,7 @@ mod tests {
             let class = [Class::Normal, Class::Low][random.random_range(0..2)];
             let (client, blocked) = (random.random_range(0..3), random.random_range(0..3));
             let pooled = insert_request(&mut pool, number, client, class, blocked);
-            expected.insert(pooled.tag, (pooled.digest, blocked));
+            expected.insert(pooled.tag, (pooled.request.digest, blocked));
             while let Some(&tag) = expected.keys().nth(random.random_range(0..200)) {
                 pool.remove(expected.remove(&tag).unwrap().0).unwrap();
             }
@@ -485,7 +632,7 @@ mod tests {
                     if pooled.request.plan.accesses[0].object == ObjectId(blocked) {
                         return Visit::WaitFor(ObjectId(blocked));
                     }
-                    taken.push(pooled.digest);
+                    taken.push(pooled.request.digest);
                     Visit::Withdraw
                 });
                 let unblocked = expected.values().filter(|(_, object)| *object != blocked);
@@ -532,7 +679,7 @@ mod tests {
         for deadline in (1..=1000).map(|number| Timestamp(number * 10_000)) {
             let (revision, options) = (Revision::CURRENT, Default::default());
             attempt.request.body.terms = Some(RequestTerms { revision, deadline, options });
-            pool.update_attempt(&Arc::new(attempt.clone()), Timestamp(0)).unwrap();
+            pool.update_attempt(&attempt.clone().into(), Timestamp(0)).unwrap();
         }
         assert_eq!(pool.timers.len(), 1);
         assert_eq!(pool.handle_timers(Timestamp(9_000_000)), []);
@@ -549,7 +696,7 @@ mod tests {
         let (mut pool, mut numbers) = (Pool::default(), 0..);
         let mut insert_for_client = |pool: &mut Pool, client: u32| {
             let number = numbers.next().unwrap();
-            insert_request(pool, number, client, Class::Normal, client.into()).digest
+            insert_request(pool, number, client, Class::Normal, client.into()).request.digest
         };
         let mut backlog: Vec<_> = (0..1000).map(|_| insert_for_client(&mut pool, 0)).collect();
         (0..90).for_each(|index| _ = insert_for_client(&mut pool, 1 + index % 9));
@@ -560,7 +707,7 @@ mod tests {
             backlog.push(insert_for_client(&mut pool, 0));
             let mut first = None;
             pool.visit_requests(|pooled| {
-                first = Some(pooled.digest);
+                first = Some(pooled.request.digest);
                 Visit::Stop
             });
             match pool.remove(first.unwrap()).unwrap().demand.client.0 {

@@ -1,12 +1,11 @@
 //! Prefetches what handling a group of requests reads.
 
-use selex_types::{Digest, Session, prefetch};
+use selex_types::{Session, prefetch};
 use smallvec::SmallVec;
 
-use super::{Admission, PlannedRequest, StoredInputs};
+use super::{Admission, PlannedRequest, SharedRequest, StoredInputs};
 use crate::coordinator::ordering::Context;
-use crate::coordinator::prefetching::GROUP_LENGTH;
-pub(super) use crate::coordinator::prefetching::Group;
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 
 impl Admission {
     /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
@@ -36,34 +35,20 @@ impl Admission {
     ) -> Group<&'a Session> {
         let sessions = self.prefetch_sessions(context, requests.clone());
         for request in requests {
-            prefetch(&request.plan.accesses[..]);
-            self.pool.queue.prefetch_flows(request.request.body.id.client);
+            request.prefetch_accesses();
         }
         sessions
     }
 
-    /// Prefetches the pooled requests that have `digests`, and their plans.
-    pub(super) fn prefetch_pooled_requests(&self, digests: &[Digest]) {
-        self.pool.prefetch_entries(digests.iter().copied());
-        let pooled = digests.iter().filter_map(|&digest| self.pool.get(digest));
-        let requests: Group<_> = pooled.map(|pooled| pooled.request.as_ref()).collect();
-        requests.iter().for_each(|&request| prefetch(request));
-        requests.iter().for_each(|request| prefetch(&request.plan.accesses[..]));
-    }
-
     /// Prefetches what applying `requests` reads.
-    pub fn prefetch_inputs<'a>(
-        &self,
-        context: &'a Context,
-        requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
-    ) {
+    pub fn prefetch_inputs(&self, context: &Context, requests: &[SharedRequest]) {
+        let requests = requests.iter().map(|request| &**request);
         self.backlog.prefetch_oldest();
         let sessions = self.prefetch_clients(context, requests.clone());
         // Acknowledging a reply updates its reference count.
         let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
         oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
         self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
-        requests.clone().for_each(|request| request.stored_inputs.prefetch_entries());
         let (state, mut objects) = (&context.state, SmallVec::<[_; 8 * GROUP_LENGTH]>::new());
         objects.extend(requests.clone().flat_map(|request| request.stored_inputs.iter_objects()));
         for &object in objects.iter().filter(|object| object.is_ordinary()) {
@@ -83,12 +68,14 @@ impl Admission {
 }
 
 impl PlannedRequest {
-    pub(super) fn prefetch_payload(&self) {
-        self.get_executed_payload().inspect(|payload| prefetch(&payload[..]));
+    pub(super) fn prefetch_contents(&self) {
+        prefetch(&self.encoding[..]);
+        self.prefetch_accesses();
     }
 
     pub(super) fn prefetch_accesses(&self) {
         self.stored_inputs.prefetch_entries();
         prefetch(&self.plan.accesses[..]);
+        self.declared_plan.iter().for_each(|plan| prefetch(&plan.accesses[..]));
     }
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    AbortVote, Block, BlockPayload, LocalTime, ObjectId, Report, Signed, StartNonce, Timestamp,
+    AbortVote, Block, BlockPayload, EncodedValue, LocalTime, ObjectId, Report, Signed, StartNonce,
+    Timestamp,
 };
 
 use super::Admission;
@@ -85,10 +86,14 @@ impl Admission {
         }
         self.follow_ancestors(context, ancestors);
         let mut builder = self.select_requests(context, time);
-        let (requests, hints) = builder.finish_block(context, &contents.load_corrections_us);
+        let hints = builder.take_hints(context, &contents.load_corrections_us);
         let entries = BlockPayload {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
-            requests,
+            requests: builder
+                .requests
+                .iter()
+                .map(|request| EncodedValue(&request.encoding))
+                .collect(),
             hints,
             start_nonces: std::mem::take(&mut contents.start_nonces),
             abort_votes: std::mem::take(&mut contents.abort_votes),
@@ -100,6 +105,7 @@ impl Admission {
             time,
             payload,
             proposed_at,
+            copies: builder.list_copies(BlockPayload::compute_request_offset(&reports)),
             reports,
             requests: builder.requests,
             cost_us: builder.cost_us,
@@ -138,15 +144,25 @@ impl Admission {
             [Timestamp(0), context.acknowledged_time].map(sum_bytes_since);
         let open_bytes =
             self.byte_window.get_open_bytes(unapplied_bytes, unacknowledged_bytes, context.now);
+        // The order matters only if a limit may end the block.
+        let waiting = self.pool.sum_waiting_requests();
+        if self.backlog.get_time_ns() + waiting.time_ns > limit.time_ns
+            || self.backlog.get_cost_us() + waiting.cost_us > max_cost_us
+            || waiting.byte_count > open_bytes.min(MAX_BLOCK_BYTES / 2)
+            || waiting.request_count > MAX_PROPOSED_REQUEST_COUNT
+        {
+            self.pool.queue_arrivals();
+        }
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (0, 0);
         let thread_count = context.conditions.median_thread_count;
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
+            let plan = request.get_declared_plan();
             // A wait for a checkpoint would block the request's lane. Its next attempt restores it.
             if backlog.is_proposed(request.digest)
                 || request.get_deadline() < block_time
-                || backlog.tables.needs_checkpoint(context, &request.plan)
+                || backlog.tables.needs_checkpoint(context, plan)
             {
                 return Visit::Withdraw;
             }
@@ -165,8 +181,7 @@ impl Admission {
                 Class::Low => low_limit.time_ns,
             };
             // Each access adds at most a size class or a full node to the hints.
-            let block_bytes =
-                request.byte_count + request.plan.accesses.len() * size_of::<ObjectId>();
+            let block_bytes = request.byte_count + plan.accesses.len() * size_of::<ObjectId>();
             if backlog.get_time_ns() >= class_time_ns
                 || (demand.class != Class::Administration && backlog.get_cost_us() > max_cost_us)
                 || builder.requests.len() == MAX_PROPOSED_REQUEST_COUNT
@@ -179,9 +194,8 @@ impl Admission {
             let is_heavy = are_heavy_clients_limited
                 && client_time_ns
                     > (light_time_ns * u64::from(demand.weight)).min(low_limit.time_ns);
-            let may_join_full_chain = demand.class == Class::Low
-                && is_overdue
-                && !backlog.has_low_priority_write(&request.plan);
+            let may_join_full_chain =
+                demand.class == Class::Low && is_overdue && !backlog.has_low_priority_write(plan);
             if let Some(table) =
                 backlog.tables.find_blocking_table(context, request, may_join_full_chain)
             {
@@ -191,7 +205,7 @@ impl Admission {
                 Class::Normal if is_heavy => {
                     // A parallel chain's requests stay in the backlog while they wait for their
                     // predecessors, without a thread. That wait must not make the chain serial again.
-                    let share = backlog.get_chains().get_parallel_share(&request.plan);
+                    let share = backlog.get_chains().get_parallel_share(plan);
                     let added_ns = SEGMENT_TIME.mul_f64(share * scale).as_nanos() as u64;
                     if backlog.get_normal_time_ns() >= heavy_limit.time_ns + added_ns {
                         return Visit::SkipLane;
@@ -210,25 +224,23 @@ impl Admission {
             let is_reserved = |object: &ObjectId| {
                 !may_join_full_chain && reserved_objects.contains(&get_chain_object(*object))
             };
-            let mut objects = request.plan.accesses.iter().map(|access| access.object);
+            let mut objects = plan.accesses.iter().map(|access| access.object);
             let blocking_object = objects.find(is_reserved).or_else(|| {
-                let (wait_us, object) = backlog.get_chains().find_slowest_input(&request.plan)?;
+                let (wait_us, object) = backlog.get_chains().find_slowest_input(plan)?;
                 let factor =
                     if may_join_full_chain { 1.0 } else { self.costs.get_factor(demand.client) };
                 (wait_us as f64 * factor > chain_limit_us as f64).then_some(object)
             });
             // All requests wait for a shared write, so it must not wait for its client's other keys.
-            let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
+            let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
             let is_busy_index = |&object: &ObjectId| {
                 is_shared_write
                     && object.is_key_index_node()
                     && backlog.get_chains().has_unfinished_write(object)
             };
-            if let Some(object) =
-                blocking_object.or_else(|| request.plan.iter_writes().find(is_busy_index))
+            if let Some(object) = blocking_object.or_else(|| plan.iter_writes().find(is_busy_index))
             {
-                for object in
-                    request.plan.iter_writes().filter(|object| is_overdue && !object.is_shared())
+                for object in plan.iter_writes().filter(|object| is_overdue && !object.is_shared())
                 {
                     reserved_objects.insert(get_chain_object(object));
                 }
@@ -240,12 +252,12 @@ impl Admission {
                 }
                 ineffective_bytes += request.byte_count;
             }
-            if !builder.try_push_request(context, request) {
+            if !builder.try_push_request(context, pooled) {
                 return Visit::Stop;
             }
             let time_ns = self.costs.estimate_time_ns(demand.client, request);
             backlog.push_proposed(demand.client, request, time_ns);
-            builder.push_segment(backlog.get_chains().compute_segment(&request.plan, thread_count));
+            builder.push_segment(backlog.get_chains().compute_segment(plan, thread_count));
             byte_count += block_bytes;
             Visit::Withdraw
         });

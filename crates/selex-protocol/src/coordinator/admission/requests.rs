@@ -1,7 +1,5 @@
 //! Clients' submissions and polls, and the replies to them.
 
-use std::sync::Arc;
-
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
 };
@@ -9,12 +7,11 @@ use selex_types::{
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
 use super::shedding::find_history_refusal;
-use super::stored_inputs::look_up_inputs;
-use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::coordinator::ConnectionId;
 use crate::coordinator::exchange::{OrderingEvent, Subscription};
 use crate::coordinator::ordering::{Context, Outbox};
-use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::prefetching::{GROUP_LENGTH, handle_in_groups};
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 
 impl Admission {
@@ -24,20 +21,19 @@ impl Admission {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        connection: ConnectionId,
-        requests: Vec<UnverifiedRequest>,
-    ) -> Vec<UnverifiedRequest> {
+        requests: Vec<(ConnectionId, UnverifiedRequest)>,
+    ) -> Vec<(ConnectionId, UnverifiedRequest)> {
         let mut new_requests = Vec::with_capacity(requests.len());
         handle_in_groups(
             self,
             requests,
             |this, group| {
-                _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
+                _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
             },
-            |this, mut request| {
+            |this, (connection, mut request)| {
                 if this.screen_request(context, outbox, connection, &request.0) {
-                    Arc::make_mut(&mut request.0).received_at = Some(context.now);
-                    new_requests.push(request);
+                    request.0.received_at = Some(context.now);
+                    new_requests.push((connection, request));
                 }
             },
         );
@@ -58,15 +54,13 @@ impl Admission {
                 && find_new_request_client(context, &self.recent_reads, request).is_ok();
         }
         let disposition = match find_new_request_client(context, &self.recent_reads, request) {
-            Ok(record) => match self.find_refusal(
-                context,
-                record,
-                request,
-                self.compute_demand(context, record, request),
-            ) {
-                Some(refusal) => Disposition::Refused(refusal),
-                None => return true,
-            },
+            Ok(record) => {
+                let demand = self.compute_demand(context, record, request);
+                let Some(refusal) = self.find_refusal(context, record, request, demand) else {
+                    return true;
+                };
+                Disposition::Refused(refusal)
+            }
             Err(disposition) => disposition,
         };
         count_refusal(outbox, request, &disposition);
@@ -74,26 +68,21 @@ impl Admission {
         false
     }
 
+    /// `connections` has one element per request of `batch`.
     pub fn handle_submissions(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        mut submissions: Vec<(ConnectionId, VerifiedRequest)>,
+        batch: &PlannedBatch,
+        connections: &[ConnectionId],
     ) {
-        look_up_inputs(
-            &context.state.base,
-            submissions.iter_mut().map(|(_, request)| &mut request.0),
-        );
-        handle_in_groups(
-            self,
-            submissions,
-            |this, group| {
-                _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
-            },
-            |this, (connection, request)| {
-                this.handle_submission(context, outbox, connection, request.0)
-            },
-        );
+        let mut connections = connections.iter().copied().enumerate();
+        for group in batch.get_requests().chunks(GROUP_LENGTH) {
+            self.prefetch_clients(context, group.iter());
+            for (index, connection) in connections.by_ref().take(group.len()) {
+                self.handle_submission(context, outbox, connection, batch.share_request(index));
+            }
+        }
         self.send_batch(context, outbox);
     }
 
@@ -102,11 +91,8 @@ impl Admission {
         context: &Context,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        mut request: Arc<PlannedRequest>,
+        request: SharedRequest,
     ) {
-        if request.received_at.is_none() {
-            Arc::make_mut(&mut request).received_at = Some(context.now);
-        }
         let digest = request.digest;
         let client = find_new_request_client(context, &self.recent_reads, &request);
         // An attempt that replaces a pooled one must pass the checks of a first attempt.
@@ -134,7 +120,7 @@ impl Admission {
         outbox: &mut Outbox,
         connection: Option<ConnectionId>,
         record: &ClientRecord,
-        request: Arc<PlannedRequest>,
+        request: SharedRequest,
     ) {
         let (digest, demand) = (request.digest, self.compute_demand(context, record, &request));
         // The screening before the signature check did not count the other requests that awaited theirs.
@@ -223,7 +209,9 @@ impl Admission {
         outbox: &mut Outbox,
     ) {
         let digests: Vec<_> = (self.pool.iter())
-            .filter(|pooled| self.backlog.tables.needs_checkpoint(context, &pooled.request.plan))
+            .filter(|pooled| {
+                self.backlog.tables.needs_checkpoint(context, pooled.request.get_declared_plan())
+            })
             .map(|pooled| pooled.request.digest)
             .collect();
         for digest in digests {
@@ -252,6 +240,10 @@ impl Admission {
 
     /// Removes the pooled requests whose deadlines the order has passed.
     pub(super) fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.pool.queue_old_arrivals(
+            context.now - context.config.tuning.window,
+            context.state.position.time,
+        );
         for digest in self.pool.handle_timers(context.state.position.time) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
             self.drop_request(

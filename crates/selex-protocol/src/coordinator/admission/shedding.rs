@@ -42,8 +42,9 @@ impl Demand {
 }
 
 impl Admission {
+    /// Moves the arrivals into the fair queue if the wait of `request` could depend on their order.
     pub(super) fn compute_demand(
-        &self,
+        &mut self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
@@ -59,6 +60,12 @@ impl Admission {
         let window_us = context.config.tuning.window.as_micros() as u64;
         let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
         let timeout = Timeout::new(request, context.block_clock);
+        let max_wait_s = self.compute_remaining_s(context, request) * MIN_WAIT_SHARE;
+        let is_queue_short =
+            self.pool.queue.compute_wait_bound_s(class, self.get_speed(context)) < max_wait_s;
+        if !is_queue_short {
+            self.pool.queue_arrivals();
+        }
         let demand = Demand {
             client,
             class,
@@ -68,13 +75,15 @@ impl Admission {
             byte_count: request.get_pooled_bytes(),
             is_client_backlogged,
             hot_object: match is_client_backlogged {
-                true => self.pool.find_hot_object(&request.plan, window_us),
+                true => self.pool.find_hot_object(request.get_declared_plan(), window_us),
                 false => None,
             },
             timeout,
             is_urgent: false,
+            is_queue_short,
         };
-        let is_urgent = demand.get_normal_time_ns() > 0
+        let is_urgent = !is_queue_short
+            && demand.get_normal_time_ns() > 0
             && self.pool.queue.timeouts.sum_longer_time_ns(timeout) > 0
             && self.is_wait_too_long(context, request, demand);
         Demand { is_urgent, ..demand }
@@ -86,13 +95,21 @@ impl Admission {
         request: &PlannedRequest,
         demand: Demand,
     ) -> bool {
+        if demand.is_queue_short && demand.hot_object.is_none() {
+            return false;
+        }
+        let wait_share = draw_wait_share(&request.request.signature);
+        self.estimate_wait_s(context, demand)
+            > self.compute_remaining_s(context, request) * wait_share
+    }
+
+    /// Returns the seconds until `request` must be proposed.
+    fn compute_remaining_s(&self, context: &Context, request: &PlannedRequest) -> f64 {
         let remaining = request
             .get_deadline()
             .duration_since(context.block_clock + self.window.get_ordering_delay());
         // A slow cluster's pool has many requests that are already proposed, and its clients renew attempts.
-        let remaining = remaining + compute_excess_delay(context);
-        let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
-        self.estimate_wait_s(context, demand) > max_wait_s
+        (remaining + compute_excess_delay(context)).as_secs_f64()
     }
 
     /// Returns the seconds until a new request would be proposed.
@@ -103,8 +120,11 @@ impl Admission {
                 self.pool.get_write_cost_us(object).min(queue.estimate_chain_wait_us(demand));
             (cost_us as f64 / self.backlog.get_chains().get_speed(object).max(1.0)) as u64
         });
-        let speed = (self.window.get_speed() * get_open_share(context)).max(f64::EPSILON);
-        queue.estimate_wait_s(demand, speed).max(chain_us as f64 / 1e6)
+        queue.estimate_wait_s(demand, self.get_speed(context)).max(chain_us as f64 / 1e6)
+    }
+
+    fn get_speed(&self, context: &Context) -> f64 {
+        (self.window.get_speed() * get_open_share(context)).max(f64::EPSILON)
     }
 
     pub(super) fn find_refusal(
@@ -117,10 +137,14 @@ impl Admission {
         if let Some(refusal) = find_history_refusal(context, request) {
             return Some(refusal);
         }
-        if context.conditions.blocked.blocks_plan(&context.state.placement, &request.plan) {
+        if context
+            .conditions
+            .blocked
+            .blocks_plan(&context.state.placement, request.get_declared_plan())
+        {
             return Some(Refusal::NoHolder);
         }
-        if self.backlog.tables.needs_checkpoint(context, &request.plan) {
+        if self.backlog.tables.needs_checkpoint(context, request.get_declared_plan()) {
             return Some(Refusal::Throttled);
         }
         if self.is_wait_too_long(context, request, demand)
@@ -141,6 +165,13 @@ impl Admission {
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> bool {
+        let body = &request.request.body;
+        if let Some(access) = record.find_access(body.key) {
+            if request.authorized_roles == Some(access.roles) {
+                return true;
+            }
+            self.recent_roles.record_roles(body, access.roles);
+        }
         if self.is_allowed(record, request) {
             return true;
         }
@@ -156,7 +187,8 @@ impl Admission {
         let caller = Caller { client: body.id.client, roles: access.roles };
         match &body.command {
             Command::Service(payload) => {
-                call_service(|| self.service.authorize(caller, payload)).is_ok()
+                request.authorized_roles == Some(caller.roles)
+                    || call_service(|| self.service.authorize(caller, payload)).is_ok()
             }
             Command::Barrier if !access.is_administrator => {
                 call_service(|| self.service.authorize_watch(caller)).is_ok()

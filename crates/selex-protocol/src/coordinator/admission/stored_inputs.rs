@@ -3,12 +3,10 @@
 //! A lookup there misses the CPU cache several times, and admission, the proposal and the order all need
 //! it. The checkpoint is immutable, so the thread that checks a request's signature does it once.
 
-use std::sync::Arc;
-
 use selex_types::{Digest, ObjectId, Sequence, SizeClass, Snapshot, prefetch};
 use smallvec::SmallVec;
 
-use super::{PlannedRequest, VerifiedRequest};
+use super::PlannedRequest;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 
 /// How many nodes of a table's path are prefetched.
@@ -19,7 +17,7 @@ const PREFETCHED_NODE_COUNT: usize = 2;
 pub(crate) struct StoredInputs {
     /// That of the checkpoint which `entries` describe.
     root: Digest,
-    entries: Box<[(ObjectId, Option<StoredObject>)]>,
+    entries: SmallVec<[(ObjectId, Option<StoredObject>); 4]>,
 }
 
 type StoredObject = (Sequence, SizeClass);
@@ -65,45 +63,30 @@ fn iter_path(object: ObjectId) -> impl Iterator<Item = ObjectId> {
     nodes.chain(Some(object).filter(|object| object.is_ordinary() || object.is_companion()))
 }
 
-/// Sets `stored_inputs` and `estimated_input_bytes`, unless they are from `checkpoint` already.
-pub(super) fn look_up_inputs<'a>(
-    checkpoint: &Snapshot,
-    requests: impl Iterator<Item = &'a mut Arc<PlannedRequest>>,
-) {
-    let mut requests: Vec<_> =
-        requests.filter(|request| !request.stored_inputs.is_from(checkpoint)).collect();
+/// Sets `stored_inputs` and `estimated_input_bytes`.
+pub(super) fn look_up_inputs(checkpoint: &Snapshot, requests: &mut [PlannedRequest]) {
     for group in requests.chunks_mut(GROUP_LENGTH) {
-        let accesses = group.iter().flat_map(|request| &request.plan.accesses);
+        let accesses = group.iter().flat_map(|request| &request.get_declared_plan().accesses);
         let objects =
             accesses.flat_map(|access| iter_path(access.object).take(PREFETCHED_NODE_COUNT));
         checkpoint.prefetch_objects(&objects.collect::<Vec<_>>());
-        for request in group.iter_mut().map(|request| Arc::make_mut(request)) {
-            let mut entries = SmallVec::<[_; 16]>::new();
-            for access in &request.plan.accesses {
+        for request in group {
+            let mut inputs = StoredInputs { root: checkpoint.root(), entries: SmallVec::new() };
+            for access in &request.get_declared_plan().accesses {
                 for object in iter_path(access.object) {
                     let stored = find_stored_object(checkpoint, object);
-                    entries.push((object, stored));
+                    inputs.entries.push((object, stored));
                     if stored.is_none() {
                         break;
                     }
                 }
             }
-            let inputs =
-                StoredInputs { root: checkpoint.root(), entries: entries.as_slice().into() };
             let get_byte_count =
                 |object| inputs.get_size_class(checkpoint, object).get_byte_count();
             request.estimated_input_bytes =
                 request.plan.iter_ordinary_objects().map(get_byte_count).sum();
             request.stored_inputs = inputs;
         }
-    }
-}
-
-impl VerifiedRequest {
-    /// Does a part of the ordering half's work for `requests` on the calling thread. `checkpoint` should
-    /// be that half's stable one. Otherwise it does the work again.
-    pub fn look_up_inputs<'a>(checkpoint: &Snapshot, requests: impl Iterator<Item = &'a mut Self>) {
-        look_up_inputs(checkpoint, requests.map(|request| &mut request.0));
     }
 }
 
@@ -124,9 +107,9 @@ mod tests {
             let entries = [object, other].into_iter().filter_map(create_entry);
             (Snapshot::create_genesis(control, Sequence(5), [], entries), version)
         });
-        let mut request = Arc::new(create_planned_request(ClientId(1), RequestNumber(1), object));
+        let mut request = create_planned_request(ClientId(1), RequestNumber(1), object);
         for (cached, _) in &checkpoints {
-            look_up_inputs(cached, std::iter::once(&mut request));
+            look_up_inputs(cached, std::slice::from_mut(&mut request));
             assert!(request.stored_inputs.iter_objects().eq([object]));
             for (checkpoint, expected) in &checkpoints {
                 let find_version = |object| request.stored_inputs.find_version(checkpoint, object);

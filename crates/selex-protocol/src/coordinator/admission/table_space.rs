@@ -85,7 +85,8 @@ impl TableSpace {
         may_use_reserve: bool,
     ) -> Option<ObjectId> {
         let limit = MAX_NODE_BYTES + if may_use_reserve { RESERVE_BYTES } else { 0 };
-        let (mut tables, inputs) = (iter_written_tables(&request.plan), &request.stored_inputs);
+        let (mut tables, inputs) =
+            (iter_written_tables(request.get_declared_plan()), &request.stored_inputs);
         let table =
             tables.find(|&table| self.compute_size_bound(context, inputs, table) >= limit)?;
         Some(table.get_root_node())

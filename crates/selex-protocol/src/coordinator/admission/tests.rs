@@ -8,7 +8,7 @@ use selex_types::{
     Access, AccessMode, AddressProof, AdminCommand, Answer, BatchOffset, Block, ClientProfile,
     ClientRecord, Command, ControlState, Digest, Height, Now, ObjectEntry, ObjectId, PublicKey,
     RequestBatch, RequestNumber, RequestOptions, RequestPriority, RequestTerms, Revision,
-    ServerMessage, SizeClass, Snapshot, get_encoded_length,
+    ServerMessage, SizeClass, Snapshot, encode, get_encoded_length,
 };
 
 use super::*;
@@ -109,14 +109,11 @@ impl Fixture {
             modify_request(&mut planned);
             planned.digest = planned.request.compute_digest();
             planned.request.signature.0[..32].copy_from_slice(&planned.digest.0);
-            let (connection, requests) =
-                (ConnectionId(0), vec![UnverifiedRequest(Arc::new(planned))]);
-            for request in admission.filter_new_requests(context, outbox, connection, requests) {
-                admission.handle_submissions(
-                    context,
-                    outbox,
-                    vec![(connection, VerifiedRequest(request.0))],
-                );
+            planned.encoding = encode(&planned.request);
+            let requests = vec![(ConnectionId(0), UnverifiedRequest(Box::new(planned)))];
+            for (connection, request) in admission.filter_new_requests(context, outbox, requests) {
+                let batch = create_batch(admission, context, *request.0);
+                admission.handle_submissions(context, outbox, &batch, &[connection]);
             }
         }
         admission.count_pooled_requests() - initial_count
@@ -125,7 +122,7 @@ impl Fixture {
     /// Proposes a block, and returns the verdict of a voter that has the same pool.
     fn check_own_proposal(&mut self) -> BlockVerdict {
         assert!(!self.propose_block().is_empty());
-        let block = DecodedBlock::new(&self.ancestors.pop().unwrap());
+        let block = DecodedBlock::new(&self.ancestors.pop().unwrap(), &[]);
         self.admission.check_block(&self.context, &block, &self.ancestors)
     }
 
@@ -138,7 +135,7 @@ impl Fixture {
     }
 
     fn apply_requests(&mut self, block: &PlannedBlock) -> Vec<u64> {
-        let order_request = |request: &Arc<PlannedRequest>| {
+        let order_request = |request: &SharedRequest| {
             let sequence = &mut self.context.state.position.sequence;
             *sequence = sequence.next();
             self.admission.backlog.apply_oldest(Some(*sequence));
@@ -163,6 +160,11 @@ impl Fixture {
         });
         block.requests.iter().map(|request| request.plan.accesses[0].object.0).collect()
     }
+}
+
+fn create_batch(admission: &Admission, context: &Context, request: PlannedRequest) -> PlannedBatch {
+    let requests = vec![VerifiedRequest(Box::new(request))];
+    PlannedBatch::new(&admission.get_batch_context(context), requests, None)
 }
 
 #[track_caller]
@@ -316,10 +318,11 @@ fn assert_later_attempt_is_ignored(revision: Revision, lifetime: Duration) {
         deadline: context.block_clock + lifetime,
         options: *options,
     });
-    let (later, connection) = (Arc::new(later), ConnectionId(0));
-    let unverified = vec![UnverifiedRequest(later.clone())];
-    let screened = admission.filter_new_requests(context, outbox, connection, unverified);
-    admission.handle_submissions(context, outbox, vec![(connection, VerifiedRequest(later))]);
+    let (later, connection) = (Box::new(later), ConnectionId(0));
+    let unverified = vec![(connection, UnverifiedRequest(later.clone()))];
+    let screened = admission.filter_new_requests(context, outbox, unverified);
+    let batch = create_batch(admission, context, *later);
+    admission.handle_submissions(context, outbox, &batch, &[connection]);
     let verdict = fixture.check_own_proposal();
     assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
     assert!(screened.is_empty() && fixture.admission.is_pooled(&first));
@@ -374,7 +377,7 @@ fn proposer_declares_a_node_full_only_once_the_voters_have_its_checkpoint() {
         context.state.base = common;
         let payload = proposal.payload.clone();
         let block = Block { height: Height(1), time, digest: Digest::ZERO, payload };
-        let verdict = admission.check_block(context, &DecodedBlock::new(&block), &[]);
+        let verdict = admission.check_block(context, &DecodedBlock::new(&block, &[]), &[]);
         assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
         assert_eq!(proposal.hints.full_nodes, expected);
     }
@@ -470,8 +473,8 @@ fn only_verified_requests_count_against_the_limit_on_forbidden_ones() {
     unsigned.request.body.terms =
         Some(RequestTerms::new(context.block_clock + *lifetime, *options));
     forbid_request(&mut unsigned);
-    let requests = vec![UnverifiedRequest(Arc::new(unsigned)); 100];
-    admission.filter_new_requests(context, outbox, ConnectionId(1), requests);
+    let requests = vec![(ConnectionId(1), UnverifiedRequest(Box::new(unsigned))); 100];
+    admission.filter_new_requests(context, outbox, requests);
     assert_eq!(fixture.submit_modified_writes(BUSY, 0..100, forbid_request), 11);
 }
 
@@ -589,15 +592,12 @@ fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
         reply_address: proof.verify_address(quorums, replica).unwrap(),
     });
     let pooled = admission.pool.iter().next().unwrap();
-    let request = Arc::new(PlannedRequest { route, ..(*pooled.request).clone() });
+    let request = PlannedRequest { route, ..(*pooled.request).clone() };
+    let batch = create_batch(admission, context, request.clone());
     let mut subscribe_and_forward = |proof, key| {
         let subscription = selex_types::ReplySubscription { proof, keys: vec![key] };
         admission.handle_subscription(context, outbox, ConnectionId(1), &subscription);
-        admission.handle_forwarded_requests(
-            context,
-            outbox,
-            vec![VerifiedRequest(request.clone())],
-        );
+        admission.handle_forwarded_batch(context, outbox, &batch);
         admission.pool.iter().next().unwrap().subscribers.0.to_vec()
     };
     let victim_key = selex_types::SecretKey::from_seed([77; 32]).public_key();

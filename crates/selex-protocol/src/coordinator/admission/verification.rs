@@ -1,12 +1,11 @@
 //! The checks on a request that need no replicated state, so that any thread can run them.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use selex_service::{Service, add_key_tables, call_service, plan_request_for_revision};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, CallProgress, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId,
-    Plan, Request, ServerMessage, Timestamp, compute_cost_us, get_encoded_length,
+    Plan, Request, ServerMessage, Signature, Timestamp, compute_cost_us, encode,
 };
 
 use super::signatures::are_all_signed;
@@ -23,11 +22,19 @@ const RECHECK_BATCH_LENGTH: usize = 16;
 pub(crate) struct PlannedRequest {
     pub request: Request,
     pub digest: Digest,
+    /// What executors get. Until the request is applied, its tables and datasets may be resolved for an
+    /// earlier state, so admission uses [`Self::get_declared_plan`].
     pub plan: Plan,
+    /// The service's plan, if `plan` is resolved.
+    pub declared_plan: Option<Plan>,
+    /// That of `request`. The payload is a slice of it.
+    pub encoding: Bytes,
+    /// The service allows a caller with these roles to send it.
+    pub authorized_roles: Option<u32>,
     /// See [`selex_types::Task::rejection`]. Applying the request sets it, and shortens `plan`.
     pub rejection: Option<Box<Failure>>,
     /// The result of [`Service::resolve_clients`]. Applying the request sets it.
-    pub resolved_payload: Option<bytes::Bytes>,
+    pub resolved_payload: Option<Bytes>,
     /// See [`selex_types::HistoryRecord::full_node`]. Applying the request sets it.
     pub full_node: Option<ObjectId>,
     pub byte_count: usize,
@@ -53,8 +60,8 @@ const EMPTY_PLAN: Plan = Plan { accesses: Vec::new(), cost_us: 0, max_reply_byte
 
 impl PlannedRequest {
     /// Returns the payload that executors get, unless the order alone applies the request.
-    pub fn get_executed_payload(&self) -> Option<&bytes::Bytes> {
-        static EMPTY: bytes::Bytes = bytes::Bytes::new();
+    pub fn get_executed_payload(&self) -> Option<&Bytes> {
+        static EMPTY: Bytes = Bytes::new();
         match &self.request.body.command {
             Command::Service(payload) => Some(self.resolved_payload.as_ref().unwrap_or(payload)),
             _ => (!self.plan.accesses.is_empty()).then_some(&EMPTY),
@@ -62,8 +69,18 @@ impl PlannedRequest {
     }
 
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
-        let digest = request.compute_digest();
-        let byte_count = get_encoded_length(&request);
+        let (digest, encoding) = (request.compute_digest(), encode(&request));
+        Self::from_parts(service, request, digest, encoding)
+    }
+
+    /// `digest` and `encoding` are those of `request`.
+    pub fn from_parts(
+        service: &dyn Service,
+        request: Request,
+        digest: Digest,
+        encoding: Bytes,
+    ) -> Result<Self, InvalidRequest> {
+        let byte_count = encoding.len();
         let (number, acknowledged) = (request.body.id.number.0, request.body.acknowledged.0);
         let mut required_logic_version = LogicVersion::INITIAL;
         let revision = request.body.get_revision();
@@ -111,24 +128,35 @@ impl PlannedRequest {
             },
             Command::Acknowledge | Command::Barrier => Ok(EMPTY_PLAN),
         };
-        match plan {
-            Ok(plan) => Ok(Self {
-                request,
-                digest,
-                plan,
-                rejection: None,
-                resolved_payload: None,
-                full_node: None,
-                byte_count,
-                required_logic_version,
-                received_at: None,
-                call_progress: CallProgress::default(),
-                route: None,
-                estimated_input_bytes: 0,
-                stored_inputs: Default::default(),
-            }),
-            Err(reason) => Err(InvalidRequest { digest, reason }),
+        let mut planned = Self {
+            request,
+            digest,
+            plan: plan.map_err(|reason| InvalidRequest { digest, reason })?,
+            declared_plan: None,
+            encoding: Bytes::new(),
+            authorized_roles: None,
+            rejection: None,
+            resolved_payload: None,
+            full_node: None,
+            byte_count,
+            required_logic_version,
+            received_at: None,
+            call_progress: CallProgress::default(),
+            route: None,
+            estimated_input_bytes: 0,
+            stored_inputs: Default::default(),
+        };
+        planned.set_encoding(encoding);
+        Ok(planned)
+    }
+
+    /// Makes `encoding` the only buffer of the request.
+    pub fn set_encoding(&mut self, encoding: Bytes) {
+        if let Command::Service(payload) = &mut self.request.body.command {
+            let end = encoding.len() - size_of::<Signature>();
+            *payload = encoding.slice(end - payload.len()..end);
         }
+        self.encoding = encoding;
     }
 
     /// Returns the attempt's deadline. That of a legacy request is 0.
@@ -141,6 +169,10 @@ impl PlannedRequest {
         let (own, other) = (&self.request.body, &request.body);
         (own.terms, own.acknowledged) == (other.terms, other.acknowledged)
             && self.request.signature == request.signature
+    }
+
+    pub fn get_declared_plan(&self) -> &Plan {
+        self.declared_plan.as_ref().unwrap_or(&self.plan)
     }
 
     pub fn needs_forwarding(&self) -> bool {
@@ -178,7 +210,7 @@ impl PlannedRequest {
 
 /// A well-formed request whose signature is unchecked.
 #[derive(Clone, Debug)]
-pub struct UnverifiedRequest(pub(crate) Arc<PlannedRequest>);
+pub struct UnverifiedRequest(pub(crate) Box<PlannedRequest>);
 
 impl UnverifiedRequest {
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
@@ -191,7 +223,7 @@ impl UnverifiedRequest {
         call_progress: CallProgress,
     ) -> Result<Self, InvalidRequest> {
         let planned = PlannedRequest::new(service, request)?;
-        Ok(Self(Arc::new(PlannedRequest { call_progress, ..planned })))
+        Ok(Self(Box::new(PlannedRequest { call_progress, ..planned })))
     }
 
     pub fn request(&self) -> &Request {
@@ -206,7 +238,7 @@ impl UnverifiedRequest {
 
 /// A well-formed request that is signed by the key that it names.
 #[derive(Clone, Debug)]
-pub struct VerifiedRequest(pub(crate) Arc<PlannedRequest>);
+pub struct VerifiedRequest(pub(crate) Box<PlannedRequest>);
 
 impl VerifiedRequest {
     pub fn request(&self) -> &Request {

@@ -9,10 +9,10 @@ use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REQUEST_COST_US};
 use selex_types::{AbortVote, Block, Command, Revision};
 
 use super::chains::Chains;
-use super::planning::{DecodedBlock, PlannedBlock};
+use super::planning::PlannedBlock;
 use super::requests::find_new_request_client;
 use super::shedding::is_history_limited;
-use super::{Admission, PlannedRequest, UnverifiedRequest};
+use super::{Admission, DecodedBlock, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::coordinator::BlockVerdict;
 use crate::coordinator::ordering::Context;
 
@@ -39,7 +39,7 @@ impl Admission {
             Ok(planned) => planned,
             Err(reason) => return BlockVerdict::Invalid(reason),
         };
-        let is_acceptable = |request: &Arc<PlannedRequest>| {
+        let is_acceptable = |request: &SharedRequest| {
             context.is_logic_version_supported(request)
                 && !is_history_limited(context, &context.conditions.history.enforced, request)
         };
@@ -70,8 +70,9 @@ impl Admission {
             self.backlog.discard_proposed(planned.requests.len());
             return BlockVerdict::Abstain;
         }
-        let unverified = unpooled_indexes.iter().map(|&index| planned.requests[index].clone());
-        let unverified = unverified.map(UnverifiedRequest).collect();
+        let unverified =
+            unpooled_indexes.iter().map(|&index| PlannedRequest::clone(&planned.requests[index]));
+        let unverified = unverified.map(Box::new).map(UnverifiedRequest).collect();
         self.unapplied_blocks.push_back(Arc::new(planned));
         BlockVerdict::Valid { unverified }
     }
@@ -118,8 +119,8 @@ fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String>
         return Ok(());
     }
     let mut chains = Chains::default();
-    let add_request = |request: &Arc<PlannedRequest>| {
-        chains.add_request(&request.plan, request.get_charged_cost_us()).0
+    let add_request = |request: &SharedRequest| {
+        chains.add_request(request.get_declared_plan(), request.get_charged_cost_us()).0
     };
     let chain_us = block.requests.iter().map(add_request).max().unwrap_or(0);
     if chain_us > MAX_BLOCK_CHAIN_US {

@@ -1,16 +1,16 @@
 //! Which clients send the most, and when shared data was last updated.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::{Service, call_service};
 use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
+use std::sync::Arc;
 
 use super::STATUS_PERIOD;
 use crate::RandomHashMap;
 use crate::coordinator::descriptor::RequestDescriptor;
-use crate::coordinator::{Context, PlannedRequest};
+use crate::coordinator::{Context, SharedRequest};
 
 /// Bounds the labels of a metric.
 const LISTED_CLIENT_COUNT: usize = 20;
@@ -32,7 +32,7 @@ pub(crate) struct TrafficMonitor {
     period_start: LocalTime,
     request_counts: RandomHashMap<ClientId, u64>,
     client_rates: Vec<(ClientId, f64)>,
-    pending_writes: VecDeque<(Timestamp, Arc<PlannedRequest>, ResultSlot)>,
+    pending_writes: VecDeque<(Timestamp, SharedRequest, ResultSlot)>,
     update_times: BTreeMap<&'static str, Timestamp>,
 }
 

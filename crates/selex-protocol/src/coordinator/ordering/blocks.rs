@@ -7,7 +7,7 @@ use selex_types::{
 };
 
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
-use crate::coordinator::admission::{PendingCall, PlannedBlock};
+use crate::coordinator::admission::{PendingCall, PlannedBlock, SharedRequest};
 use crate::coordinator::descriptor::{BlockDescriptors, RequestDescriptor};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
 use crate::coordinator::monitor::compute_stall_threshold;
@@ -28,7 +28,7 @@ impl OrderingHalf {
         };
         self.speculator.set_proposal(block.clone(), None);
         self.admission.update_block_interval(&self.context, &mut self.outbox);
-        block.to_proposed_payload()
+        ProposedPayload { bytes: block.payload.clone(), copies: block.copies.clone() }
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.
@@ -159,15 +159,16 @@ impl OrderingHalf {
         block: &mut Arc<PlannedBlock>,
     ) -> (Vec<RequestDescriptor>, Vec<PendingCall>) {
         let Self { context, outbox, admission, .. } = self;
-        // Without references from the block and the pool, a request's plan is resolved in place.
         let mut remaining = match Arc::get_mut(block) {
-            Some(block) => std::mem::take(&mut block.requests).into_iter(),
-            None => block.requests.clone().into_iter(),
+            Some(block) => std::mem::take(&mut block.requests),
+            None => block.requests.clone(),
         };
+        SharedRequest::detach_short_runs(&mut remaining);
+        let mut remaining = remaining.into_iter();
         let mut requests = Vec::with_capacity(remaining.len());
         let mut calls = Vec::with_capacity(remaining.len());
         while let Some(group) = remaining.as_slice().chunks(GROUP_LENGTH).next() {
-            admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
+            admission.prefetch_inputs(context, group);
             for mut request in remaining.by_ref().take(GROUP_LENGTH) {
                 match context.state.sequence_request(&request) {
                     Ok(sequenced) => {

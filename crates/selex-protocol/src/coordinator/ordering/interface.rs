@@ -7,15 +7,15 @@ use selex_types::{
 };
 
 use crate::coordinator::{
-    AgreementCommand, ConnectionId, OrderingEvents, Requester, TrackingEvents, UnverifiedRequest,
-    VerifiedRequest,
+    AgreementCommand, ConnectionId, OrderingEvents, PlannedBatch, Requester, TrackingEvents,
+    UnverifiedRequest,
 };
 
 #[derive(Debug)]
 pub enum OrderingInput {
     Tick,
-    /// A longer batch takes less time per request.
-    Submit(Vec<(ConnectionId, VerifiedRequest)>),
+    /// Clients' requests, and the connection of each.
+    Submit(PlannedBatch, Vec<ConnectionId>),
     Subscribe(ConnectionId, ReplySubscription),
     /// A connection that has sent [`Self::Subscribe`] has ended.
     ConnectionClosed(ConnectionId),

@@ -21,7 +21,9 @@ use super::admission::{Admission, ProposalContents};
 use super::clock::TimerClock;
 use super::exchange::{OrderingEvent, OrderingStatus, TrackingEvent};
 use super::state::ReplicatedState;
-use super::{ConnectionId, CoordinatorConfig, DecodedBlock, UnverifiedRequest, VerifiedRequest};
+use super::{
+    BatchContext, ConnectionId, CoordinatorConfig, DecodedBlock, PlannedBatch, UnverifiedRequest,
+};
 pub(super) use context::Context;
 pub use interface::*;
 pub(super) use outbox::Outbox;
@@ -75,8 +77,8 @@ impl OrderingHalf {
         let Self { context, outbox, admission, .. } = self;
         match input {
             OrderingInput::Tick => self.handle_tick(),
-            OrderingInput::Submit(submissions) => {
-                admission.handle_submissions(context, outbox, submissions)
+            OrderingInput::Submit(batch, connections) => {
+                admission.handle_submissions(context, outbox, &batch, &connections)
             }
             OrderingInput::Subscribe(connection, subscription) => {
                 admission.handle_subscription(context, outbox, connection, &subscription)
@@ -122,19 +124,18 @@ impl OrderingHalf {
     pub fn filter_new_requests(
         &mut self,
         now: Now,
-        connection: ConnectionId,
-        requests: Vec<UnverifiedRequest>,
-    ) -> Vec<UnverifiedRequest> {
+        requests: Vec<(ConnectionId, UnverifiedRequest)>,
+    ) -> Vec<(ConnectionId, UnverifiedRequest)> {
         self.advance_clock(now);
         let Self { context, outbox, admission, .. } = self;
-        admission.filter_new_requests(context, outbox, connection, requests)
+        admission.filter_new_requests(context, outbox, requests)
     }
 
     /// Pools the requests of another replica's batch, from [`super::decode_batch`]. Returns how many of
     /// them were pooled already or can have no effect, which a driver must limit.
-    pub fn submit_forwarded_requests(&mut self, now: Now, requests: Vec<VerifiedRequest>) -> usize {
+    pub fn submit_forwarded_batch(&mut self, now: Now, batch: &PlannedBatch) -> usize {
         self.advance_clock(now);
-        self.admission.handle_forwarded_requests(&self.context, &mut self.outbox, requests)
+        self.admission.handle_forwarded_batch(&self.context, &mut self.outbox, batch)
     }
 
     /// Returns whether the pool has an attempt of each request of `block`. Otherwise [`Self::check_block`]
@@ -154,9 +155,10 @@ impl OrderingHalf {
         self.outbox.drain()
     }
 
-    /// Returns the argument for [`VerifiedRequest::look_up_inputs`].
-    pub fn get_stable_checkpoint(&self) -> &Arc<Snapshot> {
-        &self.context.state.base
+    /// Returns the argument for [`PlannedBatch::new`], for requests that have arrived by `now`.
+    pub fn get_batch_context(&mut self, now: Now) -> BatchContext {
+        self.advance_clock(now);
+        self.admission.get_batch_context(&self.context)
     }
 
     /// Returns the last applied block and request.

@@ -10,13 +10,13 @@ use std::time::Duration;
 use selex_types::Digest;
 
 use super::{Context, Outbox};
-use crate::coordinator::PlannedRequest;
+use crate::coordinator::SharedRequest;
 use crate::coordinator::admission::{Admission, PlannedBlock};
 use crate::coordinator::exchange::OrderingEvent;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::state::{Forecast, Prediction, StateSummary};
 
-type Predictions = Vec<(Arc<PlannedRequest>, Prediction)>;
+type Predictions = Vec<(SharedRequest, Prediction)>;
 
 #[derive(Default)]
 pub(super) struct Speculator {
@@ -56,7 +56,8 @@ impl Speculator {
             None => Vec::new(),
         };
         if self.unverified_block.is_some() {
-            let is_unverified = |(request, _): &mut (Arc<_>, _)| !admission.is_pooled(request);
+            let is_unverified =
+                |(request, _): &mut (SharedRequest, _)| !admission.is_pooled(request);
             self.unverified.extend(predictions.extract_if(.., is_unverified));
         } else {
             let delayed = self.unverified.drain(..);
@@ -93,7 +94,7 @@ impl Speculator {
         admission: &Admission,
         proposal: &Arc<PlannedBlock>,
     ) -> Predictions {
-        let is_costly = |request: &Arc<PlannedRequest>| {
+        let is_costly = |request: &SharedRequest| {
             Duration::from_micros(request.plan.cost_us.into())
                 >= context.config.tuning.min_speculation_cost
         };
@@ -114,7 +115,7 @@ impl Speculator {
         for block in unapplied().skip(self.blocks.len()) {
             forecast.begin_block(block.time, &block.hints, block.cost_us);
             for group in block.requests.chunks(GROUP_LENGTH) {
-                admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
+                admission.prefetch_inputs(context, group);
                 for mut request in group.iter().cloned() {
                     if let Some(prediction) = forecast.predict_request(state, &mut request)
                         && (prediction.assignment.executors.contains(context.config.replica)

@@ -4,8 +4,6 @@
 //! of a rejected request, the reservation of a key, and a request that appears twice. A wrong prediction wastes an execution,
 //! and has no other effect.
 
-use std::sync::Arc;
-
 use selex_types::{
     AccessMode, Caller, Command, ControlState, ObjectId, Plan, ReplicaRecord, Rules,
     SelectionHints, Sequence, Timestamp,
@@ -16,7 +14,7 @@ use super::session::{Disposition, classify_request};
 use super::tables::{add_unindexed_tables, resolve_request};
 use super::{Assignment, Inputs, ReplicatedState};
 use crate::HashMap;
-use crate::coordinator::PlannedRequest;
+use crate::coordinator::SharedRequest;
 
 pub(crate) struct Prediction {
     pub sequence: Sequence,
@@ -95,7 +93,7 @@ impl Forecast {
     pub fn predict_request(
         &mut self,
         state: &ReplicatedState,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Option<Prediction> {
         self.selector.begin_request(&request.plan);
         let (time, body) = (self.time, &request.request.body);
@@ -115,10 +113,9 @@ impl Forecast {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let key_quota = rules.get_key_quota(record);
         add_unindexed_tables(request, rules);
-        if let Some(mut resolved) =
-            resolve_request(request, key_quota, rules, full_nodes, find_version)
+        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, find_version)
         {
-            resolved.swap_with(request);
+            resolved.apply_to(request.make_mut());
         }
         let (sequence, plan) = (self.sequence, &request.plan);
         let inputs = plan.accesses.iter().map(|access| {

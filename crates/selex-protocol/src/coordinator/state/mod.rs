@@ -24,8 +24,8 @@ use selex_types::{
     ResultSlot, Revision, SelectionHints, Sequence, Signed, Snapshot, Timestamp,
 };
 
-use super::PlannedRequest;
 use super::admission::StoredInputs;
+use super::{PlannedRequest, SharedRequest};
 use crate::HashMap;
 pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
@@ -34,6 +34,7 @@ pub use replay::{RecordReplayer, ReplayTask, check_outcome};
 use selector::Selector;
 pub(super) use selector::{AVOID_REPLICA, Anchor, Assignment, Inputs};
 use session::Disposition;
+pub(super) use tables::predict_plan;
 
 pub(crate) struct ReplicatedState {
     /// The last applied block and request.
@@ -149,9 +150,10 @@ impl ReplicatedState {
 
     /// Returns [`SelectionHints::size_classes`] for a block of `requests`. The sizes are those of
     /// the stable checkpoint, which differs between replicas, so selection gets them from a block.
-    pub fn list_size_classes(&self, requests: &[Arc<PlannedRequest>]) -> Bytes {
+    pub fn list_size_classes(&self, requests: &[SharedRequest]) -> Bytes {
         let mut classes = Vec::with_capacity(2 * requests.len());
-        for PlannedRequest { plan, stored_inputs, .. } in requests.iter().map(Arc::as_ref) {
+        for PlannedRequest { plan, stored_inputs, .. } in requests.iter().map(|request| &**request)
+        {
             let objects = plan.iter_ordinary_objects();
             classes
                 .extend(objects.map(|object| stored_inputs.get_size_class(&self.base, object).0));
@@ -169,7 +171,7 @@ impl ReplicatedState {
     pub fn apply_request(
         &mut self,
         service: &dyn Service,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Result<OrderedRequest, Disposition> {
         let sequenced = self.sequence_request(request)?;
         Ok(self.complete_request(service, request, sequenced))
@@ -214,7 +216,7 @@ impl ReplicatedState {
     pub fn complete_request(
         &mut self,
         service: &dyn Service,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
         SequencedRequest { sequence, caller, result_slot, .. }: SequencedRequest,
     ) -> OrderedRequest {
         let account = self.registry.get_account(&request.request.body);
@@ -238,11 +240,14 @@ impl ReplicatedState {
         &mut self,
         service: &dyn Service,
         caller: Caller,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Result<Assignment, RequestResult> {
         let body = &request.request.body;
         match &body.command {
-            Command::Service(_) => self.assign_with_tables(service, caller, request).map_err(Err),
+            Command::Service(_) => self
+                .assign_with_tables(service, caller, request)
+                .inspect_err(|_| tables::restore_declared_plan(request))
+                .map_err(Err),
             Command::Barrier => Err(Ok(Bytes::new())),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {

@@ -14,7 +14,7 @@ use selex_types::{
 
 use super::ReplicatedState;
 use super::access::is_authorized;
-use crate::coordinator::PlannedRequest;
+use crate::coordinator::{PlannedRequest, SharedRequest};
 
 /// The replicated state from one checkpoint on.
 pub struct RecordReplayer {
@@ -53,7 +53,7 @@ impl RecordReplayer {
             return Err(format!("the caller is {caller:?}; expected {:?}", record.caller));
         }
         let mut planned = PlannedRequest::new(service, record.request.clone())
-            .map(Arc::new)
+            .map(SharedRequest::from)
             .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
         if !is_authorized(access, &planned) {
             return Err(format!("key {key} of client {client} may not send it"));
@@ -93,7 +93,7 @@ impl RecordReplayer {
                 };
                 let payload = planned.get_executed_payload().cloned().expect("it has executors");
                 let inputs = assignment.inputs.to_vec();
-                let PlannedRequest { plan, rejection, .. } = Arc::unwrap_or_clone(planned);
+                let (plan, rejection) = (planned.plan.clone(), planned.rejection.clone());
                 Ok(Some(ReplayTask { context, payload, plan, rejection, inputs }))
             }
             (_, Command::Admin(command)) if is_replacement(command) => Ok(None),

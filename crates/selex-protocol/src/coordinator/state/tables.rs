@@ -5,8 +5,6 @@
 //! Only executors can read a key's table. So the order never answers a write with a key by itself:
 //! its own failure is final only if the key has no earlier result, and must be retained.
 
-use std::sync::Arc;
-
 use selex_service::{
     Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
     restrict_to_key_tables,
@@ -16,11 +14,11 @@ use selex_types::{
 };
 
 use super::{Assignment, ReplicatedState};
-use crate::coordinator::PlannedRequest;
 use crate::coordinator::admission::StoredInputs;
+use crate::coordinator::{PlannedRequest, SharedRequest};
 
-/// Returns `request` with the table nodes and the versions of datasets that it accesses, or `None` if it
-/// has neither. `key_quota` is that of its client.
+/// Returns the table nodes and the versions of datasets that `request` accesses, unless its plan has
+/// them already. `key_quota` is that of its client.
 pub(super) fn resolve_request(
     request: &PlannedRequest,
     key_quota: u64,
@@ -30,9 +28,11 @@ pub(super) fn resolve_request(
 ) -> Option<ResolvedPlan> {
     let mut objects = request.plan.accesses.iter().map(|access| access.object);
     let has_datasets = !rules.datasets.entries.is_empty();
-    objects.find(|object| object.is_key_table() || has_datasets && object.is_dataset())?;
+    if request.declared_plan.is_none() {
+        objects.find(|object| object.is_key_table() || has_datasets && object.is_dataset())?;
+    }
     let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
-    let mut plan = request.plan.clone();
+    let mut plan = request.get_declared_plan().clone();
     rules.datasets.resolve_plan(&mut plan);
     let full_node = resolve_tables(
         &mut plan,
@@ -59,10 +59,31 @@ pub(super) struct ResolvedPlan {
 }
 
 impl ResolvedPlan {
-    pub fn swap_with(&mut self, request: &mut Arc<PlannedRequest>) {
-        let request = Arc::make_mut(request);
-        std::mem::swap(&mut self.plan, &mut request.plan);
-        std::mem::swap(&mut self.full_node, &mut request.full_node);
+    pub fn apply_to(self, request: &mut PlannedRequest) {
+        let previous = std::mem::replace(&mut request.plan, self.plan);
+        request.declared_plan.get_or_insert(previous);
+        request.full_node = self.full_node;
+    }
+}
+
+/// Resolves the plan of `request` as if `checkpoint` were the state. The order nearly always gets the
+/// same plan, and then need not copy the request.
+pub(crate) fn predict_plan(checkpoint: &Snapshot, request: &mut PlannedRequest) {
+    let find_version = |object| request.stored_inputs.find_version(checkpoint, object);
+    if matches!(request.request.body.command, Command::Service(_))
+        && let Some(resolved) =
+            resolve_request(request, 0, &checkpoint.control().rules, &[], find_version)
+    {
+        resolved.apply_to(request);
+    }
+}
+
+/// A request that nobody executes must not keep a plan that depends on the replica's checkpoint.
+pub(super) fn restore_declared_plan(request: &mut SharedRequest) {
+    if request.declared_plan.is_some() {
+        let request = request.make_mut();
+        request.plan = request.declared_plan.take().expect("the plan is resolved");
+        request.full_node = None;
     }
 }
 
@@ -76,12 +97,13 @@ fn find_current_key(request: &PlannedRequest) -> Option<IdempotencyKey> {
 }
 
 /// Lets `request` read the tables in which releases 0.2 and 0.3 stored its key, until those keys expire.
-pub(super) fn add_unindexed_tables(request: &mut Arc<PlannedRequest>, rules: &Rules) {
+pub(super) fn add_unindexed_tables(request: &mut SharedRequest, rules: &Rules) {
     if rules.has_unindexed_keys()
         && let Some(key) = find_current_key(request)
     {
         let client = request.request.body.id.client;
-        add_unindexed_key_tables(&mut Arc::make_mut(request).plan, client, key);
+        restore_declared_plan(request);
+        add_unindexed_key_tables(&mut request.make_mut().plan, client, key);
     }
 }
 
@@ -107,11 +129,12 @@ impl ReplicatedState {
     /// `common_checkpoint` accepts them.
     pub fn list_full_nodes(
         &self,
-        requests: &[Arc<PlannedRequest>],
+        requests: &[SharedRequest],
         common_checkpoint: Option<&Snapshot>,
     ) -> Vec<ObjectId> {
         let mut nodes = Vec::new();
-        for PlannedRequest { plan, stored_inputs, .. } in requests.iter().map(Arc::as_ref) {
+        for request in requests {
+            let (plan, stored_inputs) = (request.get_declared_plan(), &request.stored_inputs);
             let tables = plan
                 .accesses
                 .iter()
@@ -160,7 +183,7 @@ impl ReplicatedState {
         &mut self,
         service: &dyn Service,
         caller: Caller,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Result<Assignment, Failure> {
         self.control.rules.advance_key_horizon(self.position.sequence);
         let rules = &self.control.rules;
@@ -177,6 +200,7 @@ impl ReplicatedState {
         let result = charge.and(self.resolve_clients(service, caller, request));
         result.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
             |failure| {
+                restore_declared_plan(request);
                 let body = &request.request.body;
                 let key = body
                     .get_idempotency_key()
@@ -189,7 +213,7 @@ impl ReplicatedState {
                 if plan.accesses.is_empty() {
                     return Err(failure);
                 }
-                let rejected = Arc::make_mut(request);
+                let rejected = request.make_mut();
                 (rejected.plan, rejected.rejection) = (plan, Some(Box::new(failure)));
                 self.assign_resolved_request(service, caller, request)
             },
@@ -201,38 +225,43 @@ impl ReplicatedState {
         &self,
         service: &dyn Service,
         caller: Caller,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Result<(), Failure> {
         let body = &request.request.body;
         let Command::Service(payload) = &body.command else { return Ok(()) };
         let (revision, find_client) =
             (body.get_revision(), |text: &str| self.registry.find_client(text));
-        if let Some((payload, plan)) =
-            resolve_clients(service, caller, payload, &request.plan, revision, &find_client)?
-        {
-            let request = Arc::make_mut(request);
+        if let Some((payload, plan)) = resolve_clients(
+            service,
+            caller,
+            payload,
+            request.get_declared_plan(),
+            revision,
+            &find_client,
+        )? {
+            restore_declared_plan(request);
+            let request = request.make_mut();
             (request.resolved_payload, request.plan) = (Some(payload.into()), plan);
         }
         Ok(())
     }
 
-    /// Leaves `request` unchanged after a failure.
     fn assign_resolved_request(
         &mut self,
         service: &dyn Service,
         caller: Caller,
-        request: &mut Arc<PlannedRequest>,
+        request: &mut SharedRequest,
     ) -> Result<Assignment, Failure> {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let client = self.registry.get(caller.client);
         let key_quota =
             rules.get_key_quota(client.expect("the caller of an ordered request is registered"));
         let find_version = |object| self.find_input_version(&request.stored_inputs, object);
-        let mut resolved = resolve_request(request, key_quota, rules, full_nodes, find_version);
-        resolved.iter_mut().for_each(|resolved| resolved.swap_with(request));
-        // A rejected request keeps its earlier plan.
+        if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, find_version)
+        {
+            resolved.apply_to(request.make_mut());
+        }
         self.assign_request(service, caller, request)
-            .inspect_err(|_| resolved.iter_mut().for_each(|earlier| earlier.swap_with(request)))
     }
 }
 
@@ -283,7 +312,7 @@ mod tests {
         let options = RequestOptions { idempotency_key: Some(key), ..Default::default() };
         request.request.body.terms = Some(RequestTerms::new(Timestamp(0), options));
         add_key_tables(&mut request.plan, client, key, Revision::CURRENT).unwrap();
-        let (mut request, caller) = (Arc::new(request), Caller { client, roles: 0 });
+        let (mut request, caller) = (SharedRequest::from(request), Caller { client, roles: 0 });
         state.upgrade_rules(Revision::CURRENT);
         state.apply_hints(&Default::default(), 0);
         state.assign_with_tables(&UnusedService, caller, &mut request).unwrap();

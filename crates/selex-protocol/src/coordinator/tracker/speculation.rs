@@ -6,7 +6,6 @@
 //! receipt, fetch or other task sees them, and nothing has to be rolled back.
 
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
@@ -20,7 +19,7 @@ use super::log::Purpose;
 use super::prediction::ProposedRequests;
 use super::task::{TaskDefinition, TaskParameters};
 use crate::HashMap;
-use crate::coordinator::admission::PlannedRequest;
+use crate::coordinator::SharedRequest;
 use crate::coordinator::state::Prediction;
 use crate::coordinator::{Context, Outbox};
 
@@ -87,7 +86,7 @@ impl RequestTracker {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        request: Arc<PlannedRequest>,
+        request: SharedRequest,
         prediction: Prediction,
     ) {
         let Prediction { sequence, time, running_time, caller, assignment } = prediction;

@@ -6,7 +6,7 @@ use selex_service::Service;
 use selex_types::{Block, BlockPayload, Snapshot, Task, TaskMode};
 
 use super::task::{TaskDefinition, TaskParameters};
-use crate::coordinator::admission::{PlannedBlock, PlannedRequest};
+use crate::coordinator::admission::{PlannedBlock, PlannedRequest, SharedRequest};
 use crate::coordinator::state::ReplicatedState;
 
 /// Returns the tasks that workers get for `blocks`, which form a chain after `snapshot`.
@@ -20,7 +20,7 @@ pub fn list_block_tasks(
     for block in blocks {
         let BlockPayload { reports, requests, hints, start_nonces, abort_votes } =
             BlockPayload::decode(&block.payload).map_err(|error| error.to_string())?;
-        let plan_request = |request| PlannedRequest::new(service, request).map(Arc::new);
+        let plan_request = |request| PlannedRequest::new(service, request).map(SharedRequest::from);
         let requests: Result<Vec<_>, _> = requests.into_iter().map(plan_request).collect();
         let requests = requests.map_err(|error| error.to_string())?;
         let planned = PlannedBlock {
@@ -28,6 +28,7 @@ pub fn list_block_tasks(
             time: block.time,
             payload: block.payload.clone(),
             proposed_at: None,
+            copies: Vec::new(),
             requests,
             reports,
             hints,

@@ -1,11 +1,9 @@
 //! Everything that determines a task's outcome.
 
-use std::sync::Arc;
-
 use selex_types::{Caller, LogicVersion, Sequence, Task, TaskInput, TaskMode, Timestamp};
 
 use super::StoredRequest;
-use crate::coordinator::admission::PlannedRequest;
+use crate::coordinator::SharedRequest;
 use crate::coordinator::descriptor::RequestDescriptor;
 use crate::coordinator::state::Inputs;
 
@@ -23,7 +21,7 @@ pub(super) struct TaskParameters {
 /// Equal definitions give equal tasks. Comparing them needs no copy of the payload or the plan.
 #[derive(Clone)]
 pub(super) struct TaskDefinition {
-    pub request: Arc<PlannedRequest>,
+    pub request: SharedRequest,
     pub parameters: TaskParameters,
 }
 
@@ -31,7 +29,7 @@ impl PartialEq for TaskDefinition {
     fn eq(&self, other: &Self) -> bool {
         let (left, right) = (&self.request, &other.request);
         self.parameters == other.parameters
-            && (Arc::ptr_eq(left, right)
+            && (left.ptr_eq(right)
                 || (&left.request.body, &left.plan, &left.rejection, &left.resolved_payload)
                     == (
                         &right.request.body,
@@ -88,6 +86,7 @@ mod tests {
     use selex_types::{ClientId, Command, Failure, ObjectId, RequestNumber};
 
     use super::*;
+    use crate::coordinator::PlannedRequest;
     use crate::coordinator::testing::create_planned_request;
 
     #[test]
@@ -116,7 +115,7 @@ mod tests {
         ];
         for (index, change_field) in changes.into_iter().enumerate() {
             let mut changed = original.clone();
-            change_field(&mut changed.parameters, Arc::make_mut(&mut changed.request));
+            change_field(&mut changed.parameters, changed.request.make_mut());
             assert!(changed != original, "change {index} is not detected");
         }
     }

@@ -79,6 +79,7 @@ pub(super) fn create_planned_request(
         encoding: selex_types::encode(&request),
         request,
         declared_plan: None,
+        is_shared_write: object.is_shared(),
         authorized_roles: None,
         plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
         byte_count: 0,

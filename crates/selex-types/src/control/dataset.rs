@@ -146,10 +146,18 @@ impl DatasetTable {
 
     /// Replaces each dataset in `plan` by its active version, if it has one.
     pub fn resolve_plan(&self, plan: &mut Plan) {
-        for access in plan.accesses.iter_mut().filter(|access| access.object.is_dataset()) {
-            let active = self.find_entry(access.object).and_then(|entry| entry.active);
-            access.object = access.object.with_dataset_number(active.map(|active| active.number));
+        plan.accesses
+            .iter_mut()
+            .for_each(|access| access.object = self.resolve_object(access.object));
+    }
+
+    /// Does that for one object.
+    pub fn resolve_object(&self, object: ObjectId) -> ObjectId {
+        if !object.is_dataset() {
+            return object;
         }
+        let active = self.find_entry(object).and_then(|entry| entry.active);
+        object.with_dataset_number(active.map(|active| active.number))
     }
 
     fn find_entry(&self, object: ObjectId) -> Option<&DatasetEntry> {

@@ -111,6 +111,11 @@ pub(crate) struct SharedRequest {
 }
 
 impl SharedRequest {
+    /// Returns false for a request that only a block has brought, whose signature may be unchecked.
+    pub fn is_from_verified_batch(&self) -> bool {
+        self.received_at.is_some()
+    }
+
     pub fn ptr_eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.batch, &other.batch) && self.index == other.index
     }
@@ -133,14 +138,17 @@ impl SharedRequest {
     }
 
     /// Detaches each run of `requests` that is a small part of its batch. A faulty entry replica could
-    /// otherwise make each ordered request retain a batch of refused ones.
-    pub fn detach_short_runs(requests: &mut [Self]) {
+    /// otherwise make each ordered request retain a batch of refused ones. Returns whether there was one.
+    pub(super) fn detach_short_runs(requests: &mut [Self]) -> bool {
+        let mut has_detached = false;
         for run in requests.chunk_by_mut(|left, right| Arc::ptr_eq(&left.batch, &right.batch)) {
             let byte_count: usize = run.iter().map(|request| request.get_pooled_bytes()).sum();
             if run[0].batch.byte_count > MAX_RETAINED_FACTOR * byte_count {
                 run.iter_mut().for_each(Self::detach_from_batch);
+                has_detached = true;
             }
         }
+        has_detached
     }
 }
 

@@ -7,7 +7,6 @@ use selex_types::{BatchOffset, ObjectId, SelectionHints};
 
 use super::SharedRequest;
 use super::chains::Chains;
-use super::pool::PooledRequest;
 use super::voting::MAX_BLOCK_CHAIN_US;
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::GROUP_LENGTH;
@@ -31,8 +30,12 @@ pub(super) struct BlockBuilder {
 
 impl BlockBuilder {
     /// Appends a request, unless its chain would make the block invalid, which ends the block.
-    pub fn try_push_request(&mut self, context: &Context, pooled: &PooledRequest) -> bool {
-        let request = &pooled.request;
+    pub fn try_push_request(
+        &mut self,
+        context: &Context,
+        request: &SharedRequest,
+        source: Option<BatchOffset>,
+    ) -> bool {
         // This limit does not follow a chain's speed, since all voters must agree on it. No chain costs
         // more than the whole block.
         let cost_us = request.get_charged_cost_us();
@@ -49,7 +52,7 @@ impl BlockBuilder {
         if self.requests.len() == self.handled_count + GROUP_LENGTH {
             self.handle_group(context);
         }
-        self.sources.push(pooled.get_source());
+        self.sources.push(source);
         self.cost_us += cost_us;
         self.requests.push(request.clone());
         true

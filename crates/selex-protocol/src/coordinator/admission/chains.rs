@@ -110,6 +110,11 @@ impl Chains {
         }
     }
 
+    /// Returns the unfinished cost of the chain through the write with `link`.
+    pub fn get_remaining_cost_us(&self, link: Link) -> u64 {
+        link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us)
+    }
+
     pub fn update_speeds(&mut self, now: LocalTime) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         let factor = (-elapsed.div_duration_f64(SPEED_AVERAGING_TIME)).exp();
@@ -162,8 +167,7 @@ impl Chains {
     fn find_longest_input(&self, plan: &Plan) -> Option<(u64, ObjectId, Link)> {
         let waits = plan.accesses.iter().filter_map(|access| {
             let link = self.writes.get(&get_chain_object(access.object))?.link;
-            let wait_us = link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us);
-            Some((wait_us, access.object, link))
+            Some((self.get_remaining_cost_us(link), access.object, link))
         });
         waits.max_by_key(|&(wait_us, object, _)| (wait_us, object))
     }

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use selex_types::timing::{OPERATION_TIMEOUT, REPEAT_INTERVAL};
 use selex_types::{
-    ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, compute_cost_us,
-    update_average,
+    ClientId, ExecutionMode, LocalTime, PeerMessage, ReplicaId, compute_cost_us, update_average,
 };
 
 use super::PlannedRequest;
+use super::fairness::Load;
 use crate::coordinator::exchange::OrderingEvent;
 use crate::coordinator::ordering::{Context, Outbox};
 use crate::{PeerError, RandomHashMap};
@@ -150,6 +150,15 @@ impl CostModel {
         own_factor.max(confirmed_factor.into())
     }
 
+    pub fn estimate_load(&self, account: ClientId, request: &PlannedRequest) -> Load {
+        Load {
+            request_count: 1,
+            byte_count: request.get_pooled_bytes(),
+            time_ns: self.estimate_time_ns(account, request),
+            cost_us: (request.get_charged_cost_us() as f64 * self.get_factor(account)) as u64,
+        }
+    }
+
     /// Returns the request's share of the whole cluster's time.
     pub fn estimate_time_ns(&self, account: ClientId, request: &PlannedRequest) -> u64 {
         let declared_us =
@@ -157,7 +166,7 @@ impl CostModel {
         let factor = self.get_factor(account);
         let cost_us = declared_us as f64 * factor;
         // Every replica executes a write to a shared object.
-        let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
+        let is_shared_write = request.is_shared_write;
         // The selector balances declared costs, so it may give all far costlier requests to the same replicas.
         let is_unbalanced = factor >= MIN_STATED_FACTOR;
         let capacity =

@@ -22,6 +22,12 @@ pub(super) enum BlockEntry {
     Copied(Range<usize>, BatchOffset),
 }
 
+impl BlockEntry {
+    pub fn get_source(&self) -> Option<BatchOffset> {
+        if let &Self::Copied(_, source) = self { Some(source) } else { None }
+    }
+}
+
 impl DecodedBlock {
     /// `copies` are those of the proposer's [`selex_types::ProposedPayload`]. False or missing ones cost
     /// only time.

@@ -19,8 +19,8 @@ const POOL_BYTES: usize = 128 << 20;
 const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 /// A request does not advance its client's tags while the time for the client's pooled requests,
 /// and for all of its class, is below these limits.
-const CLIENT_BURST_NS: u64 = 8_000_000;
-const CLASS_BURST_NS: u64 = 200_000_000;
+pub(super) const CLIENT_BURST_NS: u64 = 8_000_000;
+pub(super) const CLASS_BURST_NS: u64 = 200_000_000;
 /// An urgent request moves ahead by this much of its client's work. So a backlog of urgent requests
 /// takes at most this much beyond its client's share, however long it is.
 const URGENCY_LEAD_NS: u64 = 100_000_000;
@@ -54,14 +54,17 @@ pub(super) struct Demand {
     pub timeout: Timeout,
     /// The request is urgent from its arrival, so it passes those with longer timeouts.
     pub is_urgent: bool,
-    /// The pooled requests could not make it late, whatever their order.
-    pub is_queue_short: bool,
 }
 
 impl Demand {
     /// Returns the cluster's time for a normal request that waits for no hot object, and else zero.
     pub fn get_normal_time_ns(self) -> u64 {
         if self.class == Class::Normal && self.hot_object.is_none() { self.time_ns } else { 0 }
+    }
+
+    pub fn get_load(self) -> Load {
+        let Self { byte_count, time_ns, cost_us, .. } = self;
+        Load { request_count: 1, byte_count, time_ns, cost_us }
     }
 
     fn get_flow_index(self) -> usize {
@@ -76,17 +79,13 @@ impl Demand {
 /// A request's position in the fair order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Tag {
-    pub class: Class,
+    class: Class,
     virtual_start: u64,
     arrival_number: u64,
     pub is_urgent: bool,
 }
 
 impl Tag {
-    /// Stands for the tag of a request that has none yet.
-    pub const UNASSIGNED: Self =
-        Self { class: Class::Normal, virtual_start: 0, arrival_number: 0, is_urgent: false };
-
     /// Returns the earlier tag of an urgent request. The flow's later tags still include the request.
     pub fn to_urgent(self, demand: Demand) -> Self {
         let lead = if self.is_urgent { 0 } else { URGENCY_LEAD_NS / u64::from(demand.weight) };
@@ -123,19 +122,36 @@ impl Default for ClassState {
     }
 }
 
-/// Sums over pooled requests, with or without a tag.
+/// Sums over requests of the fields of [`Demand`].
 #[derive(Clone, Copy, Default)]
-struct Load {
-    byte_count: usize,
-    /// A client's is the time of executing them one by one, in µs. A class's is the cluster's time, in ns.
-    time: u64,
+pub(super) struct Load {
+    pub request_count: usize,
+    pub byte_count: usize,
+    pub time_ns: u64,
+    pub cost_us: u64,
+}
+
+impl std::ops::AddAssign for Load {
+    fn add_assign(&mut self, other: Self) {
+        self.request_count += other.request_count;
+        self.byte_count += other.byte_count;
+        self.time_ns += other.time_ns;
+        self.cost_us += other.cost_us;
+    }
+}
+
+impl std::ops::SubAssign for Load {
+    fn sub_assign(&mut self, other: Self) {
+        self.request_count -= other.request_count;
+        self.byte_count -= other.byte_count;
+        self.time_ns -= other.time_ns;
+        self.cost_us -= other.cost_us;
+    }
 }
 
 #[derive(Default)]
 pub(super) struct FairQueue {
     pub timeouts: Timeouts,
-    client_loads: RandomHashMap<(ClientId, Class), Load>,
-    class_loads: [Load; 3],
     /// Each client's main flow, and that for hot objects.
     flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
     classes: [ClassState; 3],
@@ -145,11 +161,23 @@ pub(super) struct FairQueue {
 }
 
 impl FairQueue {
-    /// Returns an upper bound of [`Self::estimate_wait_s`] for a request of `class`, which also counts the
-    /// requests without a tag.
-    pub fn compute_wait_bound_s(&self, class: Class, speed: f64) -> f64 {
-        let time_ns: u64 = self.class_loads[..=class as usize].iter().map(|load| load.time).sum();
+    /// Returns an upper bound of [`Self::estimate_wait_s`] for a request of `class` after the pool has
+    /// got further normal requests with `added_ns`.
+    pub fn compute_wait_bound_s(&self, class: Class, added_ns: u64, speed: f64) -> f64 {
+        let usages = self.classes[..=class as usize].iter().flat_map(|class| &class.usages);
+        let time_ns = added_ns + usages.map(|usage| usage.time_ns).sum::<u64>();
         MAX_PASSING_FACTOR * 1e-9 * time_ns as f64 / speed
+    }
+
+    /// Returns whether the fair order of the normal requests may differ from that of their arrival.
+    pub fn exceeds_burst(&self, scale: f64) -> bool {
+        let ([main, hot], longest_ns) = (
+            self.classes[Class::Normal as usize].usages,
+            self.longest_flow.map_or(0, |flow| flow.1),
+        );
+        hot.weight > 0
+            || longest_ns as f64 > CLIENT_BURST_NS as f64 * scale
+            || main.time_ns as f64 > CLASS_BURST_NS as f64 * scale
     }
 
     /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of
@@ -184,9 +212,13 @@ impl FairQueue {
         (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns).min(busy_ns)) / speed / 1e9
     }
 
-    /// Returns the time of executing the client's pooled requests one by one.
-    pub fn get_client_cost_us(&self, client: ClientId, class: Class) -> u64 {
-        self.client_loads.get(&(client, class)).map_or(0, |load| load.time)
+    /// Returns the bytes and the cost of the client's pooled requests.
+    pub fn get_client_load(&self, client: ClientId, class: Class) -> Load {
+        self.flows.get(&(client, class)).map_or_else(Load::default, |[main, hot]| Load {
+            byte_count: main.usage.byte_count + hot.usage.byte_count,
+            cost_us: main.cost_us + hot.cost_us,
+            ..Load::default()
+        })
     }
 
     /// Returns the most that the chains of hot objects execute while the client's flow for them drains.
@@ -198,46 +230,27 @@ impl FairQueue {
 
     /// Returns whether the client's and its class's limits on memory allow another request.
     pub fn has_space(&self, demand: Demand, client_count: usize) -> bool {
-        let class_bytes = self.class_loads[demand.class as usize].byte_count;
-        let limit = if class_bytes < POOL_BYTES {
+        let limit = if self.sum_class_bytes(demand.class) < POOL_BYTES {
             CLIENT_BYTES_PER_WEIGHT * usize::from(demand.weight)
         } else {
             POOL_BYTES / client_count.max(1)
         };
-        let load = self.client_loads.get(&(demand.client, demand.class));
-        load.is_none_or(|load| load.byte_count < limit)
-            && (demand.hot_object.is_none()
-                || self.get_flows(demand)[1].usage.byte_count < limit / 2)
+        let [main_bytes, hot_bytes] = self.get_flows(demand).map(|flow| flow.usage.byte_count);
+        main_bytes + hot_bytes < limit && (demand.hot_object.is_none() || hot_bytes < limit / 2)
     }
 
-    /// Counts a pooled request in the limits. It has no position in the order until [`Self::assign_tag`].
-    pub fn add_request(&mut self, demand: &Demand) {
-        let client_load = self.client_loads.entry((demand.client, demand.class)).or_default();
-        for (load, time) in [
-            (client_load, demand.cost_us),
-            (&mut self.class_loads[demand.class as usize], demand.time_ns),
-        ] {
-            load.byte_count += demand.byte_count;
-            load.time += time;
-        }
-        if demand.class == Class::Normal {
-            self.timeouts.add_request(demand.timeout, demand.get_normal_time_ns());
-        }
+    /// Returns whether [`Self::has_space`] holds for any normal request of a client with `client_bytes`,
+    /// after the pool has got `added_bytes`.
+    pub fn has_ample_space(&self, client_bytes: usize, added_bytes: usize) -> bool {
+        client_bytes < CLIENT_BYTES_PER_WEIGHT / 2
+            && self.sum_class_bytes(Class::Normal) + added_bytes < POOL_BYTES
     }
 
-    pub fn remove_request(&mut self, demand: &Demand) {
-        let client_load = self.client_loads.entry((demand.client, demand.class)).or_default();
-        for (load, time) in [
-            (client_load, demand.cost_us),
-            (&mut self.class_loads[demand.class as usize], demand.time_ns),
-        ] {
-            load.byte_count -= demand.byte_count;
-            load.time -= time;
-        }
-        self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
+    fn sum_class_bytes(&self, class: Class) -> usize {
+        self.classes[class as usize].usages.iter().map(|usage| usage.byte_count).sum()
     }
 
-    pub fn assign_tag(&mut self, demand: Demand) -> Tag {
+    pub fn add_request(&mut self, demand: Demand) -> Tag {
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         let main_start = flows[0].next_start.max(class.virtual_time);
@@ -256,12 +269,16 @@ impl FairQueue {
         let flow_ns = flow.usage.time_ns;
         self.update_longest_flow(demand, flow_ns);
         self.arrival_count += 1;
+        if demand.class == Class::Normal {
+            self.timeouts.add_request(demand.timeout, demand.get_normal_time_ns());
+        }
         let arrival_number = self.arrival_count;
         let tag = Tag { class: demand.class, virtual_start, arrival_number, is_urgent: false };
         if demand.is_urgent { tag.to_urgent(demand) } else { tag }
     }
 
-    pub fn release_tag(&mut self, demand: Demand, tag: Tag) {
+    pub fn remove_request(&mut self, demand: Demand, tag: Tag) {
+        self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         if demand.hot_object.is_some() {
@@ -283,6 +300,11 @@ impl FairQueue {
         }
         flow.cost_us -= demand.cost_us;
         let flow_ns = flow.usage.time_ns;
+        // An idle flow without a lead equals a new one. Without those, the table stays in the CPU cache.
+        if flows.iter().all(|flow| flow.usage.weight == 0 && flow.next_start <= class.virtual_time)
+        {
+            self.flows.remove(&(demand.client, demand.class));
+        }
         self.update_longest_flow(demand, flow_ns);
     }
 

@@ -7,16 +7,18 @@ use std::collections::BTreeSet;
 
 use selex_service::Service;
 use selex_types::{
-    BatchOffset, DecodeError, Digest, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
-    ReplySubscription, Request, RequestBatch, ServerMessage, append_encoded, decode, decode_prefix,
+    BatchOffset, DecodeError, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
+    ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, append_encoded, decode,
+    decode_prefix,
 };
 
+use super::arrivals::ArrivalNumber;
+use super::known_sessions::KnownSession;
 use super::requests::find_new_request_client;
-use super::{Admission, PlannedBatch, PlannedRequest, UnverifiedRequest};
+use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
 use crate::coordinator::ordering::{Context, OrderingAction, Outbox};
-use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::coordinator::state::session::Disposition;
 
 /// How a forwarded request reached this replica.
@@ -38,14 +40,17 @@ pub(super) struct Forwarder {
     filters: RandomHashMap<ConnectionId, ReplyFilter>,
     /// The contents of `filters`, so that a request needs one lookup.
     subscribers: RandomHashMap<(ReplyAddress, PublicKey), ConnectionId>,
-    /// The pooled requests for the next batch.
-    queue: Vec<(Digest, ReplyAddress)>,
+    /// Counts the changes of `subscribers`.
+    version: u64,
+    /// The requests for the next batch, each with its number if it is an arrival.
+    queue: Vec<(SharedRequest, ReplyAddress, Option<ArrivalNumber>)>,
     queued_bytes: usize,
 }
 
 impl Forwarder {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(ReplyFilter { address, keys }) = self.filters.remove(&connection) {
+            self.version += 1;
             self.connections.remove(&address);
             keys.into_iter().for_each(|key| _ = self.subscribers.remove(&(address, key)));
         }
@@ -62,6 +67,17 @@ impl Forwarder {
         }
         self.connections.insert(address, connection);
         self.filters.insert(connection, ReplyFilter { address, keys: Vec::new() });
+    }
+
+    /// Returns the subscriber of a forwarded `request`, and remembers it in the request's `session`.
+    pub fn find_cached_connection(
+        &self,
+        request: &PlannedRequest,
+        session: &mut KnownSession,
+    ) -> Option<ConnectionId> {
+        let key = (request.route?.reply_address, self.version);
+        session.subscription.take_if(|(cached, _)| *cached != key);
+        session.subscription.get_or_insert_with(|| (key, self.find_connection(request))).1
     }
 
     fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
@@ -112,6 +128,7 @@ impl Admission {
             };
             self.forwarder.assign_address(connection, address);
         }
+        self.forwarder.version += 1;
         let Forwarder { filters, subscribers, .. } = &mut self.forwarder;
         let Some(ReplyFilter { address, keys }) = filters.get_mut(&connection) else {
             return;
@@ -131,53 +148,62 @@ impl Admission {
         self.forwarder.remove_connection(connection);
     }
 
-    /// Adds a request that was just pooled to the next batch.
+    /// Adds a request that was just admitted to the next batch. It is pooled unless it has a `number`.
     pub(super) fn forward_request(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        request_digest: Digest,
+        request: SharedRequest,
+        number: Option<ArrivalNumber>,
     ) {
+        let forwarded_bytes = self.pool.get_forwarded_bytes() + self.arrivals.get_forwarded_bytes();
         let has_capacity = !context.conditions.is_draining
-            && self.pool.get_forwarded_bytes() < self.byte_window.get_forwarding_bytes(context.now);
+            && forwarded_bytes < self.byte_window.get_forwarding_bytes(context.now);
         let Some(filter) = self.forwarder.filters.get(&connection).filter(|_| has_capacity) else {
-            let message = ServerMessage::NotForwarded { request_digest };
+            let message = ServerMessage::NotForwarded { request_digest: request.digest };
             return outbox.send_to_client(connection, message);
         };
-        self.forwarder.queue.push((request_digest, filter.address));
-        self.forwarder.queued_bytes += self.pool.mark_forwarded(request_digest);
+        let byte_count = request.byte_count + size_of::<ForwardedRequest<()>>();
+        match number {
+            Some(number) => self.arrivals.mark_forwarded(number, byte_count),
+            None => self.pool.mark_forwarded(request.digest, byte_count),
+        }
+        self.forwarder.queue.push((request, filter.address, number));
+        self.forwarder.queued_bytes += byte_count;
         if self.forwarder.queued_bytes >= RequestBatch::TARGET_BYTES {
             self.send_batch(context, outbox);
         }
     }
 
-    /// Call it before any queued request can leave the pool.
     pub(super) fn send_batch(&mut self, context: &Context, outbox: &mut Outbox) {
-        let Self { forwarder, pool, .. } = self;
-        if forwarder.queue.is_empty() {
+        let Forwarder { queue, queued_bytes, .. } = &mut self.forwarder;
+        if queue.is_empty() {
             return;
         }
-        let (mut bytes, mut offsets) = (Vec::with_capacity(forwarder.queued_bytes), Vec::new());
-        append_encoded(&mut bytes, &(forwarder.queue.len() as u32));
-        for &(digest, reply_address) in &forwarder.queue {
-            let planned = &pool.get(digest).expect("a queued request is pooled").request;
+        let (mut bytes, mut offsets) =
+            (Vec::with_capacity(size_of::<u32>() + std::mem::take(queued_bytes)), Vec::new());
+        append_encoded(&mut bytes, &(queue.len() as u32));
+        for &(ref planned, reply_address, _) in &*queue {
             let (call_progress, request) = (planned.call_progress, EncodedValue(&planned.encoding));
             append_encoded(&mut bytes, &ForwardedRequest { reply_address, call_progress, request });
             offsets.push((bytes.len() - planned.encoding.len()) as u32);
         }
-        let batch = RequestBatch::new(context.config.replica, bytes.into());
-        for ((digest, _), offset) in forwarder.queue.drain(..).zip(offsets) {
-            pool.set_source(digest, BatchOffset { batch: batch.get_id(), offset });
+        let (batch, mut arrivals) =
+            (RequestBatch::new(context.config.replica, bytes.into()), Vec::new());
+        for ((request, _, number), offset) in queue.drain(..).zip(offsets) {
+            match number.filter(|&number| self.arrivals.get(number).is_some()) {
+                Some(number) => arrivals.push((offset, number)),
+                None => self
+                    .pool
+                    .set_source(request.digest, BatchOffset { batch: batch.get_id(), offset }),
+            }
         }
-        forwarder.queued_bytes = 0;
+        self.arrivals.add_batch(batch.get_id(), arrivals);
         outbox.push(OrderingAction::Forward(batch));
     }
 
-    /// Pools the requests of one batch. Returns how many of them needed no signature check.
-    ///
-    /// An ordered request subscribes only while it has no result, and once per batch. Otherwise a faulty
-    /// entry replica could repeat it, and make all replicas flood any client with its reply.
+    /// Admits the requests of one batch. Returns how many of them needed no signature check.
     pub fn handle_forwarded_batch(
         &mut self,
         context: &Context,
@@ -185,39 +211,59 @@ impl Admission {
         batch: &PlannedBatch,
     ) -> usize {
         let (mut subscribed, mut redundant_count) = (BTreeSet::new(), 0);
-        let mut indexes = 0..;
-        for group in batch.get_requests().chunks(GROUP_LENGTH) {
-            self.prefetch_clients(context, group.iter());
-            let connections: Group<_> =
-                group.iter().map(|request| self.forwarder.find_connection(request)).collect();
-            for ((request, connection), index) in group.iter().zip(connections).zip(&mut indexes) {
-                let client = find_new_request_client(context, &self.recent_reads, request);
-                if let Some(pooled) = self.pool.get_mut(request.digest) {
-                    connection.inspect(|&connection| pooled.subscribers.add(connection, false));
-                    if client.is_ok() && request.supersedes(&pooled.request) {
-                        self.pool.update_attempt(&batch.share_request(index), context.block_clock);
-                        continue;
-                    }
-                } else if let Ok(record) = client {
-                    self.admit_request(
-                        context,
-                        outbox,
-                        connection,
-                        record,
-                        batch.share_request(index),
-                    );
-                    continue;
-                }
+        let (requests, mut arrivals) = (batch.get_requests(), Vec::new());
+        for (index, request) in requests.iter().enumerate() {
+            self.prefetch_batch_group(context, batch, index);
+            if let Some(number) = self.try_add_arrival(context, batch, index, None) {
+                arrivals.extend(request.route.map(|route| (route.source.offset, number)));
+                outbox.notify_work();
+            } else if !self.pool_forwarded_request(
+                context,
+                outbox,
+                batch.share_request(index),
+                &mut subscribed,
+            ) {
                 redundant_count += 1;
-                if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
-                    (&client, connection)
-                    && slot.0.get().is_none()
-                    && subscribed.insert(*sequence)
-                {
-                    self.answer_connection(outbox, connection, false, request.digest, ordered);
-                }
             }
         }
+        if let Some(route) = requests.first().and_then(|request| request.route) {
+            self.arrivals.add_batch(route.source.batch, arrivals);
+        }
         redundant_count
+    }
+
+    /// Returns whether `request` is new, or a later attempt.
+    ///
+    /// An ordered request subscribes only while it has no result, and if it is not among the `subscribed`
+    /// of its batch. Otherwise a faulty entry replica could repeat it, and make all replicas flood any
+    /// client with its reply.
+    fn pool_forwarded_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        request: SharedRequest,
+        subscribed: &mut BTreeSet<Sequence>,
+    ) -> bool {
+        self.pool_session_arrivals(context, request.request.body.id);
+        let (digest, connection) = (request.digest, self.forwarder.find_connection(&request));
+        let client = find_new_request_client(context, &self.recent_reads, &request);
+        if let Some(pooled) = self.pool.get_mut(digest) {
+            connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+            if client.is_ok() && request.supersedes(&pooled.request) {
+                self.pool.update_attempt(&request, context.block_clock);
+                return true;
+            }
+        } else if let Ok(record) = client {
+            self.admit_request(context, outbox, connection, record, request);
+            return true;
+        }
+        if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
+            (&client, connection)
+            && slot.0.get().is_none()
+            && subscribed.insert(*sequence)
+        {
+            self.answer_connection(outbox, connection, false, digest, ordered);
+        }
+        false
     }
 }

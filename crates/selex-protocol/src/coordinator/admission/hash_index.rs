@@ -34,7 +34,7 @@ impl<K: Hash> HashIndex<K> {
 
     /// Returns an index that probably has `key`, and for which `has_key` holds.
     pub fn find_index(&self, key: &K, has_key: impl Fn(usize) -> bool) -> Option<usize> {
-        let hash = self.hasher.hash_one(key) as u32;
+        let hash = (!self.entries.is_empty()).then(|| self.hasher.hash_one(key) as u32)?;
         let is_match = |entry: &(u32, u32)| entry.0 == hash && has_key(entry.1 as usize);
         self.entries.find(widen_hash(hash), is_match).map(|entry| entry.1 as usize)
     }

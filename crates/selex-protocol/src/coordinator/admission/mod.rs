@@ -5,23 +5,27 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Prepare requests, on any thread | `verification`, `signatures`, `batch`, `stored_inputs`, `decoded_block` |
-//! | Answer, refuse or queue a request | `requests`, `shedding`, `pool`, `hash_index`, `arrivals`, `fairness`, `lanes`, `timers` |
+//! | Admit the usual request | `fast_path`, `known_sessions`, `arrivals` |
+//! | Answer, refuse or queue any other | `requests`, `shedding`, `pool`, `hash_index`, `fairness`, `lanes`, `timers` |
 //! | Pass requests between replicas | `forwarding` |
-//! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `table_space`, `pacing` |
-//! | Propose and vote | `planning`, `proposing`, `block_builder`, `voting` |
+//! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `chain_bound`, `table_space`, `pacing` |
+//! | Propose and vote | `planning`, `proposing`, `selection`, `block_builder`, `voting` |
 
 mod arrivals;
 mod backlog;
 mod batch;
 mod block_builder;
 mod byte_window;
+mod chain_bound;
 mod chains;
 mod cost;
 mod decoded_block;
 mod fairness;
+mod fast_path;
 mod forwarding;
 mod hash_index;
 mod index_set;
+mod known_sessions;
 mod lanes;
 mod pacing;
 mod planning;
@@ -30,6 +34,7 @@ mod prefetching;
 mod proposing;
 mod recent_reads;
 mod requests;
+mod selection;
 mod shedding;
 mod signatures;
 mod stored_inputs;
@@ -45,7 +50,7 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::timing::REFRESH_INTERVAL;
-use selex_types::{ClientId, LocalTime, ReplicaId, Sequence, Stage};
+use selex_types::{ClientId, Command, LocalTime, ReplicaId, Sequence, Stage};
 
 use super::exchange::{ExecutionCost, Progress};
 use super::ordering::{Context, Outbox};
@@ -64,6 +69,8 @@ pub use verification::*;
 
 pub(super) struct Admission {
     service: Arc<dyn Service>,
+    sessions: known_sessions::KnownSessions,
+    arrivals: arrivals::Arrivals,
     pool: pool::Pool,
     forwarder: forwarding::Forwarder,
     recent_reads: recent_reads::RecentReads,
@@ -86,6 +93,8 @@ impl Admission {
     pub fn new(service: Arc<dyn Service>) -> Self {
         Self {
             service,
+            sessions: Default::default(),
+            arrivals: Default::default(),
             pool: Default::default(),
             forwarder: Default::default(),
             recent_reads: Default::default(),
@@ -116,11 +125,12 @@ impl Admission {
     }
 
     pub fn count_timely_requests(&self) -> usize {
-        self.pool.get_timely_count()
+        self.pool.get_timely_count() + self.arrivals.get_load().request_count
     }
 
+    /// Includes the arrivals.
     pub fn count_pooled_requests(&self) -> usize {
-        self.pool.len()
+        self.pool.len() + self.arrivals.get_load().request_count
     }
 
     /// Returns whether verified requests with a normal priority wait for capacity, or for space in the history.
@@ -134,10 +144,11 @@ impl Admission {
         self.costs.handle_tick(context, outbox);
         self.backlog.update_chain_speeds(context.now);
         self.update_pacing(context, outbox);
+        self.pool_due_arrivals(context);
         self.drop_expired_requests(context, outbox);
         self.drop_requests_without_history_space(context, outbox);
         self.recent_reads.remove_old_reads(context.now);
-        if self.pool.len() > 0 {
+        if self.count_pooled_requests() > 0 {
             outbox.notify_work();
         }
     }
@@ -163,7 +174,10 @@ impl Admission {
             let byte_count = request.get_charged_bytes();
             self.recent_reads.insert_read(request.digest, read, byte_count, context.now);
         }
-        let pooled = self.pool.remove(request.digest);
+        let admitted = self.remove_oldest_proposed(request);
+        if matches!(request.request.body.command, Command::Admin(_)) {
+            self.sessions.invalidate_all();
+        }
         if context.is_caught_up {
             self.pacing.last_ordered_at = context.now;
             let period = &mut self.pacing.period;
@@ -172,19 +186,21 @@ impl Admission {
             if !request.request.body.has_low_priority() {
                 period.normal_cost_us += request.get_charged_cost_us();
             }
-            period.time_ns += match &pooled {
-                Some(pooled) => pooled.demand.time_ns,
+            period.time_ns += match &admitted {
+                Some(admitted) => admitted.time_ns,
                 None => self.costs.estimate_time_ns(
                     context.state.registry.get_account(&request.request.body),
                     request,
                 ),
             };
         }
-        let Some(pooled) = pooled else { return PendingCall::default() };
-        let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
-        let client_wait = Duration::from_millis(pooled.request.call_progress.wait_ms.into());
+        let Some(AdmittedCall { request: attempt, subscribers, is_low, .. }) = admitted else {
+            return PendingCall::default();
+        };
+        let received_at = attempt.received_at.unwrap_or(context.now);
+        let client_wait = Duration::from_millis(attempt.call_progress.wait_ms.into());
         // A low priority waits by design, and long waits mean overload.
-        let is_timed = pooled.demand.class != fairness::Class::Low;
+        let is_timed = !is_low;
         // Only the proposer has both ends of these stages on one clock.
         if let Some(proposed_at) = block.proposed_at {
             if is_timed {
@@ -202,7 +218,26 @@ impl Admission {
             self.near_wait_limit_until = context.now + REFRESH_INTERVAL;
         }
         let ordering_wait = is_timed.then(|| client_wait + wait);
-        PendingCall { subscribers: pooled.subscribers, ordering_wait }
+        PendingCall { subscribers, ordering_wait }
+    }
+
+    /// Removes `request`, which is the oldest proposed one, from the arrivals or the pool.
+    fn remove_oldest_proposed(&mut self, request: &PlannedRequest) -> Option<AdmittedCall> {
+        let number = self.backlog.iter_proposed_arrivals().next().flatten();
+        if let Some(arrival) = number.and_then(|number| self.arrivals.remove(number)) {
+            let subscribers = Subscribers(
+                arrival.subscriber.map_or_else(Default::default, |it| [(it, false)].into()),
+            );
+            let (request, time_ns) = (arrival.request, arrival.load.time_ns);
+            return Some(AdmittedCall { request, subscribers, time_ns, is_low: false });
+        }
+        let id = request.request.body.id;
+        self.backlog.unmark_proposed(request.digest);
+        self.sessions.get_mut(id).into_iter().for_each(|session| session.numbers.insert(id.number));
+        let pool::PooledRequest { request, subscribers, demand, .. } =
+            self.pool.remove(request.digest)?;
+        let (time_ns, is_low) = (demand.time_ns, demand.class == fairness::Class::Low);
+        Some(AdmittedCall { request, subscribers, time_ns, is_low })
     }
 
     pub fn record_progress(&mut self, context: &Context, outbox: &mut Outbox, progress: &Progress) {
@@ -238,6 +273,14 @@ impl Admission {
 
 #[cfg(test)]
 mod tests;
+
+/// What an arrival and a pooled request have in common.
+struct AdmittedCall {
+    request: SharedRequest,
+    subscribers: Subscribers,
+    time_ns: u64,
+    is_low: bool,
+}
 
 /// What the pool knew of an ordered request's call.
 #[derive(Default)]

@@ -77,7 +77,11 @@ impl Admission {
         let length = PACING_PERIOD + excess_delay;
         // A stall says nothing about the capacity, nor do requests that arrived too late for a block.
         let is_stalled = context.now > self.pacing.last_ordered_at + length;
-        let pooled_ns = if is_stalled { 0 } else { self.pool.get_timely_normal_time_ns() };
+        let pooled_ns = if is_stalled {
+            0
+        } else {
+            self.pool.get_timely_normal_time_ns() + self.arrivals.get_load().time_ns
+        };
         period.min_pooled_ns = period.min_pooled_ns.min(pooled_ns);
         let elapsed = context.now.duration_since(period.start);
         if elapsed < length {
@@ -112,7 +116,7 @@ impl Admission {
                 // at different times. A smaller window would shorten neither wait.
                 delay: Duration::from_micros(wait_us.saturating_sub(2 * mean_cost_us))
                     .saturating_sub(excess_delay),
-                has_pooled_requests: self.pool.len() > 0,
+                has_pooled_requests: self.count_pooled_requests() > 0,
             };
             let length = self.get_nominal_window(context).min(self.get_max_window());
             self.window.record_sample(sample, length);

@@ -1,20 +1,36 @@
 //! Turns a block's payload into planned requests, once for voting, for the block's descendants and
-//! for applying it. A request that is in the pool keeps the plan that it got on arrival.
+//! for applying it. An admitted request keeps the plan that it got on arrival.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::{
-    AbortVote, BatchOffset, Block, LocalTime, Report, Request, Revision, SelectionHints, Signed,
-    StartNonce, Timestamp, decode,
+    AbortVote, BatchOffset, Block, ClientId, LocalTime, Report, Request, Revision, SelectionHints,
+    Signed, StartNonce, Timestamp, decode, encode, prefetch,
 };
 
+use super::arrivals::ArrivalNumber;
 use super::decoded_block::BlockEntry;
 use super::proposing::get_max_report_count;
+use super::requests::find_new_request_client;
 use super::{Admission, DecodedBlock, PlannedBatch, PlannedRequest, SharedRequest};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
+
+/// Stands for all unregistered clients in the backlog.
+const UNREGISTERED_ACCOUNT: ClientId = ClientId(u32::MAX);
+
+/// Where this replica has found a request of a block.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    /// It may since have moved to the pool.
+    Arrival(ArrivalNumber),
+    Pool,
+    /// Only the block has it, so its signature is unchecked.
+    Block,
+}
 
 /// A well-formed block payload.
 pub(crate) struct PlannedBlock {
@@ -93,27 +109,86 @@ impl Admission {
             known.time == block.time && (std::ptr::eq(own, other) || own == other)
         };
         if !known.is_some_and(is_same) {
-            let (planned, _) = self.plan_block(context, &DecodedBlock::new(block, &[]))?;
+            let (planned, origins) = self.plan_block(context, &DecodedBlock::new(block, &[]))?;
             self.truncate_unapplied_blocks(index);
-            planned.requests.iter().for_each(|request| _ = self.add_to_backlog(context, request));
+            self.add_to_backlog(context, &planned, &origins);
             self.unapplied_blocks.push_back(Arc::new(planned));
         }
         Ok(())
     }
 
     pub(super) fn truncate_unapplied_blocks(&mut self, block_count: usize) {
-        let mut request_count = 0;
-        for block in self.unapplied_blocks.drain(block_count..) {
-            request_count += block.requests.len();
-            block.requests.iter().for_each(|request| self.pool.restore_request(request.digest));
+        if block_count < self.unapplied_blocks.len() {
+            let blocks = self.unapplied_blocks.split_off(block_count);
+            self.remove_from_backlog(blocks.iter().flat_map(|block| &block.requests));
         }
-        self.backlog.discard_proposed(request_count);
     }
 
-    /// See [`super::backlog::Backlog::push_proposed`].
-    pub(super) fn add_to_backlog(&mut self, context: &Context, request: &PlannedRequest) -> u64 {
-        let account = context.state.registry.get_account(&request.request.body);
-        self.backlog.push_proposed(account, request, self.costs.estimate_time_ns(account, request))
+    /// Appends the requests of `block`, which have `origins`, to the proposed ones. Returns the time of
+    /// the longest chain that ends in it, and the bytes of its requests that would have no effect.
+    pub(super) fn add_to_backlog(
+        &mut self,
+        context: &Context,
+        block: &PlannedBlock,
+        origins: &[Origin],
+    ) -> (u64, usize) {
+        let (mut chain_us, mut ineffective_bytes) = (0, 0);
+        self.backlog.begin_block();
+        for (request, &origin) in block.requests.iter().zip(origins) {
+            let body = &request.request.body;
+            let arrival = match origin {
+                Origin::Arrival(number) => {
+                    self.arrivals.get(number).map(|arrival| (number, arrival))
+                }
+                Origin::Pool | Origin::Block => None,
+            };
+            let (number, account, time_ns) = match arrival {
+                Some((number, arrival)) if !arrival.is_proposed => {
+                    (Some(number), arrival.account, arrival.load.time_ns)
+                }
+                _ => {
+                    self.pool_session_arrivals(context, body.id);
+                    let is_ineffective = self.backlog.is_marked_proposed(request.digest)
+                        || (origin == Origin::Block
+                            && find_new_request_client(context, &self.recent_reads, request)
+                                .is_err());
+                    ineffective_bytes += usize::from(is_ineffective) * request.byte_count;
+                    let registry = &context.state.registry;
+                    let is_registered =
+                        origin != Origin::Block || registry.get(body.id.client).is_some();
+                    let account = if is_registered {
+                        registry.get_account(body)
+                    } else {
+                        UNREGISTERED_ACCOUNT
+                    };
+                    (
+                        None,
+                        self.backlog.get_account_index(account),
+                        self.costs.estimate_time_ns(account, request),
+                    )
+                }
+            };
+            number.inspect(|&number| self.arrivals.set_proposed(number, true));
+            chain_us = chain_us.max(self.backlog.push_proposed(request, number, account, time_ns));
+        }
+        (chain_us, ineffective_bytes)
+    }
+
+    /// Removes `requests`, which are the last proposed ones, so that they can be proposed again.
+    pub(super) fn remove_from_backlog<'a>(
+        &mut self,
+        requests: impl Iterator<Item = &'a SharedRequest> + Clone,
+    ) {
+        for (number, request) in
+            self.backlog.discard_proposed(requests.clone().count()).into_iter().zip(requests)
+        {
+            if let Some(number) = number.filter(|&number| self.arrivals.get(number).is_some()) {
+                self.arrivals.set_proposed(number, false);
+            } else {
+                self.backlog.unmark_proposed(request.digest);
+                self.pool.restore_request(request.digest);
+            }
+        }
     }
 
     /// Returns whether this very attempt is in the pool, so that its signature is verified.
@@ -121,43 +196,74 @@ impl Admission {
         self.pool.find_attempt(request.digest, &request.request).is_some()
     }
 
-    /// Returns whether an attempt of each request of `block` is in the pool.
+    /// Returns whether an attempt of each request of `block` is probably admitted.
     pub fn has_all_requests(&self, block: &DecodedBlock) -> bool {
-        let mut entries = block.contents.iter().flat_map(|contents| &contents.requests).rev();
-        entries.all(|entry| match entry {
-            BlockEntry::Decoded(decoded) => self.pool.get(decoded.1).is_some(),
-            BlockEntry::Copied(_, source) => self.pool.find_by_source(*source).is_some(),
-        })
+        let entries = block.contents.iter().flat_map(|contents| &contents.requests).rev();
+        let is_admitted = |entry: &BlockEntry| match entry {
+            BlockEntry::Decoded(decoded) => {
+                let id = decoded.0.body.id;
+                self.pool.get(decoded.1).is_some()
+                    || self.sessions.get(id).is_some_and(|it| !it.numbers.is_new(id.number))
+            }
+            &BlockEntry::Copied(_, source) => {
+                self.arrivals.has_batch(source.batch) || self.pool.find_by_source(source).is_some()
+            }
+        };
+        // A run of copies from one batch needs one lookup.
+        let mut previous = None;
+        let mut is_repeat = |entry: &BlockEntry| {
+            let batch = entry.get_source().map(|source| source.batch);
+            batch.is_some() && std::mem::replace(&mut previous, batch) == batch
+        };
+        entries.filter(|entry| !is_repeat(entry)).all(is_admitted)
     }
 
-    /// Returns the plan of `block`, and the indexes of its requests that are not pooled.
+    /// Returns the plan of `block`, and the origin of each of its requests.
     pub(super) fn plan_block(
-        &self,
+        &mut self,
         context: &Context,
         block: &DecodedBlock,
-    ) -> Result<(PlannedBlock, Vec<usize>), String> {
+    ) -> Result<(PlannedBlock, Vec<Origin>), String> {
         let entries = block.contents.as_ref()?;
         let (count, limit) = (entries.reports.len(), get_max_report_count(context));
         if count > limit {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }
-        let Some((mut found, unpooled)) = self.find_pooled_attempts(block, &entries.requests)
-        else {
-            return self.plan_block(context, &block.decode_without_copies());
-        };
-        let plan_request = |request| PlannedRequest::new(self.service.as_ref(), request);
-        let unpooled: Result<Vec<_>, _> = unpooled.into_iter().map(plan_request).collect();
-        let unpooled = unpooled.map_err(|error| error.to_string())?;
-        let (batch, mut unpooled_indexes) =
-            (PlannedBatch::from_requests(&context.state.base, unpooled, 0), Vec::new());
-        for (index, request) in
-            found.iter_mut().enumerate().filter(|(_, request)| request.is_none())
+        let (mut found, mut unknown) = (self.find_copies(block, &entries.requests), Vec::new());
+        for (entry, found) in
+            entries.requests.iter().zip(&mut found).filter(|(_, found)| found.is_none())
         {
-            *request = Some(batch.share_request(unpooled_indexes.len()));
-            unpooled_indexes.push(index);
+            let (request, digest) = match entry {
+                BlockEntry::Decoded(decoded) => (Cow::Borrowed(&decoded.0), decoded.1),
+                BlockEntry::Copied(range, _) => {
+                    let Ok(request) = decode::<Request>(&block.payload[range.clone()]) else {
+                        return self.plan_block(context, &block.decode_without_copies());
+                    };
+                    let digest = request.compute_digest();
+                    (Cow::Owned(request), digest)
+                }
+            };
+            self.pool_session_arrivals(context, request.body.id);
+            *found = self
+                .pool
+                .find_attempt(digest, &request)
+                .map(|pooled| (pooled.clone(), Origin::Pool));
+            unknown.extend(found.is_none().then(|| (request.into_owned(), digest)));
         }
-        let requests: Vec<_> =
-            found.into_iter().map(|request| request.expect("each request is planned")).collect();
+        let plan_request = |(request, digest): (Request, _)| {
+            let encoding = encode(&request);
+            PlannedRequest::from_parts(self.service.as_ref(), request, digest, encoding)
+        };
+        let unknown: Result<Vec<_>, _> = unknown.into_iter().map(plan_request).collect();
+        let batch = PlannedBatch::from_requests(
+            &context.state.base,
+            unknown.map_err(|error| error.to_string())?,
+            0,
+        );
+        let mut unknown = (0..).map(|index| (batch.share_request(index), Origin::Block));
+        let (mut requests, origins): (Vec<_>, _) =
+            found.into_iter().filter_map(|found| found.or_else(|| unknown.next())).unzip();
+        SharedRequest::detach_short_runs(&mut requests);
         let planned = PlannedBlock {
             time: block.time,
             payload: block.payload.clone(),
@@ -170,47 +276,40 @@ impl Admission {
             start_nonces: entries.start_nonces.clone(),
             abort_votes: entries.abort_votes.clone(),
         };
-        Ok((planned, unpooled_indexes))
+        Ok((planned, origins))
     }
 
-    /// Returns the pooled attempt of each of the `entries` of `block`, and the requests that have none.
-    /// Returns `None` if a copy is not one request.
-    fn find_pooled_attempts(
+    /// Returns for each of the `entries` of `block` the admitted request that has its source and its bytes.
+    fn find_copies(
         &self,
         block: &DecodedBlock,
         entries: &[BlockEntry],
-    ) -> Option<(Vec<Option<SharedRequest>>, Vec<Request>)> {
-        let (mut found, mut unpooled) = (Vec::with_capacity(entries.len()), Vec::new());
+    ) -> Vec<Option<(SharedRequest, Origin)>> {
+        let mut numbers = self.arrivals.find_by_sources(entries.iter().map(BlockEntry::get_source));
+        let mut found = Vec::with_capacity(entries.len());
         for group in entries.chunks(GROUP_LENGTH) {
-            let find_candidate = |entry: &BlockEntry| match entry {
-                BlockEntry::Decoded(decoded) => self.pool.get(decoded.1),
-                BlockEntry::Copied(_, source) => self.pool.find_by_source(*source),
+            let find_candidate = |(entry, number): (&BlockEntry, Option<ArrivalNumber>)| {
+                let arrival = number.and_then(|number| {
+                    Some((&self.arrivals.get(number)?.request, Origin::Arrival(number)))
+                });
+                arrival.or_else(|| {
+                    Some((&self.pool.find_by_source(entry.get_source()?)?.request, Origin::Pool))
+                })
             };
-            let candidates: Group<_> =
-                group.iter().map(|entry| Some(&find_candidate(entry)?.request)).collect();
-            candidates.iter().flatten().for_each(|request| selex_types::prefetch(&***request));
-            candidates.iter().flatten().for_each(|request| request.prefetch_contents());
-            for (entry, candidate) in group.iter().zip(candidates) {
-                let attempt = match entry {
-                    BlockEntry::Decoded(decoded) => candidate
-                        .filter(|pooled| pooled.is_same_attempt(&decoded.0))
-                        .ok_or_else(|| decoded.0.clone()),
-                    BlockEntry::Copied(range, _) => {
-                        let bytes = &block.payload[range.clone()];
-                        match candidate.filter(|pooled| pooled.encoding == bytes) {
-                            Some(pooled) => Ok(pooled),
-                            None => {
-                                let request: Request = decode(bytes).ok()?;
-                                self.pool
-                                    .find_attempt(request.compute_digest(), &request)
-                                    .ok_or(request)
-                            }
-                        }
-                    }
+            let candidates: Group<_> = group.iter().zip(&mut numbers).map(find_candidate).collect();
+            candidates
+                .iter()
+                .flatten()
+                .for_each(|(request, _)| prefetch::<PlannedRequest>(request));
+            candidates.iter().flatten().for_each(|(request, _)| request.prefetch_contents());
+            found.extend(group.iter().zip(candidates).map(|(entry, candidate)| {
+                let ((request, origin), BlockEntry::Copied(range, _)) = (candidate?, entry) else {
+                    return None;
                 };
-                found.push(attempt.map_err(|request| unpooled.push(request)).ok().cloned());
-            }
+                (request.encoding == block.payload[range.clone()])
+                    .then(|| (request.clone(), origin))
+            }));
         }
-        Some((found, unpooled))
+        found
     }
 }

@@ -1,22 +1,21 @@
-//! Verified requests that wait to be ordered.
+//! Verified requests that wait to be ordered, apart from the arrivals.
 //!
 //! No operation takes longer with more pooled requests, apart from lookups in trees. A request enters
-//! the fair queue and those trees only in a backlog, or when a proposal leaves it waiting.
+//! those trees only in a backlog, or when a proposal leaves it waiting.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use selex_types::{
-    BatchOffset, Digest, ForwardedRequest, LocalTime, Now, ObjectId, Plan, Request, RequestId,
-    RequestNumber, Timestamp, prefetch,
+    BatchOffset, Digest, LocalTime, Now, ObjectId, Plan, Request, RequestId, RequestNumber,
+    Timestamp, prefetch,
 };
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::SharedRequest;
-use super::arrivals::{Arrival, Arrivals};
 use super::backlog::subtract_from_entry;
-use super::fairness::{Class, Demand, FairQueue, Tag};
+use super::fairness::{Class, Demand, FairQueue, Load, Tag};
 use super::hash_index::HashIndex;
 use super::index_set::IndexSet;
 use super::lanes::{Lane, Lanes};
@@ -81,8 +80,6 @@ impl PooledRequest {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    /// It has this number among the [`Arrivals`], and no tag.
-    Arrived(usize),
     Unranked,
     /// It is in the lane for this awaited object.
     Ranked(Option<ObjectId>),
@@ -93,6 +90,8 @@ enum State {
 /// A proposer's decision on one pooled request.
 #[derive(Clone, Copy)]
 pub(super) enum Visit {
+    /// It joins the block, and is withdrawn.
+    Take,
     /// It is in an unapplied block, has expired or needs a checkpoint. It is not visited again until
     /// it is restored.
     Withdraw,
@@ -102,44 +101,14 @@ pub(super) enum Visit {
     Stop,
 }
 
-/// Sums over requests that a proposer would visit, except those with a low priority.
-#[derive(Clone, Copy, Default)]
-pub(super) struct WaitingSums {
-    pub request_count: usize,
-    pub byte_count: usize,
-    pub time_ns: u64,
-    pub cost_us: u64,
-}
-
-impl WaitingSums {
-    fn add_request(&mut self, demand: &Demand) {
-        if demand.class != Class::Low {
-            self.request_count += 1;
-            self.byte_count += demand.byte_count;
-            self.time_ns += demand.time_ns;
-            self.cost_us += demand.cost_us;
-        }
-    }
-
-    fn remove_request(&mut self, demand: &Demand) {
-        if demand.class != Class::Low {
-            self.request_count -= 1;
-            self.byte_count -= demand.byte_count;
-            self.time_ns -= demand.time_ns;
-            self.cost_us -= demand.cost_us;
-        }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Pool {
     pub queue: FairQueue,
     requests: Slab<PooledRequest>,
     by_digest: HashIndex<Digest>,
     by_source: HashIndex<BatchOffset>,
-    arrivals: Arrivals,
-    /// The unranked and the ranked requests.
-    waiting: WaitingSums,
+    /// Of each class's unranked and ranked requests.
+    waiting_loads: [Load; 3],
     unranked: IndexSet,
     timely_count: usize,
     forwarded_bytes: usize,
@@ -172,13 +141,11 @@ impl Pool {
         self.forwarded_bytes
     }
 
-    /// Counts a pooled request as forwarded by this replica, and returns its size in a batch.
-    pub fn mark_forwarded(&mut self, digest: Digest) -> usize {
-        let pooled = self.get_mut(digest).expect("a forwarded request is pooled");
-        let byte_count = pooled.request.byte_count + size_of::<ForwardedRequest<()>>();
-        pooled.forwarded_bytes = byte_count as u32;
+    /// Counts a pooled request as forwarded by this replica, with `byte_count` bytes.
+    pub fn mark_forwarded(&mut self, digest: Digest, byte_count: usize) {
+        self.get_mut(digest).expect("a forwarded request is pooled").forwarded_bytes =
+            byte_count as u32;
         self.forwarded_bytes += byte_count;
-        byte_count
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
@@ -201,10 +168,9 @@ impl Pool {
         Some(&self.requests[self.by_source.find_index(&source, |_| true)?])
     }
 
-    /// Records that this replica has forwarded a pooled request.
+    /// Records where a batch has the request, if it is pooled.
     pub fn set_source(&mut self, digest: Digest, source: BatchOffset) {
-        let index = self.find_index(digest).expect("a forwarded request is pooled");
-        self.replace_source(index, Some(source));
+        self.find_index(digest).inspect(|&index| self.replace_source(index, Some(source)));
     }
 
     /// Prefetches the entries that probably have `digests`.
@@ -259,93 +225,52 @@ impl Pool {
         entries.take(MAX_STEP_COUNT).map(|(_, digest)| digest).collect()
     }
 
-    /// Adds a request that is not in the pool.
+    /// Adds a request that is not in the pool, and that arrived at `now`.
     pub fn insert(
         &mut self,
-        request: SharedRequest,
+        mut request: SharedRequest,
         demand: Demand,
         now: Now,
     ) -> &mut PooledRequest {
-        let (digest, deadline) = (request.digest, request.get_deadline());
-        self.queue.add_request(&demand);
+        // It may outlive the other requests of its batch by far.
+        request.detach_from_batch();
+        let (digest, source) = (request.digest, request.route.map(|route| route.source));
         if demand.is_client_backlogged {
             for object in request.get_declared_plan().iter_writes() {
                 *self.write_costs_us.entry(object).or_default() += demand.cost_us;
             }
             self.backlogged_requests.insert((request.request.body.id, digest));
         }
-        if self.arrivals.len() == MAX_STEP_COUNT {
-            self.queue_arrivals();
-        }
-        let (source, timer) =
-            (request.route.map(|route| route.source), compute_urgency_time(now.block, deadline));
-        let entry = self.requests.vacant_entry();
-        let index = entry.key();
-        let number = self.arrivals.push(Arrival { index, arrived_at: now.local, timer });
-        entry.insert(PooledRequest {
+        let timer = compute_urgency_time(now.block, request.get_deadline());
+        let index = self.requests.insert(PooledRequest {
             request,
             subscribers: Subscribers::default(),
             arrived_at: now.local,
-            tag: Tag::UNASSIGNED,
+            tag: self.queue.add_request(demand),
             demand,
             source: None,
             timer,
-            state: State::Arrived(number),
+            state: State::Withdrawn,
             is_timely: false,
             forwarded_bytes: 0,
         });
         self.by_digest.insert(&digest, index);
         self.replace_source(index, source);
         self.record_timeliness(index, now.block);
-        if !demand.is_queue_short || demand.class != Class::Normal || demand.hot_object.is_some() {
-            self.queue_request(index);
+        self.timers.insert(timer, index);
+        if self.unranked.len() < MAX_STEP_COUNT {
+            self.requests[index].state = State::Unranked;
+            self.waiting_loads[demand.class as usize] += demand.get_load();
+            self.unranked.insert(index);
+        } else {
+            self.rank_request(index, demand.hot_object);
         }
         &mut self.requests[index]
     }
 
-    /// Gives all arrivals their positions in the fair order.
-    pub fn queue_arrivals(&mut self) {
-        self.queue_arrivals_through(|_| true);
-    }
-
-    /// Does so for those that arrived before `arrived_before`, or whose timers precede `time`.
-    pub fn queue_old_arrivals(&mut self, arrived_before: LocalTime, time: Timestamp) {
-        self.queue_arrivals_through(|arrival| {
-            arrival.arrived_at < arrived_before || arrival.timer < time
-        });
-    }
-
-    fn queue_arrivals_through(&mut self, predicate: impl Fn(&Arrival) -> bool) {
-        self.arrivals
-            .list_through(predicate)
-            .into_iter()
-            .for_each(|index| self.queue_request(index));
-    }
-
-    /// Gives a request its tag and its timer, if it is among the arrivals.
-    fn queue_request(&mut self, index: usize) {
-        let pooled = &mut self.requests[index];
-        let State::Arrived(number) = pooled.state else { return };
-        self.arrivals.remove(number);
-        // It may outlive the other requests of its batch by far.
-        pooled.request.detach_from_batch();
-        pooled.tag = self.queue.assign_tag(pooled.demand);
-        self.timers.insert(pooled.timer, index);
-        if self.unranked.len() < MAX_STEP_COUNT {
-            pooled.state = State::Unranked;
-            self.waiting.add_request(&pooled.demand);
-            self.unranked.insert(index);
-        } else {
-            self.rank_request(index, self.requests[index].demand.hot_object);
-        }
-    }
-
-    pub fn sum_waiting_requests(&self) -> WaitingSums {
-        let mut sums = self.waiting;
-        self.arrivals
-            .iter_unvisited()
-            .for_each(|(_, index)| sums.add_request(&self.requests[index].demand));
-        sums
+    /// Returns the load of the requests of `class` that a proposer would visit.
+    pub fn get_waiting_load(&self, class: Class) -> Load {
+        self.waiting_loads[class as usize]
     }
 
     /// Replaces the pooled attempt by `request` if that is newer, and keeps its position.
@@ -356,7 +281,6 @@ impl Pool {
     ) -> Option<&mut PooledRequest> {
         let index = self.find_index(request.digest)?;
         if request.supersedes(&self.requests[index].request) {
-            self.queue_request(index);
             self.requests[index].request = request.clone();
             self.requests[index].request.detach_from_batch();
             self.replace_source(index, request.route.map(|route| route.source));
@@ -369,11 +293,10 @@ impl Pool {
 
     /// Lets proposers visit the request again, if it is pooled and was withdrawn.
     pub fn restore_request(&mut self, digest: Digest) {
-        let Some(index) = self.find_index(digest) else { return };
-        match self.requests[index].state {
-            State::Arrived(number) => self.arrivals.restore_from(number),
-            State::Withdrawn => self.rank_request(index, self.requests[index].demand.hot_object),
-            State::Unranked | State::Ranked(_) => {}
+        if let Some(index) = self.find_index(digest)
+            && self.requests[index].state == State::Withdrawn
+        {
+            self.rank_request(index, self.requests[index].demand.hot_object);
         }
     }
 
@@ -382,21 +305,15 @@ impl Pool {
             .by_digest
             .remove(&digest, |index| self.requests[index].request.digest == digest)?;
         self.replace_source(index, None);
-        if let State::Arrived(number) = self.requests[index].state {
-            self.arrivals.remove(number);
-        } else {
-            self.withdraw_request(index);
-            let pooled = &self.requests[index];
-            self.timers.remove(pooled.timer, index);
-            self.queue.release_tag(pooled.demand, pooled.tag);
-        }
+        self.withdraw_request(index);
         let pooled = self.requests.remove(index);
         self.forwarded_bytes -= pooled.forwarded_bytes as usize;
         if pooled.is_timely {
             self.timely_count -= 1;
             self.timely_normal_time_ns -= pooled.demand.get_normal_time_ns();
         }
-        self.queue.remove_request(&pooled.demand);
+        self.timers.remove(pooled.timer, index);
+        self.queue.remove_request(pooled.demand, pooled.tag);
         if pooled.demand.is_client_backlogged {
             for object in pooled.request.get_declared_plan().iter_writes() {
                 subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
@@ -406,63 +323,35 @@ impl Pool {
         Some(pooled)
     }
 
-    /// Offers requests to `visit` in fair order, with the arrivals as the last ones of their class.
+    /// Offers requests to `visit` in fair order.
     pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
         let unranked = self.sort_unranked();
         let mut unranked = unranked.as_slice();
-        let (mut start, mut step_count, mut has_visited_arrivals) = (Bound::Unbounded, 0, false);
-        while step_count < MAX_STEP_COUNT {
-            let next = self.find_next_request(start, &mut unranked);
-            if next.is_none_or(|index| self.requests[index].tag.class == Class::Low)
-                && !std::mem::replace(&mut has_visited_arrivals, true)
-                && !self.visit_arrivals(&mut visit)
+        let (mut start, mut step_count) = (Bound::Unbounded, 0);
+        while step_count < MAX_STEP_COUNT
+            && let Some(index) = self.find_next_request(start, &mut unranked)
+        {
+            let pooled = &self.requests[index];
+            start = Bound::Excluded(pooled.tag);
+            let decision = visit(pooled);
+            if !matches!(decision, Visit::Take | Visit::Withdraw) && pooled.state == State::Unranked
             {
-                break;
+                self.move_request(index, pooled.demand.hot_object);
             }
-            let Some(index) = next else { break };
-            start = Bound::Excluded(self.requests[index].tag);
-            let decision = visit(&self.requests[index]);
-            step_count += usize::from(self.apply_decision(index, decision));
-            if matches!(decision, Visit::Stop) {
-                break;
+            match (decision, self.requests[index].state) {
+                (Visit::Take | Visit::Withdraw, _) => self.withdraw_request(index),
+                // A request moves only once, or the requests for two hot objects would move with each block.
+                (Visit::WaitFor(object), State::Ranked(None)) => {
+                    self.move_request(index, Some(object))
+                }
+                (Visit::WaitFor(_) | Visit::SkipLane, _) => continue,
+                (Visit::Stop, _) => break,
             }
+            step_count += 1;
         }
         for &(_, index) in unranked {
             self.move_request(index, self.requests[index].demand.hot_object);
         }
-    }
-
-    /// Returns false if `visit` has ended the block.
-    fn visit_arrivals(&mut self, visit: &mut impl FnMut(&PooledRequest) -> Visit) -> bool {
-        let unvisited: Vec<_> = self.arrivals.iter_unvisited().collect();
-        for (position, &(number, index)) in unvisited.iter().enumerate() {
-            self.prefetch_requests(&unvisited[position..]);
-            match visit(&self.requests[index]) {
-                Visit::Withdraw => {}
-                Visit::Stop => return false,
-                decision => {
-                    self.queue_request(index);
-                    self.apply_decision(index, decision);
-                }
-            }
-            self.arrivals.mark_visited(number);
-        }
-        true
-    }
-
-    /// Returns whether the request has left its lane.
-    fn apply_decision(&mut self, index: usize, decision: Visit) -> bool {
-        let pooled = &self.requests[index];
-        if !matches!(decision, Visit::Withdraw) && pooled.state == State::Unranked {
-            self.move_request(index, pooled.demand.hot_object);
-        }
-        match (decision, self.requests[index].state) {
-            (Visit::Withdraw, _) => self.withdraw_request(index),
-            // A request moves only once, or the requests for two hot objects would move with each block.
-            (Visit::WaitFor(object), State::Ranked(None)) => self.move_request(index, Some(object)),
-            _ => return false,
-        }
-        true
     }
 
     /// Returns the first head of a lane from `start` on, or the first of `unranked` if that precedes it
@@ -489,7 +378,7 @@ impl Pool {
     }
 
     /// `upcoming` has the indexes of the next visits.
-    fn prefetch_requests<T>(&self, upcoming: &[(T, usize)]) {
+    fn prefetch_requests(&self, upcoming: &[(Tag, usize)]) {
         let get_pooled = |level| {
             upcoming.get(level * PREFETCH_DISTANCE).map(|&(_, index)| &self.requests[index])
         };
@@ -555,24 +444,23 @@ impl Pool {
     fn rank_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
         let pooled = &mut self.requests[index];
         pooled.state = State::Ranked(awaited_object);
-        self.waiting.add_request(&pooled.demand);
+        self.waiting_loads[pooled.demand.class as usize] += pooled.demand.get_load();
         self.lanes.insert(pooled.get_lane(awaited_object), pooled.tag, index);
     }
 
-    /// The request must have a tag.
     fn withdraw_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
         match std::mem::replace(&mut pooled.state, State::Withdrawn) {
             State::Unranked => _ = self.unranked.remove(index),
             State::Ranked(object) => self.lanes.remove(pooled.get_lane(object), pooled.tag),
-            State::Arrived(_) | State::Withdrawn => return,
+            State::Withdrawn => return,
         }
-        self.waiting.remove_request(&pooled.demand);
+        self.waiting_loads[pooled.demand.class as usize] -= pooled.demand.get_load();
     }
 }
 
 /// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.
-fn compute_urgency_time(time: Timestamp, deadline: Timestamp) -> Timestamp {
+pub(super) fn compute_urgency_time(time: Timestamp, deadline: Timestamp) -> Timestamp {
     Timestamp(time.0 + deadline.0.saturating_sub(time.0).saturating_mul(2) / 3)
 }
 
@@ -609,7 +497,6 @@ mod tests {
             hot_object: None,
             timeout: Timeout::MAX,
             is_urgent: false,
-            is_queue_short: false,
         };
         pool.insert(planned.into(), demand, Now { local: LocalTime(0), block: Timestamp(0) })
     }

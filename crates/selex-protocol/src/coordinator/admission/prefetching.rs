@@ -1,15 +1,14 @@
 //! Prefetches what handling a group of requests reads.
 
 use selex_types::{Session, prefetch};
-use smallvec::SmallVec;
 
-use super::{Admission, PlannedRequest, SharedRequest, StoredInputs};
+use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, StoredInputs};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 
 impl Admission {
     /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
-    fn prefetch_sessions<'a>(
+    pub(super) fn prefetch_sessions<'a>(
         &self,
         context: &'a Context,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
@@ -26,44 +25,58 @@ impl Admission {
         sessions.inspect(|session| session.replies.prefetch_ends()).collect()
     }
 
-    /// Prefetches what adding `requests` to the pool or removing them reads, and returns their
-    /// sessions.
-    pub(super) fn prefetch_clients<'a>(
+    /// Prefetches what admitting `requests` reads. While most requests are pooled, these will be too.
+    pub(super) fn prefetch_admission<'a>(
         &self,
         context: &'a Context,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
-    ) -> Group<&'a Session> {
-        let sessions = self.prefetch_sessions(context, requests.clone());
-        for request in requests {
-            request.prefetch_accesses();
+    ) {
+        self.prefetch_known_sessions(requests.clone());
+        if self.pool.len() > self.arrivals.get_load().request_count {
+            self.prefetch_sessions(context, requests.clone());
+            requests.for_each(PlannedRequest::prefetch_accesses);
         }
-        sessions
     }
 
-    /// Prefetches what applying `requests` reads.
-    pub fn prefetch_inputs(&self, context: &Context, requests: &[SharedRequest]) {
-        let requests = requests.iter().map(|request| &**request);
-        self.backlog.prefetch_oldest();
-        let sessions = self.prefetch_clients(context, requests.clone());
-        // Acknowledging a reply updates its reference count.
-        let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
-        oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
-        self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
-        let (state, mut objects) = (&context.state, SmallVec::<[_; 8 * GROUP_LENGTH]>::new());
-        objects.extend(requests.clone().flat_map(|request| request.stored_inputs.iter_objects()));
-        for &object in objects.iter().filter(|object| object.is_ordinary()) {
-            state.placement.prefetch_maintainers(object);
+    /// Does so for the group of `batch` that starts at `index`, if one does.
+    pub(super) fn prefetch_batch_group(
+        &self,
+        context: &Context,
+        batch: &PlannedBatch,
+        index: usize,
+    ) {
+        if index.is_multiple_of(GROUP_LENGTH) {
+            self.prefetch_admission(
+                context,
+                batch.get_requests()[index..].iter().take(GROUP_LENGTH),
+            );
         }
-        // Without a branch on their results, these lookups overlap.
-        objects
-            .iter()
-            .for_each(|&object| _ = std::hint::black_box(state.find_recent_version(object)));
+    }
+
+    /// Prefetches what applying `requests` reads. They are the oldest proposed ones, or later ones.
+    pub fn prefetch_inputs(&self, context: &Context, requests: &[SharedRequest]) {
+        let (state, requests) = (&context.state, requests.iter().map(|request| &**request));
+        let sessions = self.prefetch_sessions(context, requests.clone());
+        for request in requests.clone() {
+            request.prefetch_accesses();
+            request.stored_inputs.iter_objects().for_each(|object| state.prefetch_object(object));
+        }
+        // Acknowledging a reply updates its reference count.
+        let oldest_replies = sessions.iter().flat_map(|session| session.replies.iter().take(2));
+        oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
+        let numbers = self.backlog.iter_proposed_arrivals().take(requests.len()).flatten();
+        let arrivals = numbers.filter_map(|number| self.arrivals.get(number));
+        if arrivals.inspect(|arrival| self.arrivals.prefetch_account(arrival.account)).count()
+            < requests.len()
+        {
+            self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
+        }
         let stale = requests
             .map(|request| &request.stored_inputs)
             .filter(|inputs| !inputs.is_from(&state.base));
-        objects.clear();
-        objects.extend(stale.flat_map(StoredInputs::iter_objects));
-        state.base.prefetch_objects(&objects);
+        state
+            .base
+            .prefetch_objects(&stale.flat_map(StoredInputs::iter_objects).collect::<Vec<_>>());
     }
 }
 

@@ -11,7 +11,7 @@ use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, UnverifiedRe
 use crate::coordinator::ConnectionId;
 use crate::coordinator::exchange::{OrderingEvent, Subscription};
 use crate::coordinator::ordering::{Context, Outbox};
-use crate::coordinator::prefetching::{GROUP_LENGTH, handle_in_groups};
+use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 
 impl Admission {
@@ -28,7 +28,7 @@ impl Admission {
             self,
             requests,
             |this, group| {
-                _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
+                this.prefetch_admission(context, group.iter().map(|(_, request)| &*request.0))
             },
             |this, (connection, mut request)| {
                 if this.screen_request(context, outbox, connection, &request.0) {
@@ -48,6 +48,13 @@ impl Admission {
         connection: ConnectionId,
         request: &PlannedRequest,
     ) -> bool {
+        let id = request.request.body.id;
+        if self.check_arrival(context, request).is_some()
+            && !self.is_at_forbidden_limit(context, id.client)
+        {
+            return true;
+        }
+        self.pool_session_arrivals(context, id);
         if let Some(pooled) = self.pool.get_mut(request.digest) {
             pooled.subscribers.add(connection, true);
             return request.supersedes(&pooled.request)
@@ -76,11 +83,21 @@ impl Admission {
         batch: &PlannedBatch,
         connections: &[ConnectionId],
     ) {
-        let mut connections = connections.iter().copied().enumerate();
-        for group in batch.get_requests().chunks(GROUP_LENGTH) {
-            self.prefetch_clients(context, group.iter());
-            for (index, connection) in connections.by_ref().take(group.len()) {
+        for (index, &connection) in connections.iter().enumerate() {
+            self.prefetch_batch_group(context, batch, index);
+            let Some(number) = self.try_add_arrival(context, batch, index, Some(connection)) else {
                 self.handle_submission(context, outbox, connection, batch.share_request(index));
+                continue;
+            };
+            outbox.notify_work();
+            if batch.get_requests()[index].needs_forwarding() {
+                self.forward_request(
+                    context,
+                    outbox,
+                    connection,
+                    batch.share_request(index),
+                    Some(number),
+                );
             }
         }
         self.send_batch(context, outbox);
@@ -94,6 +111,7 @@ impl Admission {
         request: SharedRequest,
     ) {
         let digest = request.digest;
+        self.pool_session_arrivals(context, request.request.body.id);
         let client = find_new_request_client(context, &self.recent_reads, &request);
         // An attempt that replaces a pooled one must pass the checks of a first attempt.
         let pooled = match client {
@@ -130,12 +148,11 @@ impl Admission {
         } else if !self.try_charge_forbidden_request(context, record, &request) {
             Refusal::Throttled
         } else {
-            let needs_forwarding = request.needs_forwarding();
-            let pooled = self.pool.insert(request, demand, context.get_now());
+            let pooled = self.pool.insert(request.clone(), demand, context.get_now());
             if let Some(connection) = connection {
                 pooled.subscribers.add(connection, false);
-                if needs_forwarding {
-                    self.forward_request(context, outbox, connection, digest);
+                if request.needs_forwarding() {
+                    self.forward_request(context, outbox, connection, request, None);
                 }
             }
             return outbox.notify_work();
@@ -153,14 +170,15 @@ impl Admission {
         connection: ConnectionId,
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
-        let disposition = match self.pool.get_mut(digest) {
-            Some(pooled)
-                if pooled.request.get_deadline() >= deadline.max(context.state.position.time) =>
-            {
-                return pooled.subscribers.add(connection, true);
-            }
-            _ => find_ordered_request(context, &self.recent_reads, id, digest, deadline),
-        };
+        let disposition = find_ordered_request(context, &self.recent_reads, id, digest, deadline);
+        if !matches!(disposition, Disposition::Duplicate(..)) {
+            self.pool_session_arrivals(context, id);
+        }
+        if let Some(pooled) = self.pool.get_mut(digest)
+            && pooled.request.get_deadline() >= deadline.max(context.state.position.time)
+        {
+            return pooled.subscribers.add(connection, true);
+        }
         self.answer_when_ready(context, outbox, connection, true, digest, &disposition);
     }
 
@@ -168,10 +186,14 @@ impl Admission {
     /// pooled, or a faulty leader could remove it with an expired one.
     pub fn handle_skipped_request(
         &mut self,
+        context: &Context,
         outbox: &mut Outbox,
         request: &PlannedRequest,
         disposition: &Disposition,
     ) {
+        self.pool_session_arrivals(context, request.request.body.id);
+        self.sessions.invalidate_session(request.request.body.id);
+        self.backlog.unmark_proposed(request.digest);
         self.backlog.apply_oldest(None);
         if self.is_pooled(request) {
             self.drop_request(outbox, request.digest, disposition);
@@ -194,7 +216,7 @@ impl Admission {
         for digest in self.pool.take_later_requests(id) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
             if pooled.request.request.body.acknowledged <= id.number
-                && !self.backlog.is_proposed(digest)
+                && !self.backlog.is_marked_proposed(digest)
             {
                 self.drop_request(outbox, digest, disposition);
             }
@@ -208,6 +230,7 @@ impl Admission {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        self.pool_all_arrivals(context);
         let digests: Vec<_> = (self.pool.iter())
             .filter(|pooled| {
                 self.backlog.tables.needs_checkpoint(context, pooled.request.get_declared_plan())
@@ -229,6 +252,7 @@ impl Admission {
         if context.conditions.history.refused.is_empty() {
             return;
         }
+        self.pool_all_arrivals(context);
         let requests = self.pool.iter().map(|pooled| &pooled.request);
         let refusals: Vec<_> = requests
             .filter_map(|request| Some((request.digest, find_history_refusal(context, request)?)))
@@ -240,10 +264,6 @@ impl Admission {
 
     /// Removes the pooled requests whose deadlines the order has passed.
     pub(super) fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.pool.queue_old_arrivals(
-            context.now - context.config.tuning.window,
-            context.state.position.time,
-        );
         for digest in self.pool.handle_timers(context.state.position.time) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
             self.drop_request(
@@ -257,6 +277,7 @@ impl Admission {
     /// Empties the backlog, and removes the pooled requests that an adopted checkpoint has settled.
     pub fn handle_installed_state(&mut self, context: &Context, outbox: &mut Outbox) {
         self.truncate_unapplied_blocks(0);
+        self.forget_sessions(context);
         self.backlog = Default::default();
         // The log no longer has the reads that the checkpoint covers.
         self.recent_reads = RecentReads::default();

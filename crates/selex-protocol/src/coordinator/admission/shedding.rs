@@ -9,11 +9,11 @@
 use selex_service::call_service;
 use selex_types::{
     Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimit, RateLimiter, Refusal,
-    RequestPriority, Signature,
+    RequestPriority, Signature, Timestamp,
 };
 
 use super::fairness::Timeout;
-use super::fairness::{Class, Demand};
+use super::fairness::{Class, Demand, Load};
 use super::pacing::compute_excess_delay;
 use super::proposing::get_open_share;
 use super::voting::is_administration;
@@ -42,51 +42,82 @@ impl Demand {
 }
 
 impl Admission {
-    /// Moves the arrivals into the fair queue if the wait of `request` could depend on their order.
+    /// Moves the arrivals to the pool if the wait of `request` could depend on them.
     pub(super) fn compute_demand(
         &mut self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> Demand {
-        let (body, profile) = (&request.request.body, &record.profile);
-        let class = match body.get_options().priority {
+        let class = match request.request.body.get_options().priority {
             _ if is_administration(context, request) => Class::Administration,
             RequestPriority::Normal => Class::Normal,
             RequestPriority::Low => Class::Low,
         };
-        let client = context.state.registry.get_account(body);
-        let time_ns = self.costs.estimate_time_ns(client, request);
-        let window_us = context.config.tuning.window.as_micros() as u64;
-        let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
-        let timeout = Timeout::new(request, context.block_clock);
-        let max_wait_s = self.compute_remaining_s(context, request) * MIN_WAIT_SHARE;
-        let is_queue_short =
-            self.pool.queue.compute_wait_bound_s(class, self.get_speed(context)) < max_wait_s;
-        if !is_queue_short {
-            self.pool.queue_arrivals();
+        if self.arrivals.get_load().request_count > 0
+            && self.compute_wait_bound_s(context, class)
+                >= self.compute_min_wait_limit_s(context, request)
+        {
+            self.pool_all_arrivals(context);
         }
-        let demand = Demand {
+        let demand = self.create_demand(
+            context,
+            request,
+            (class, record.profile.weight.max(1)),
+            context.block_clock,
+        );
+        let is_urgent = demand.get_normal_time_ns() > 0
+            && self.pool.queue.timeouts.sum_longer_time_ns(demand.timeout) > 0
+            && self.is_wait_too_long(context, request, demand);
+        Demand { is_urgent, ..demand }
+    }
+
+    /// Returns the demand of a `request` that arrived at `time`, and is not urgent.
+    pub(super) fn create_demand(
+        &self,
+        context: &Context,
+        request: &PlannedRequest,
+        (class, weight): (Class, u16),
+        time: Timestamp,
+    ) -> Demand {
+        let client = context.state.registry.get_account(&request.request.body);
+        let Load { time_ns, cost_us, byte_count, .. } = self.costs.estimate_load(client, request);
+        let window_us = context.config.tuning.window.as_micros() as u64;
+        let is_client_backlogged =
+            self.pool.queue.get_client_load(client, class).cost_us > window_us;
+        Demand {
             client,
             class,
-            weight: profile.weight.max(1),
+            weight,
             time_ns,
-            cost_us: (request.get_charged_cost_us() as f64 * self.costs.get_factor(client)) as u64,
-            byte_count: request.get_pooled_bytes(),
+            cost_us,
+            byte_count,
             is_client_backlogged,
             hot_object: match is_client_backlogged {
                 true => self.pool.find_hot_object(request.get_declared_plan(), window_us),
                 false => None,
             },
-            timeout,
+            timeout: Timeout::new(request, time),
             is_urgent: false,
-            is_queue_short,
-        };
-        let is_urgent = !is_queue_short
-            && demand.get_normal_time_ns() > 0
-            && self.pool.queue.timeouts.sum_longer_time_ns(timeout) > 0
-            && self.is_wait_too_long(context, request, demand);
-        Demand { is_urgent, ..demand }
+        }
+    }
+
+    /// Returns the most seconds for which other requests could delay a new one of `class`.
+    pub(super) fn compute_wait_bound_s(&self, context: &Context, class: Class) -> f64 {
+        self.pool.queue.compute_wait_bound_s(
+            class,
+            self.arrivals.get_load().time_ns,
+            self.get_speed(context),
+        )
+    }
+
+    /// Returns the seconds of waiting for which no attempt with the deadline of `request` is refused.
+    pub(super) fn compute_min_wait_limit_s(
+        &self,
+        context: &Context,
+        request: &PlannedRequest,
+    ) -> f64 {
+        self.compute_remaining_s(context, request) * MIN_WAIT_SHARE
     }
 
     fn is_wait_too_long(
@@ -95,9 +126,6 @@ impl Admission {
         request: &PlannedRequest,
         demand: Demand,
     ) -> bool {
-        if demand.is_queue_short && demand.hot_object.is_none() {
-            return false;
-        }
         let wait_share = draw_wait_share(&request.request.signature);
         self.estimate_wait_s(context, demand)
             > self.compute_remaining_s(context, request) * wait_share
@@ -127,6 +155,27 @@ impl Admission {
         (self.window.get_speed() * get_open_share(context)).max(f64::EPSILON)
     }
 
+    /// Returns the refusal of `request` for a cause other than the queue.
+    pub(super) fn find_restriction(
+        &self,
+        context: &Context,
+        request: &PlannedRequest,
+    ) -> Option<Refusal> {
+        let plan = request.get_declared_plan();
+        if let Some(refusal) = find_history_refusal(context, request) {
+            return Some(refusal);
+        }
+        if context.conditions.blocked.blocks_plan(&context.state.placement, plan) {
+            return Some(Refusal::NoHolder);
+        }
+        self.backlog.tables.needs_checkpoint(context, plan).then_some(Refusal::Throttled)
+    }
+
+    pub(super) fn is_at_forbidden_limit(&self, context: &Context, account: ClientId) -> bool {
+        let limiter = self.forbidden_request_limits.0.get(&account);
+        limiter.is_some_and(|limiter| !limiter.has_capacity(context.now))
+    }
+
     pub(super) fn find_refusal(
         &self,
         context: &Context,
@@ -134,26 +183,15 @@ impl Admission {
         request: &PlannedRequest,
         demand: Demand,
     ) -> Option<Refusal> {
-        if let Some(refusal) = find_history_refusal(context, request) {
+        if let Some(refusal) = self.find_restriction(context, request) {
             return Some(refusal);
-        }
-        if context
-            .conditions
-            .blocked
-            .blocks_plan(&context.state.placement, request.get_declared_plan())
-        {
-            return Some(Refusal::NoHolder);
-        }
-        if self.backlog.tables.needs_checkpoint(context, request.get_declared_plan()) {
-            return Some(Refusal::Throttled);
         }
         if self.is_wait_too_long(context, request, demand)
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
         {
             return Some(demand.get_refusal());
         }
-        let limiter = self.forbidden_request_limits.0.get(&demand.client);
-        let is_at_limit = limiter.is_some_and(|limiter| !limiter.has_capacity(context.now));
+        let is_at_limit = self.is_at_forbidden_limit(context, demand.client);
         (is_at_limit && !self.is_allowed(record, request)).then_some(Refusal::Throttled)
     }
 

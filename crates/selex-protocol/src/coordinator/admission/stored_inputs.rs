@@ -17,10 +17,30 @@ const PREFETCHED_NODE_COUNT: usize = 2;
 pub(crate) struct StoredInputs {
     /// That of the checkpoint which `entries` describe.
     root: Digest,
-    entries: SmallVec<[(ObjectId, Option<StoredObject>); 4]>,
+    entries: SmallVec<[Entry; 8]>,
+    /// One of `entries` is a full node of a table.
+    has_full_node: bool,
 }
 
 type StoredObject = (Sequence, SizeClass);
+
+/// An object, with its version and its size class in one word.
+#[derive(Clone, Copy, Debug)]
+struct Entry(ObjectId, u64);
+
+impl Entry {
+    const ABSENT: u64 = u64::MAX;
+
+    /// Returns `None` if the version is too large.
+    fn new(object: ObjectId, stored: Option<StoredObject>) -> Option<Self> {
+        let Some((version, class)) = stored else { return Some(Self(object, Self::ABSENT)) };
+        (version.0 < 1 << 55).then_some(Self(object, version.0 << 8 | u64::from(class.0)))
+    }
+
+    fn get_stored(self) -> Option<StoredObject> {
+        (self.1 != Self::ABSENT).then_some((Sequence(self.1 >> 8), SizeClass(self.1 as u8)))
+    }
+}
 
 fn find_stored_object(checkpoint: &Snapshot, object: ObjectId) -> Option<StoredObject> {
     checkpoint.find_object(object).map(|entry| (entry.version, entry.size_class))
@@ -35,51 +55,63 @@ impl StoredInputs {
         self.find_object(checkpoint, object).map_or(SizeClass::UNKNOWN, |(_, class)| class)
     }
 
+    /// Returns false only if `checkpoint` has no full node on the paths of the request's tables.
+    pub fn may_have_full_node(&self, checkpoint: &Snapshot) -> bool {
+        self.has_full_node || !self.is_from(checkpoint)
+    }
+
     pub fn is_from(&self, checkpoint: &Snapshot) -> bool {
         self.root == checkpoint.root()
     }
 
     /// Iterates over the request's objects, with the nodes that its tables had in the checkpoint.
     pub fn iter_objects(&self) -> impl Iterator<Item = ObjectId> {
-        self.entries.iter().map(|&(object, _)| object)
+        self.entries.iter().map(|entry| entry.0)
     }
 
     pub fn prefetch_entries(&self) {
-        prefetch(&*self.entries);
+        if self.entries.spilled() {
+            prefetch(&*self.entries);
+        }
     }
 
     fn find_object(&self, checkpoint: &Snapshot, object: ObjectId) -> Option<StoredObject> {
-        match self.entries.iter().find(|(known, _)| *known == object) {
-            Some(&(_, stored)) if self.is_from(checkpoint) => stored,
+        match self.entries.iter().find(|entry| entry.0 == object) {
+            Some(entry) if self.is_from(checkpoint) => entry.get_stored(),
             _ => find_stored_object(checkpoint, object),
+        }
+    }
+
+    /// Adds the objects on the path to `object`, through the first absent one.
+    fn add_path(&mut self, checkpoint: &Snapshot, object: ObjectId) {
+        for object in iter_path(object) {
+            let stored = find_stored_object(checkpoint, object);
+            self.entries.extend(Entry::new(object, stored));
+            let Some((_, class)) = stored else { break };
+            self.has_full_node |= object.is_table_node()
+                && class.get_byte_count() as usize >= object.get_full_node_bytes();
         }
     }
 }
 
-/// Iterates over the objects whose versions the order may need for an access of `object`. Shared
-/// objects are left out, since they stay in the CPU cache.
+/// Iterates over the objects whose versions the order may need for an access of `object`.
 fn iter_path(object: ObjectId) -> impl Iterator<Item = ObjectId> {
     let nodes = object.is_table_node().then(|| object.iter_table_path()).into_iter().flatten();
-    nodes.chain(Some(object).filter(|object| object.is_ordinary() || object.is_companion()))
+    nodes.chain(Some(object).filter(|object| !object.is_table_node()))
 }
 
 /// Sets `stored_inputs` and `estimated_input_bytes`.
 pub(super) fn look_up_inputs(checkpoint: &Snapshot, requests: &mut [PlannedRequest]) {
+    let datasets = &checkpoint.control().rules.datasets;
     for group in requests.chunks_mut(GROUP_LENGTH) {
         let accesses = group.iter().flat_map(|request| &request.get_declared_plan().accesses);
         let objects =
             accesses.flat_map(|access| iter_path(access.object).take(PREFETCHED_NODE_COUNT));
         checkpoint.prefetch_objects(&objects.collect::<Vec<_>>());
         for request in group {
-            let mut inputs = StoredInputs { root: checkpoint.root(), entries: SmallVec::new() };
+            let mut inputs = StoredInputs { root: checkpoint.root(), ..StoredInputs::default() };
             for access in &request.get_declared_plan().accesses {
-                for object in iter_path(access.object) {
-                    let stored = find_stored_object(checkpoint, object);
-                    inputs.entries.push((object, stored));
-                    if stored.is_none() {
-                        break;
-                    }
-                }
+                inputs.add_path(checkpoint, datasets.resolve_object(access.object));
             }
             let get_byte_count =
                 |object| inputs.get_size_class(checkpoint, object).get_byte_count();

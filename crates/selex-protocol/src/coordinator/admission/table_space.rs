@@ -77,18 +77,22 @@ impl TableSpace {
                 .any(|node| self.is_at_limit(node))
     }
 
-    /// Returns the root of a table that might have no space for a write of `request`.
+    /// Returns the root of a table that might have no space for a write of `request`, if each table also
+    /// has `added_count` further writes.
     pub fn find_blocking_table(
         &self,
         context: &Context,
         request: &PlannedRequest,
         may_use_reserve: bool,
+        added_count: u64,
     ) -> Option<ObjectId> {
         let limit = MAX_NODE_BYTES + if may_use_reserve { RESERVE_BYTES } else { 0 };
         let (mut tables, inputs) =
             (iter_written_tables(request.get_declared_plan()), &request.stored_inputs);
-        let table =
-            tables.find(|&table| self.compute_size_bound(context, inputs, table) >= limit)?;
+        let table = tables.find(|&table| {
+            self.compute_size_bound(context, inputs, table) + added_count as usize * PAGE_BYTES
+                >= limit
+        })?;
         Some(table.get_root_node())
     }
 
@@ -103,7 +107,10 @@ impl TableSpace {
             Some(size) => size.byte_count,
             None => inputs.get_size_class(&context.state.base, node).get_byte_count() as usize,
         };
-        let byte_count = find_written_node(context, inputs, table).map_or(0, get_byte_count);
+        let may_be_full =
+            !self.recent_sizes.is_empty() || inputs.may_have_full_node(&context.state.base);
+        let node = may_be_full.then(|| find_written_node(context, inputs, table));
+        let byte_count = node.flatten().map_or(0, get_byte_count);
         let write_count = self.write_counts.get(&table.get_root_node()).copied().unwrap_or(0);
         byte_count.max(TABLE_NODE_BYTES) + write_count as usize * PAGE_BYTES
     }

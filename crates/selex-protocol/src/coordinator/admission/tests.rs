@@ -1,5 +1,7 @@
 //! Admission alone, on a cluster that needs 1 ms for each request.
 
+mod arrivals;
+
 use std::ops::Range;
 
 use selex_testing::IncrementService;
@@ -138,8 +140,8 @@ impl Fixture {
         let order_request = |request: &SharedRequest| {
             let sequence = &mut self.context.state.position.sequence;
             *sequence = sequence.next();
+            self.admission.remove_oldest_proposed(request);
             self.admission.backlog.apply_oldest(Some(*sequence));
-            self.admission.pool.remove(request.digest);
             request.plan.accesses[0].object.0
         };
         block.requests.iter().map(order_request).collect()

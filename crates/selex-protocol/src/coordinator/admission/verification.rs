@@ -11,7 +11,7 @@ use selex_types::{
 use super::signatures::are_all_signed;
 
 /// What a request is charged at least, for the work of ordering it.
-const MIN_COST_US: u32 = 50;
+pub(super) const MIN_COST_US: u32 = 50;
 /// The memory that a stored request takes beyond its encoding and its reply.
 const OVERHEAD_BYTES: usize = 1024;
 /// A failed batch is split into batches of this length before signatures are checked one by one.
@@ -27,6 +27,8 @@ pub(crate) struct PlannedRequest {
     pub plan: Plan,
     /// The service's plan, if `plan` is resolved.
     pub declared_plan: Option<Plan>,
+    /// Whether `plan` writes a shared object.
+    pub is_shared_write: bool,
     /// That of `request`. The payload is a slice of it.
     pub encoding: Bytes,
     /// The service allows a caller with these roles to send it.
@@ -128,10 +130,13 @@ impl PlannedRequest {
             },
             Command::Acknowledge | Command::Barrier => Ok(EMPTY_PLAN),
         };
+        let plan = plan.map_err(|reason| InvalidRequest { digest, reason })?;
+        let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
         let mut planned = Self {
             request,
             digest,
-            plan: plan.map_err(|reason| InvalidRequest { digest, reason })?,
+            plan,
+            is_shared_write,
             declared_plan: None,
             encoding: Bytes::new(),
             authorized_roles: None,

@@ -9,8 +9,7 @@ use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REQUEST_COST_US};
 use selex_types::{AbortVote, Block, Command, Revision};
 
 use super::chains::Chains;
-use super::planning::PlannedBlock;
-use super::requests::find_new_request_client;
+use super::planning::{Origin, PlannedBlock};
 use super::shedding::is_history_limited;
 use super::{Admission, DecodedBlock, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::coordinator::BlockVerdict;
@@ -33,7 +32,7 @@ impl Admission {
         ancestors: &[Block],
     ) -> BlockVerdict {
         let planned = self.plan_block(context, block);
-        let (planned, unpooled_indexes) = match planned
+        let (planned, origins) = match planned
             .and_then(|planned| validate_block(context, &planned.0).map(|()| planned))
         {
             Ok(planned) => planned,
@@ -47,16 +46,7 @@ impl Admission {
             return BlockVerdict::Abstain;
         }
         self.follow_ancestors(context, ancestors);
-        let (mut chain_us, mut ineffective_bytes) = (0, 0);
-        for (index, request) in planned.requests.iter().enumerate() {
-            if self.backlog.is_proposed(request.digest)
-                || (unpooled_indexes.binary_search(&index).is_ok()
-                    && find_new_request_client(context, &self.recent_reads, request).is_err())
-            {
-                ineffective_bytes += request.byte_count;
-            }
-            chain_us = chain_us.max(self.add_to_backlog(context, request));
-        }
+        let (chain_us, ineffective_bytes) = self.add_to_backlog(context, &planned, &origins);
         let is_urgent = planned.requests.iter().all(|request| is_administration(context, request));
         // The proposer's stable checkpoint may be newer than this replica's.
         let is_nearly_full = |&node| {
@@ -67,12 +57,15 @@ impl Admission {
             && (is_urgent || self.is_backlog_within_limit(context, chain_us));
         // Without state, the replica has no backlog of its own, and the other voters bound the block.
         if context.has_state && !is_within_limits {
-            self.backlog.discard_proposed(planned.requests.len());
+            self.remove_from_backlog(planned.requests.iter());
             return BlockVerdict::Abstain;
         }
         let unverified =
-            unpooled_indexes.iter().map(|&index| PlannedRequest::clone(&planned.requests[index]));
-        let unverified = unverified.map(Box::new).map(UnverifiedRequest).collect();
+            planned.requests.iter().zip(origins).filter(|(_, origin)| *origin == Origin::Block);
+        let copy_request = |(request, _): (&SharedRequest, _)| {
+            UnverifiedRequest(Box::new(PlannedRequest::clone(request)))
+        };
+        let unverified = unverified.map(copy_request).collect();
         self.unapplied_blocks.push_back(Arc::new(planned));
         BlockVerdict::Valid { unverified }
     }

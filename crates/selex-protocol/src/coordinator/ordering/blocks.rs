@@ -7,7 +7,7 @@ use selex_types::{
 };
 
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
-use crate::coordinator::admission::{PendingCall, PlannedBlock, SharedRequest};
+use crate::coordinator::admission::{PendingCall, PlannedBlock};
 use crate::coordinator::descriptor::{BlockDescriptors, RequestDescriptor};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
 use crate::coordinator::monitor::compute_stall_threshold;
@@ -159,11 +159,10 @@ impl OrderingHalf {
         block: &mut Arc<PlannedBlock>,
     ) -> (Vec<RequestDescriptor>, Vec<PendingCall>) {
         let Self { context, outbox, admission, .. } = self;
-        let mut remaining = match Arc::get_mut(block) {
+        let remaining = match Arc::get_mut(block) {
             Some(block) => std::mem::take(&mut block.requests),
             None => block.requests.clone(),
         };
-        SharedRequest::detach_short_runs(&mut remaining);
         let mut remaining = remaining.into_iter();
         let mut requests = Vec::with_capacity(remaining.len());
         let mut calls = Vec::with_capacity(remaining.len());
@@ -187,7 +186,7 @@ impl OrderingHalf {
                         requests.push(RequestDescriptor::new(request, ordered, time));
                     }
                     Err(disposition) => {
-                        admission.handle_skipped_request(outbox, &request, &disposition)
+                        admission.handle_skipped_request(context, outbox, &request, &disposition)
                     }
                 }
             }

@@ -16,6 +16,9 @@ use crate::coordinator::exchange::OrderingEvent;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::state::{Forecast, Prediction, StateSummary};
 
+/// A forecast covers all requests of a block, so it is skipped if a smaller share of them gains from it.
+const MAX_REQUESTS_PER_COSTLY_ONE: usize = 32;
+
 type Predictions = Vec<(SharedRequest, Prediction)>;
 
 #[derive(Default)]
@@ -57,7 +60,7 @@ impl Speculator {
         };
         if self.unverified_block.is_some() {
             let is_unverified =
-                |(request, _): &mut (SharedRequest, _)| !admission.is_pooled(request);
+                |(request, _): &mut (SharedRequest, _)| !request.is_from_verified_batch();
             self.unverified.extend(predictions.extract_if(.., is_unverified));
         } else {
             let delayed = self.unverified.drain(..);
@@ -102,7 +105,9 @@ impl Speculator {
         let unapplied = || admission.iter_unapplied_blocks();
         if !context.is_ready()
             || !unapplied().next_back().is_some_and(|last| Arc::ptr_eq(last, proposal))
-            || !proposal.requests.iter().any(is_costly)
+            || proposal.requests.iter().filter(|request| is_costly(request)).count()
+                * MAX_REQUESTS_PER_COSTLY_ONE
+                < proposal.requests.len().max(1)
         {
             return predictions;
         }

@@ -12,6 +12,7 @@ mod replay;
 mod selector;
 pub(super) mod session;
 mod tables;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,6 @@ use selex_types::{
 
 use super::admission::StoredInputs;
 use super::{PlannedRequest, SharedRequest};
-use crate::HashMap;
 pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
 pub use registry::Registry;
@@ -44,7 +44,7 @@ pub(crate) struct ReplicatedState {
     pub placement: Placement,
     /// The stable checkpoint. It has the version of every object that `versions` lacks.
     pub base: Arc<Snapshot>,
-    versions: HashMap<ObjectId, Sequence>,
+    versions: versions::VersionTable,
     last_cut_time: Timestamp,
     bytes_since_cut: u64,
     selector: Selector,
@@ -88,7 +88,7 @@ impl ReplicatedState {
             control: base.control().clone(),
             registry: Registry::new(client_tables),
             placement: base.control().create_placement(),
-            versions: HashMap::default(),
+            versions: Default::default(),
             last_cut_time: base.position().time,
             bytes_since_cut: 0,
             selector: Selector::default(),
@@ -103,7 +103,7 @@ impl ReplicatedState {
 
     /// Moves the base to a newer stable checkpoint that this state has passed.
     pub fn advance_base(&mut self, base: Arc<Snapshot>) {
-        self.versions.retain(|_, version| *version > base.position().sequence);
+        self.versions.remove_through(base.position().sequence);
         self.base = base;
     }
 
@@ -314,7 +314,15 @@ impl ReplicatedState {
 
     /// Returns an object's version if it was written after the stable checkpoint.
     pub fn find_recent_version(&self, object: ObjectId) -> Option<Sequence> {
-        self.versions.get(&object).copied()
+        self.versions.get(object)
+    }
+
+    /// Prefetches what the order reads for an access of `object`.
+    pub fn prefetch_object(&self, object: ObjectId) {
+        self.versions.prefetch_object(object);
+        if object.is_ordinary() {
+            self.placement.prefetch_maintainers(object);
+        }
     }
 
     fn find_version(&self, object: ObjectId) -> Option<Sequence> {

@@ -134,7 +134,9 @@ impl RecordReplayer {
 
     /// Lists the objects that were written after the checkpoint, with their versions.
     pub fn list_changed_versions(&self) -> Vec<(ObjectId, Sequence)> {
-        self.state.versions.iter().map(|(&object, &version)| (object, version)).collect()
+        let mut versions: Vec<_> = self.state.versions.iter().collect();
+        versions.sort_unstable();
+        versions
     }
 }
 

@@ -133,7 +133,8 @@ impl ReplicatedState {
         common_checkpoint: Option<&Snapshot>,
     ) -> Vec<ObjectId> {
         let mut nodes = Vec::new();
-        for request in requests {
+        for request in requests.iter().filter(|it| it.stored_inputs.may_have_full_node(&self.base))
+        {
             let (plan, stored_inputs) = (request.get_declared_plan(), &request.stored_inputs);
             let tables = plan
                 .accesses

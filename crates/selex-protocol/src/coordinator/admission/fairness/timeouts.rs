@@ -60,6 +60,10 @@ impl Default for Timeouts {
 impl Timeouts {
     pub fn add_request(&mut self, timeout: Timeout, time_ns: u64) {
         self.times_ns[timeout.get_magnitude()] += time_ns;
+        self.record_arrival(timeout);
+    }
+
+    pub fn record_arrival(&mut self, timeout: Timeout) {
         self.shortest[0] = self.shortest[0].min(timeout);
     }
 

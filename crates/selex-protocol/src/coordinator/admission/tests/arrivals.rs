@@ -1,0 +1,250 @@
+//! Requests of known sessions, which bypass the pool.
+
+use selex_service::ObjectView;
+use selex_types::{BlockPayload, Plan, Request, RequestId, decode};
+
+use super::*;
+
+/// A payload names the object that it writes.
+struct WriteService;
+
+impl Service for WriteService {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        let object = decode(payload).map_err(|error| error.to_string())?;
+        Ok(Plan {
+            accesses: vec![Access { object, mode: AccessMode::Write }],
+            cost_us: 100,
+            max_reply_bytes: 0,
+        })
+    }
+
+    fn execute(
+        &self,
+        _: &selex_service::Context,
+        _: &[u8],
+        _: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        unreachable!("admission executes no request")
+    }
+}
+
+/// Returns a fixture in which `BUSY` and `OTHER` have each had one request ordered.
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.admission.service = Arc::new(WriteService);
+    for client in [BUSY, OTHER] {
+        fixture.forward_requests(&[fixture.create_request(client, 0)]);
+    }
+    assert_eq!(fixture.order_and_skip_requests(), (2, 0));
+    fixture
+}
+
+impl Fixture {
+    /// Returns a cheap write of the object `number`.
+    fn create_request(&self, client: ClientId, number: u64) -> Request {
+        let mut request =
+            create_planned_request(client, RequestNumber(number), ObjectId(0)).request;
+        request.body.terms =
+            Some(RequestTerms::new(self.context.block_clock + self.lifetime, self.options));
+        request.body.command = Command::Service(encode(&ObjectId(number)));
+        request
+    }
+
+    /// Admits `requests` as one batch of another replica, and returns how many are redundant.
+    fn forward_requests(&mut self, requests: &[Request]) -> usize {
+        let (quorums, entry) = (self.context.quorums, ReplicaId(1));
+        let reply_address =
+            AddressProof::new(Digest::ZERO, quorums, entry).verify_address(quorums, entry).unwrap();
+        let wrap_request = |request| selex_types::ForwardedRequest {
+            reply_address,
+            call_progress: Default::default(),
+            request,
+        };
+        let source =
+            RequestBatch::new(entry, encode(&Vec::from_iter(requests.iter().map(wrap_request))));
+        let decoded = decode_batch(self.admission.get_service(), &source).unwrap();
+        assert_eq!(decoded.len(), requests.len());
+        let verified = decoded.into_iter().map(|request| VerifiedRequest(request.0)).collect();
+        let batch = PlannedBatch::new(
+            &self.admission.get_batch_context(&self.context),
+            verified,
+            Some(&source),
+        );
+        self.admission.handle_forwarded_batch(&self.context, &mut self.outbox, &batch)
+    }
+
+    fn forward_numbers(
+        &mut self,
+        client: ClientId,
+        numbers: impl IntoIterator<Item = u64>,
+    ) -> usize {
+        let requests =
+            Vec::from_iter(numbers.into_iter().map(|number| self.create_request(client, number)));
+        self.forward_requests(&requests)
+    }
+
+    /// Proposes and applies a block. Returns how many of its requests are ordered, and how many are not.
+    fn order_and_skip_requests(&mut self) -> (usize, usize) {
+        self.propose_block();
+        let Self { admission, context, outbox, ancestors, .. } = self;
+        let block = admission.begin_final_block(context, &ancestors.pop().unwrap()).unwrap();
+        let mut skipped_count = 0;
+        for request in &block.requests {
+            match context.state.sequence_request(request) {
+                Ok(sequenced) => {
+                    admission.handle_ordered_request(context, outbox, &block, request, &sequenced);
+                    admission.backlog.apply_oldest(None);
+                }
+                Err(disposition) => {
+                    admission.handle_skipped_request(context, outbox, request, &disposition);
+                    skipped_count += 1;
+                }
+            }
+        }
+        (block.requests.len() - skipped_count, skipped_count)
+    }
+
+    fn count_arrivals_and_pooled(&self) -> (usize, usize) {
+        (self.admission.arrivals.get_load().request_count, self.admission.pool.len())
+    }
+
+    /// Returns the verdict on a block of `requests` with the `copies` of another one, and its requests.
+    fn check_with_copies(
+        &mut self,
+        requests: Vec<Request>,
+        copies: &[(Range<usize>, BatchOffset)],
+    ) -> (BlockVerdict, Vec<Request>) {
+        let payload = BlockPayload { requests, ..BlockPayload::default() }.encode();
+        let block = Block {
+            height: Height(1),
+            time: self.context.block_clock,
+            digest: Digest::ZERO,
+            payload,
+        };
+        let verdict =
+            self.admission.check_block(&self.context, &DecodedBlock::new(&block, copies), &[]);
+        let planned = self.admission.unapplied_blocks.iter().flat_map(|block| &block.requests);
+        (verdict, planned.map(|planned| planned.request.clone()).collect())
+    }
+}
+
+#[test]
+fn requests_of_a_known_session_are_ordered_without_the_pool() {
+    let mut fixture = create_fixture();
+    assert_eq!(fixture.forward_numbers(BUSY, [1, 2, 4, 3]), 0);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (4, 0));
+    assert_eq!(fixture.order_and_skip_requests(), (4, 0));
+    assert_eq!(fixture.forward_numbers(BUSY, 0..5), 5);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
+}
+
+#[test]
+fn repeat_or_poll_moves_only_its_own_session_to_the_pool() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, 1..4);
+    fixture.forward_numbers(OTHER, 1..3);
+    assert_eq!(fixture.propose_block(), [1, 2, 3, 1, 2]);
+    assert_eq!(fixture.forward_numbers(BUSY, [2]), 1);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (2, 3));
+
+    let request = fixture.create_request(OTHER, 1);
+    let poll: (RequestId, _, _) =
+        (request.body.id, request.compute_digest(), request.body.get_deadline().unwrap());
+    fixture.admission.handle_poll(&fixture.context, &mut fixture.outbox, ConnectionId(7), poll);
+    assert_eq!(
+        fixture.admission.pool.get(poll.1).unwrap().subscribers.0[..],
+        [(ConnectionId(7), true)]
+    );
+    assert_eq!(fixture.propose_block(), []);
+    fixture.ancestors.clear();
+    assert_eq!(fixture.order_and_skip_requests(), (5, 0));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
+}
+
+#[test]
+fn request_that_a_block_has_brought_first_is_not_admitted_again() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, [1]);
+    fixture.order_and_skip_requests();
+    let request = fixture.create_request(BUSY, 2);
+    fixture.check_with_copies(vec![request.clone()], &[]);
+    fixture.forward_requests(std::slice::from_ref(&request));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (0, 1));
+}
+
+#[test]
+fn false_copies_change_neither_the_requests_of_a_block_nor_which_are_verified() {
+    let mut fixture = create_fixture();
+    let requests = Vec::from_iter((1..4).map(|number| fixture.create_request(BUSY, number)));
+    fixture.forward_requests(&requests);
+    fixture.propose_block();
+    let copies = fixture.admission.unapplied_blocks[0].copies.clone();
+    assert_eq!(copies.len(), 3);
+    let mut forged = requests.clone();
+    forged[1].signature.0[0] ^= 1;
+    let [(first, source), (second, _), _] = copies[..].to_vec().try_into().unwrap();
+    for (requests, copies, expected_count) in [
+        (&requests, copies.clone(), 0),
+        (&forged, copies, 1),
+        (&forged, vec![(first.start..second.end, source)], 1),
+        (&forged, vec![(first.start..first.end - 1, source)], 1),
+        (&forged, vec![(first.start..usize::MAX, source)], 1),
+        (&forged, vec![(second, source), (first, source)], 1),
+    ] {
+        let (verdict, planned) = fixture.check_with_copies(requests.clone(), &copies);
+        assert!(
+            matches!(&verdict, BlockVerdict::Valid { unverified } if unverified.len() == expected_count),
+            "{verdict:?} with {copies:?}"
+        );
+        assert_eq!(&planned, requests);
+    }
+}
+
+#[test]
+fn repeated_copies_of_an_arrival_count_as_padding() {
+    let mut fixture = create_fixture();
+    let request = fixture.create_request(BUSY, 1);
+    fixture.forward_requests(std::slice::from_ref(&request));
+    fixture.propose_block();
+    let (range, source) = fixture.admission.unapplied_blocks[0].copies[0].clone();
+    let shift_range =
+        |index: usize| range.start + index * range.len()..range.end + index * range.len();
+    let copies = Vec::from_iter((0..1000).map(|index| (shift_range(index), source)));
+    let (verdict, _) = fixture.check_with_copies(vec![request; 1000], &copies);
+    assert!(matches!(verdict, BlockVerdict::Abstain), "{verdict:?}");
+    fixture.ancestors.clear();
+    assert_eq!(fixture.order_and_skip_requests(), (1, 0));
+}
+
+#[test]
+fn other_key_cannot_use_a_known_session() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, [1]);
+    let mut request = fixture.create_request(BUSY, 2);
+    // The cache of roles compares only the start of a key.
+    request.body.key.0[31] = 1;
+    assert_eq!(fixture.forward_requests(&[request]), 1);
+}
+
+#[test]
+fn arrivals_expire_and_give_way_to_another_client_like_pooled_requests() {
+    let mut fixture = create_fixture();
+    fixture.admission.byte_window = Default::default();
+    fixture.forward_numbers(BUSY, 1..1000);
+    fixture.forward_numbers(OTHER, [2000]);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (1000, 0));
+    fixture.admission.byte_window.record_final_block(
+        130_000,
+        Duration::ZERO,
+        Duration::ZERO,
+        fixture.context.now,
+    );
+    let objects = fixture.propose_block();
+    assert!(objects.len() < 1000 && objects.contains(&2000), "{} requests", objects.len());
+
+    let mut fixture = Fixture { lifetime: 50 * MILLISECOND, ..create_fixture() };
+    fixture.forward_numbers(BUSY, [1]);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (1, 0));
+    fixture.advance_clock(80 * MILLISECOND);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
+}

@@ -17,6 +17,13 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_line(start.wrapping_add(last_offset));
 }
 
+/// Does the same for `value` and its reference counts, which precede it.
+#[inline]
+pub fn prefetch_shared<T>(value: &std::sync::Arc<T>) {
+    prefetch_line(std::sync::Arc::as_ptr(value).cast::<i8>().wrapping_sub(2 * size_of::<usize>()));
+    prefetch(value.as_ref());
+}
+
 #[inline]
 #[cfg_attr(target_arch = "x86_64", allow(unsafe_code))]
 fn prefetch_line(_address: *const i8) {

@@ -71,6 +71,10 @@ impl Arrivals {
         self.account_loads.get(account.get_index()).copied().unwrap_or_default()
     }
 
+    pub fn prefetch_arrival(&self, number: ArrivalNumber) {
+        self.get_slot(number).inspect(|&slot| prefetch(slot));
+    }
+
     pub fn prefetch_account(&self, account: AccountIndex) {
         self.account_loads.get(account.get_index()).inspect(|&load| prefetch(load));
     }

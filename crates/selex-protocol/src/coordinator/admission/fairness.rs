@@ -12,6 +12,7 @@ use selex_types::{ClientId, ObjectId};
 
 use self::timeouts::Timeouts;
 pub(super) use self::timeouts::{Timeout, is_reply_late};
+use super::hash_index::is_sparse;
 use crate::RandomHashMap;
 
 /// Beyond this, only clients that hold less than an equal share are admitted.
@@ -167,6 +168,12 @@ impl FairQueue {
         let usages = self.classes[..=class as usize].iter().flat_map(|class| &class.usages);
         let time_ns = added_ns + usages.map(|usage| usage.time_ns).sum::<u64>();
         MAX_PASSING_FACTOR * 1e-9 * time_ns as f64 / speed
+    }
+
+    pub fn shrink_if_sparse(&mut self) {
+        if is_sparse(self.flows.len(), self.flows.capacity()) {
+            self.flows.shrink_to(self.flows.capacity() / 2);
+        }
     }
 
     /// Returns whether the fair order of the normal requests may differ from that of their arrival.

@@ -80,6 +80,13 @@ impl Forwarder {
         session.subscription.get_or_insert_with(|| (key, self.find_connection(request))).1
     }
 
+    /// Without a branch on their results, these lookups overlap.
+    pub fn prefetch_filters(&self, connections: &[ConnectionId]) {
+        connections
+            .iter()
+            .for_each(|connection| _ = std::hint::black_box(self.filters.get(connection)));
+    }
+
     fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
         self.subscribers.get(&(request.route?.reply_address, request.request.body.key)).copied()
     }

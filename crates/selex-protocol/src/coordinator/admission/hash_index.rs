@@ -20,6 +20,12 @@ impl<K> Default for HashIndex<K> {
     }
 }
 
+/// Returns whether a hash table should shrink. Each request looks up its digest and its client in the pool's
+/// tables, which after an overload would otherwise never again fit into the CPU cache.
+pub(super) fn is_sparse(entry_count: usize, capacity: usize) -> bool {
+    capacity > 16 * entry_count.max(4)
+}
+
 /// The table reads both ends of a hash.
 fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
@@ -30,6 +36,12 @@ impl<K: Hash> HashIndex<K> {
         let hash = self.hasher.hash_one(key) as u32;
         self.entries
             .insert_unique(widen_hash(hash), (hash, index as u32), |entry| widen_hash(entry.0));
+    }
+
+    pub fn shrink_if_sparse(&mut self) {
+        if is_sparse(self.entries.len(), self.entries.capacity()) {
+            self.entries.shrink_to(self.entries.capacity() / 2, |entry| widen_hash(entry.0));
+        }
     }
 
     /// Returns an index that probably has `key`, and for which `has_key` holds.

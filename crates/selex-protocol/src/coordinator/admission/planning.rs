@@ -134,7 +134,12 @@ impl Admission {
     ) -> (u64, usize) {
         let (mut chain_us, mut ineffective_bytes) = (0, 0);
         self.backlog.begin_block();
-        for (request, &origin) in block.requests.iter().zip(origins) {
+        for (index, (request, &origin)) in block.requests.iter().zip(origins).enumerate() {
+            if let Some(&Origin::Arrival(later)) = origins.get(index + GROUP_LENGTH / 2) {
+                self.arrivals
+                    .get(later)
+                    .inspect(|later| self.backlog.prefetch_account(later.account));
+            }
             let body = &request.request.body;
             let arrival = match origin {
                 Origin::Arrival(number) => {
@@ -302,6 +307,11 @@ impl Admission {
                 .flatten()
                 .for_each(|(request, _)| prefetch::<PlannedRequest>(request));
             candidates.iter().flatten().for_each(|(request, _)| request.prefetch_contents());
+            for entry in group {
+                if let BlockEntry::Copied(range, _) = entry {
+                    prefetch(&block.payload[range.clone()]);
+                }
+            }
             found.extend(group.iter().zip(candidates).map(|(entry, candidate)| {
                 let ((request, origin), BlockEntry::Copied(range, _)) = (candidate?, entry) else {
                     return None;

@@ -200,6 +200,8 @@ impl Pool {
     /// Handles a batch of the timers before `time`, and returns the requests that have expired. The
     /// caller must remove them.
     pub fn handle_timers(&mut self, time: Timestamp) -> Vec<Digest> {
+        self.by_digest.shrink_if_sparse();
+        self.queue.shrink_if_sparse();
         let get_timer = |index: usize| self.requests[index].timer;
         let indexes: Vec<_> =
             self.timers.drain_expired(time, get_timer).take(MAX_STEP_COUNT).collect();

@@ -1,6 +1,6 @@
 //! Prefetches what handling a group of requests reads.
 
-use selex_types::{Session, prefetch};
+use selex_types::{Session, prefetch, prefetch_shared};
 
 use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, StoredInputs};
 use crate::coordinator::ordering::Context;
@@ -13,13 +13,15 @@ impl Admission {
         context: &'a Context,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) -> Group<&'a Session> {
-        requests.clone().for_each(prefetch);
+        for request in requests.clone() {
+            prefetch(request);
+            prefetch(&request.stored_inputs);
+        }
         let find_record = |request: &PlannedRequest| {
             let id = request.request.body.id;
-            Some((context.state.registry.get(id.client)?, id.session))
+            Some((context.state.registry.prefetch_record(id.client)?, id.session))
         };
         let records: Group<_> = requests.filter_map(find_record).collect();
-        records.iter().for_each(|&(record, _)| prefetch(record));
         records.iter().for_each(|(record, _)| record.sessions.prefetch_ends());
         let sessions = records.iter().filter_map(|&(record, session)| record.sessions.get(session));
         sessions.inspect(|session| session.replies.prefetch_ends()).collect()
@@ -56,6 +58,9 @@ impl Admission {
     /// Prefetches what applying `requests` reads. They are the oldest proposed ones, or later ones.
     pub fn prefetch_inputs(&self, context: &Context, requests: &[SharedRequest]) {
         let (state, requests) = (&context.state, requests.iter().map(|request| &**request));
+        let numbers: Group<_> =
+            self.backlog.iter_proposed_arrivals().take(requests.len()).flatten().collect();
+        numbers.iter().for_each(|&number| self.arrivals.prefetch_arrival(number));
         let sessions = self.prefetch_sessions(context, requests.clone());
         for request in requests.clone() {
             request.prefetch_accesses();
@@ -63,9 +68,8 @@ impl Admission {
         }
         // Acknowledging a reply updates its reference count.
         let oldest_replies = sessions.iter().flat_map(|session| session.replies.iter().take(2));
-        oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
-        let numbers = self.backlog.iter_proposed_arrivals().take(requests.len()).flatten();
-        let arrivals = numbers.filter_map(|number| self.arrivals.get(number));
+        oldest_replies.for_each(|(_, reply)| prefetch_shared(&reply.result.0));
+        let arrivals = numbers.into_iter().filter_map(|number| self.arrivals.get(number));
         if arrivals.inspect(|arrival| self.arrivals.prefetch_account(arrival.account)).count()
             < requests.len()
         {

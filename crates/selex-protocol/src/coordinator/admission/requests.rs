@@ -83,6 +83,7 @@ impl Admission {
         batch: &PlannedBatch,
         connections: &[ConnectionId],
     ) {
+        self.forwarder.prefetch_filters(connections);
         for (index, &connection) in connections.iter().enumerate() {
             self.prefetch_batch_group(context, batch, index);
             let Some(number) = self.try_add_arrival(context, batch, index, Some(connection)) else {

@@ -18,36 +18,39 @@ const OVERHEAD_BYTES: usize = 1024;
 const RECHECK_BATCH_LENGTH: usize = 16;
 
 /// A well-formed request with its digest and plan. Its signature is unchecked.
+///
+/// The fields that only the proposer and the order read come last, so that admission need not load them.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub(crate) struct PlannedRequest {
-    pub request: Request,
-    pub digest: Digest,
+    pub byte_count: usize,
+    /// The size of its objects in this replica's stable checkpoint.
+    pub estimated_input_bytes: u64,
     /// What executors get. Until the request is applied, its tables and datasets may be resolved for an
     /// earlier state, so admission uses [`Self::get_declared_plan`].
     pub plan: Plan,
     /// The service's plan, if `plan` is resolved.
     pub declared_plan: Option<Plan>,
-    /// Whether `plan` writes a shared object.
-    pub is_shared_write: bool,
-    /// That of `request`. The payload is a slice of it.
-    pub encoding: Bytes,
+    pub required_logic_version: LogicVersion,
     /// The service allows a caller with these roles to send it.
     pub authorized_roles: Option<u32>,
+    pub call_progress: CallProgress,
+    /// Whether `plan` writes a shared object.
+    pub is_shared_write: bool,
+    /// When it reached this coordinator, unless only a block has brought it.
+    pub received_at: Option<LocalTime>,
+    /// That of `request`. The payload is a slice of it.
+    pub encoding: Bytes,
+    /// Present if another replica has forwarded the attempt.
+    pub route: Option<super::forwarding::Route>,
+    pub digest: Digest,
+    pub request: Request,
     /// See [`selex_types::Task::rejection`]. Applying the request sets it, and shortens `plan`.
     pub rejection: Option<Box<Failure>>,
     /// The result of [`Service::resolve_clients`]. Applying the request sets it.
     pub resolved_payload: Option<Bytes>,
     /// See [`selex_types::HistoryRecord::full_node`]. Applying the request sets it.
     pub full_node: Option<ObjectId>,
-    pub byte_count: usize,
-    pub required_logic_version: LogicVersion,
-    /// When it reached this coordinator from a client. It then waits for its signature check.
-    pub received_at: Option<LocalTime>,
-    pub call_progress: CallProgress,
-    /// Present if the attempt is in an entry replica's batch.
-    pub route: Option<super::forwarding::Route>,
-    /// The size of its objects in this replica's stable checkpoint, or 0 if it was not submitted.
-    pub estimated_input_bytes: u64,
     pub stored_inputs: super::StoredInputs,
 }
 

@@ -168,6 +168,7 @@ impl OrderingHalf {
         let mut calls = Vec::with_capacity(remaining.len());
         while let Some(group) = remaining.as_slice().chunks(GROUP_LENGTH).next() {
             admission.prefetch_inputs(context, group);
+            requests.spare_capacity_mut()[..group.len()].iter().for_each(selex_types::prefetch);
             for mut request in remaining.by_ref().take(GROUP_LENGTH) {
                 match context.state.sequence_request(&request) {
                     Ok(sequenced) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
     ClientId, ClientRecord, ClientTable, Failure, KeyAccess, PublicKey, RequestBody, Rules,
-    get_client_partition,
+    get_client_partition, prefetch_shared,
 };
 
 use crate::RandomHashMap;
@@ -90,6 +90,11 @@ impl Registry {
 
     pub(super) fn add_read_only_key_owner(&mut self, client: ClientId) {
         self.read_only_key_owners.insert(client);
+    }
+
+    /// Does what [`Self::get`] does, and starts loading the record.
+    pub fn prefetch_record(&self, client: ClientId) -> Option<&ClientRecord> {
+        self.records.get(&client).inspect(|record| prefetch_shared(record)).map(Arc::as_ref)
     }
 
     pub(super) fn has_name(&self, name: &str) -> bool {

@@ -26,7 +26,7 @@ pub(crate) const AVOID_REPLICA: i32 = i32::MAX;
 /// Exceeds any difference in load.
 const PINNED_PENALTY_US: u32 = u32::MAX;
 
-pub(crate) type Inputs = SmallVec<[Option<Sequence>; 5]>;
+pub(crate) type Inputs = SmallVec<[Option<Sequence>; 6]>;
 
 /// The default is the assignment of a request that nobody executes.
 #[derive(Clone, Debug, Default)]

@@ -9,6 +9,8 @@ use foldhash::fast::RandomState;
 use selex_types::{ObjectId, Sequence, prefetch};
 
 const MIN_SLOT_COUNT: usize = 64;
+/// A search starts at the first slot of a cache line.
+const SLOTS_PER_LINE: usize = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -101,7 +103,7 @@ impl VersionTable {
     }
 
     fn get_first_index(&self, object: ObjectId) -> usize {
-        self.hasher.hash_one(object) as usize & (self.slots.len() - 1)
+        self.hasher.hash_one(object) as usize & (self.slots.len() - SLOTS_PER_LINE)
     }
 }
 

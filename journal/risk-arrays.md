@@ -66,6 +66,9 @@ selex bench --workload workloads/risk_arrays.toml --report out.json --shared-con
 The medians differ by **2.28**, which misses the target of 2.3, and the pairs by 2.27, 2.37 and 2.28. The executions alone would give 2.43. Both modes were offered about 2.4 times
 what they accepted, so the selective one also refused more requests per second on the same cores. That may be the difference; it was not profiled.
 
+`measure_arrays` failed on that machine, because the generator had gained objects that are no portfolios. So the comparison with the memory bandwidth is again from a shared machine,
+with a load of about 90 on 32 cores. In three runs on 30 threads, `get_margin` read 38, 42 and 36 GB/s of arrays, and the plain read 66, 59 and 52 GB/s: 57 to 71%. Repeat it on an idle machine.
+
 The tests now run every kernel that the processor has against sums in 128 bits. Before, they ran only the fastest.
 
 Converting 50,000 arrays of 2,500 scenarios (835 MB of CSV) took 1.4 s on a busy 32-core machine.

@@ -73,6 +73,8 @@ def main() -> None:
         return await record_history(cluster, options, lambda: asyncio.sleep(3), prefix)
 
     restored = Cluster(options.program, options.output / "restored", worker_count=options.workers)
+    # A restore keeps the evidence against the replicas of its source.
+    restored.faulty_replicas = source.faulty_replicas
     check_history(restored, options.seed, restore_backup(restored))
 
 

@@ -4,13 +4,15 @@
 //! (journal/page-faults.md).
 #![allow(unsafe_code)]
 
+mod thread_cache;
+
 use std::time::{Duration, Instant};
 
 use procfs::process::Process;
 use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: thread_cache::ThreadCachingAllocator = thread_cache::ThreadCachingAllocator;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;

@@ -113,7 +113,7 @@ impl VersionStore {
             object.compute_delta(&BasePage::from_digests(&backup.get_page_digests(key.object)?));
         let is_page_changed = Vec::from_iter(delta.pages.iter().map(Option::is_some));
         let pages = object.pages().iter().zip(&is_page_changed).filter(|&(_, &it)| it);
-        let pages = Object::from_pages(pages.map(|(page, _)| page.clone()).collect());
+        let pages = Object::from_pages(Vec::from_iter(pages.map(|(page, _)| page.clone())));
         self.store.write_version(key, &pages.expect("only the last page is short"))?;
         let entry = ObjectEntry::new(key.object, key.version, &object);
         let written = WrittenVersion { entry, is_page_changed };

@@ -1,7 +1,7 @@
 //! A service's copy-on-write view of one object.
 
 use std::convert::identity;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{Access, Dataset, Digest, Object, ObjectId, Page, Revision};
@@ -138,11 +138,15 @@ impl ObjectView {
         let mut written_pages = self.written_pages.into_iter().peekable();
         let pages = (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| {
             match written_pages.next_if(|(written_index, _)| *written_index == index) {
-                Some((_, bytes)) => Page::new(bytes.into_boxed_slice().into()),
+                Some((_, bytes)) => {
+                    let page = Page::new(bytes.into_boxed_slice().into());
+                    self.input.pages().get(index).into_iter().fold(page, Page::with_predecessor)
+                }
                 None => self.input.pages()[index].clone(),
             }
         });
-        Object::from_pages(pages.collect()).expect("resize keeps page lengths and the size valid")
+        Object::from_pages(Arc::from_iter(pages))
+            .expect("resize keeps page lengths and the size valid")
     }
 
     /// Returns whether the contents are not known yet, in which case it records the call.

@@ -28,7 +28,9 @@ pub enum ObjectError {
 /// The contents of one object version. Cloning is cheap.
 #[derive(Clone)]
 pub struct Object {
-    pages: Arc<[Page]>,
+    /// `None` if there are none, so that threads share no reference count for empty objects.
+    pages: Option<Arc<[Page]>>,
+    byte_count: usize,
     digest: Digest,
     dataset: Option<Arc<Dataset>>,
 }
@@ -39,7 +41,8 @@ pub fn compute_object_digest(page_digests: &[Digest]) -> Digest {
 }
 
 impl Object {
-    pub fn from_pages(pages: Vec<Page>) -> Result<Self, ObjectError> {
+    pub fn from_pages(pages: impl Into<Arc<[Page]>>) -> Result<Self, ObjectError> {
+        let pages = pages.into();
         let mut byte_count = 0;
         for (index, page) in pages.iter().enumerate() {
             let minimum = if index + 1 == pages.len() { 1 } else { PAGE_BYTES };
@@ -56,7 +59,8 @@ impl Object {
         }
         let page_digests: SmallVec<[Digest; 4]> = pages.iter().map(Page::digest).collect();
         Ok(Self {
-            pages: pages.into(),
+            pages: (byte_count > 0).then_some(pages),
+            byte_count,
             digest: compute_object_digest(&page_digests),
             dataset: None,
         })
@@ -82,23 +86,23 @@ impl Object {
     }
 
     pub fn pages(&self) -> &[Page] {
-        &self.pages
+        self.pages.as_deref().unwrap_or_default()
     }
 
     pub fn len(&self) -> usize {
-        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_BYTES + last.bytes().len())
+        self.byte_count
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+        self.byte_count == 0
     }
 
     pub fn to_vec(&self) -> Vec<u8> {
-        self.pages.iter().map(|page| &page.bytes()[..]).collect::<Vec<_>>().concat()
+        self.pages().iter().map(|page| &page.bytes()[..]).collect::<Vec<_>>().concat()
     }
 
     pub fn get_page_digests(&self) -> Vec<Digest> {
-        self.pages.iter().map(Page::digest).collect()
+        self.pages().iter().map(Page::digest).collect()
     }
 }
 

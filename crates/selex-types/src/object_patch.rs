@@ -61,7 +61,7 @@ impl ObjectPatch {
         let pages = self.pages.iter().enumerate();
         let pages =
             pages.map(|(index, page)| page.as_changed().or(base.pages().get(index)).cloned());
-        let object = Object::from_pages(pages.collect::<Option<_>>()?).ok()?;
+        let object = Object::from_pages(pages.collect::<Option<Vec<_>>>()?).ok()?;
         (object.digest() == self.digest).then_some(object)
     }
 

@@ -32,6 +32,10 @@ pub struct Page {
     bytes: Bytes,
     digest: Digest,
     used_bytes: u16,
+    /// How many leading bytes equal those of the page that it has replaced, or 0 if that is unknown.
+    kept_bytes: u16,
+    /// The start of that page's digest. Only local comparisons set both, so no peer can falsify them.
+    predecessor: [u8; 16],
 }
 
 impl Page {
@@ -49,7 +53,20 @@ impl Page {
             }
             byte_count => byte_count.min(PAGE_BYTES),
         };
-        Self { bytes, digest, used_bytes: used_bytes as u16 }
+        Self { bytes, digest, used_bytes: used_bytes as u16, kept_bytes: 0, predecessor: [0; _] }
+    }
+
+    /// Records that this page replaces `predecessor`, whose holders then need only the bytes from the
+    /// first difference on.
+    pub fn with_predecessor(self, predecessor: &Self) -> Self {
+        let used = &self.bytes[..self.used_bytes.into()];
+        let kept_bytes = count_common_prefix(used, &predecessor.bytes) as u16;
+        Self { kept_bytes, predecessor: predecessor.digest.0.as_chunks().0[0], ..self }
+    }
+
+    /// Returns the length of a prefix that the page of `digest` is known to have too, unless that is 0.
+    pub(crate) fn find_kept_bytes(&self, digest: Digest) -> Option<u16> {
+        (self.kept_bytes > 0 && digest.0.starts_with(&self.predecessor)).then_some(self.kept_bytes)
     }
 
     /// Returns the length without the *padding*: the zeros at the end of a full page.
@@ -74,6 +91,18 @@ impl Page {
     pub fn digest(&self) -> Digest {
         self.digest
     }
+}
+
+/// Returns the length of the longest common prefix of `left` and `right`.
+pub fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let words = left.as_chunks::<16>().0.iter().zip(right.as_chunks::<16>().0);
+    let start = 16 * words.take_while(|(left, right)| left == right).count();
+    start
+        + left[start..]
+            .iter()
+            .zip(&right[start..])
+            .take_while(|(left, right)| left == right)
+            .count()
 }
 
 /// Returns the digests of the full pages in `contents`. It stops at a batch that would fill fewer

@@ -36,6 +36,8 @@ const MAX_SEARCH_LOAD_COUNT: usize = 256;
 const TARGET_FETCH_DELAY: Duration = Duration::from_millis(10);
 /// The least that an entry counts for against the budget and the rate limit.
 const MIN_ENTRY_BYTES: usize = 2 << 10;
+/// A smaller object is fetched whole in less time than a load of its base takes.
+const MIN_LOADED_BASE_BYTES: u64 = 768;
 /// Repair starts entries in bursts of this duration's worth, to save wake-ups.
 const REPAIR_BURST_INTERVAL: Duration = Duration::from_millis(5);
 /// Outdated copies are fetched at the rate of repair divided by this, since nothing waits for them.
@@ -440,6 +442,10 @@ impl Persister {
             (Presence::Present, _) | (Presence::Outdated(_), PersistPriority::Standby) => {
                 return self.finish_entry(now, entry.job);
             }
+            // With the base's bytes, an acquisition needs only the end of the page.
+            (Presence::Outdated(base), PersistPriority::Maintainer)
+                if base.len() == 1
+                    && entry.row.size_class.get_byte_count() >= MIN_LOADED_BASE_BYTES => {}
             (Presence::Outdated(base), PersistPriority::Maintainer) => {
                 entry.patch_base = Some(base)
             }

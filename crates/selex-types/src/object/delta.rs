@@ -27,11 +27,14 @@ pub enum ChangedPage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BasePage {
     pub digest: Digest,
-    /// [`Page::get_used_bytes`], or 0 to exclude [`ChangedPage::Appended`].
+    /// [`Page::get_used_bytes`], or 0 to exclude [`ChangedPage::Appended`], or [`Self::UNSTATED_BYTES`].
     pub used_bytes: u16,
 }
 
 impl BasePage {
+    /// The receiver has the page's bytes, but the sender need not hash anything to find a common prefix.
+    const UNSTATED_BYTES: u16 = u16::MAX;
+
     /// Describes a base of which the receiver has only the `page_digests`.
     pub fn from_digests(page_digests: &[Digest]) -> Vec<Self> {
         page_digests.iter().map(|&digest| Self { digest, used_bytes: 0 }).collect()
@@ -59,7 +62,7 @@ impl ChangedPage {
         }
     }
 
-    /// A page keeps no history, so its start is hashed to find out whether `base` is that start.
+    /// Unless `base` is the predecessor of `page`, the start of `page` is hashed to find out whether it is `base`.
     fn compute(page: &Page, base: Option<&BasePage>) -> Self {
         let (bytes, is_full) = (page.bytes(), page.bytes().len() == PAGE_BYTES);
         let is_start = |base: &&BasePage| {
@@ -74,8 +77,10 @@ impl ChangedPage {
             digest == base.digest
         };
         let is_shorter = |base: &&BasePage| (1..page.get_used_bytes()).contains(&base.used_bytes);
-        match base.filter(is_shorter).filter(is_start) {
-            Some(&BasePage { used_bytes: kept_bytes, .. }) => {
+        let base = base.filter(|base| base.used_bytes > 0);
+        let kept_bytes = base.and_then(|base| page.find_kept_bytes(base.digest));
+        match kept_bytes.or_else(|| Some(base.filter(is_shorter).filter(is_start)?.used_bytes)) {
+            Some(kept_bytes) => {
                 let suffix = bytes.slice(usize::from(kept_bytes)..page.get_used_bytes().into());
                 Self::Appended { kept_bytes, suffix, is_full }
             }
@@ -112,19 +117,19 @@ impl ObjectDelta {
 }
 
 impl Object {
-    /// Describes this object as the base of a delta. With `allows_suffixes`, the sender hashes each page
+    /// Describes this object as the base of a delta. With `is_appended`, the sender hashes each page
     /// that has grown, which is only worthwhile if writes append to pages.
-    pub fn list_base_pages(&self, allows_suffixes: bool) -> Vec<BasePage> {
+    pub fn list_base_pages(&self, is_appended: bool) -> Vec<BasePage> {
         let describe_page = |page: &Page| BasePage {
             digest: page.digest(),
-            used_bytes: if allows_suffixes { page.get_used_bytes() } else { 0 },
+            used_bytes: if is_appended { page.get_used_bytes() } else { BasePage::UNSTATED_BYTES },
         };
-        self.pages.iter().map(describe_page).collect()
+        self.pages().iter().map(describe_page).collect()
     }
 
     /// Returns this object relative to a base with the pages `base`.
     pub fn compute_delta(&self, base: &[BasePage]) -> ObjectDelta {
-        let pages = self.pages.iter().enumerate().map(|(index, page)| {
+        let pages = self.pages().iter().enumerate().map(|(index, page)| {
             let base = base.get(index);
             (base.is_none_or(|base| base.digest != page.digest()))
                 .then(|| ChangedPage::compute(page, base))
@@ -139,13 +144,13 @@ impl Object {
         }
         let is_sent = Vec::from_iter(delta.pages.iter().map(Option::is_some));
         let contents = delta.pages.into_iter().enumerate().filter_map(|(index, page)| {
-            let bytes = page?.apply_to(self.pages.get(index));
+            let bytes = page?.apply_to(self.pages().get(index));
             Some(bytes.ok_or(ObjectError::MissingBasePage { index }))
         });
         let mut sent_pages = Page::hash_all(contents.collect::<Result<_, _>>()?).into_iter();
         let mut pages = Vec::with_capacity(is_sent.len());
         for (index, is_sent) in is_sent.into_iter().enumerate() {
-            let page = if is_sent { sent_pages.next() } else { self.pages.get(index).cloned() };
+            let page = if is_sent { sent_pages.next() } else { self.pages().get(index).cloned() };
             pages.push(page.ok_or(ObjectError::MissingBasePage { index })?);
         }
         Self::from_pages(pages)

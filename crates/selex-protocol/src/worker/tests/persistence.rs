@@ -115,6 +115,28 @@ fn maintainer_stores_changed_pages_without_loading_the_object() {
 }
 
 #[test]
+fn maintainer_of_a_one_page_object_fetches_only_the_bytes_from_the_first_change() {
+    let mut harness = Harness::new();
+    let base = Object::from_bytes(vec![1; 2000].into()).unwrap();
+    let access = Access { object: ObjectId(1), mode: AccessMode::Write };
+    let mut view = selex_service::ObjectView::new(access, base.clone());
+    view.write_at(1900, &[2; 50]);
+    view.append(&[3; 32]);
+    let (key, object) = (create_key(1, 2), view.into_object());
+    harness.disk.insert(create_key(1, 1), base);
+    let WorkerCommand::Persist(mut job) = create_job(0, PersistPriority::Maintainer, &[key]) else {
+        unreachable!()
+    };
+    job.entries[0].0 = ObjectEntry::new(key.object, key.version, &object);
+    harness.send_command(WorkerCommand::Persist(job));
+    let SentRequest { source, fetch_id, base, .. } = harness.take_only_request();
+    let message = FetchMessage::Response { fetch_id, delta: Some(object.compute_delta(&base)) };
+    harness.handle_inputs(vec![Input::Message { sender: Peer::Worker(source), message }]);
+    assert_eq!(harness.durable_disk[&key], object);
+    assert_eq!(harness.worker.get_counters().fetched_bytes, 132);
+}
+
+#[test]
 fn failed_patch_falls_back_to_an_acquisition() {
     let failures: [fn(&mut Harness, &SentRequest); 4] = [
         |harness, request| harness.respond(request, None),

@@ -89,7 +89,7 @@ fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) ->
 /// Scans the index, which is cheaper than maintaining a reverse map for so rare a question.
 fn list_objects(index: &Index, segment: SegmentId) -> Vec<ObjectId> {
     let mut objects: Vec<(u32, ObjectId)> = index
-        .iter_after(None)
+        .iter_objects()
         .filter_map(|(object, versions)| {
             let mut extents = versions.iter().flat_map(StoredVersion::iter_extents);
             Some((extents.find(|extent| extent.segment == segment)?.offset, object))

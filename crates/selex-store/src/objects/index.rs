@@ -1,10 +1,11 @@
 //! The in-memory index: every stored version, and how much of each segment is in use.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 use selex_types::{BucketId, ObjectId, ObjectVersion, Sequence, get_bucket};
+use smallvec::SmallVec;
 
 use super::damage::UnreadablePages;
 use super::segments::{Extent, SegmentId};
@@ -16,14 +17,16 @@ pub(super) struct SegmentUsage {
     pub live_bytes: u64,
 }
 
-/// The versions of each object, in ascending order. No list is empty.
-pub(super) type Bucket = BTreeMap<ObjectId, Vec<StoredVersion>>;
+/// An object's versions, in ascending order. The usual single one is inline, so a lookup follows no pointer.
+pub(super) type VersionList = SmallVec<[StoredVersion; 1]>;
+/// No list is empty.
+pub(super) type Bucket = HashMap<ObjectId, VersionList>;
 
 pub(super) struct Index {
     buckets: Vec<Bucket>,
     object_count: usize,
     /// The objects that have more than one version, and so the only ones that pruning visits.
-    multi_version_objects: BTreeSet<ObjectId>,
+    multi_version_objects: HashSet<ObjectId>,
     segments: BTreeMap<SegmentId, SegmentUsage>,
     record_bytes: u64,
     newest_sequence: Sequence,
@@ -46,7 +49,7 @@ impl Index {
         let mut index = Self {
             buckets: Vec::new(),
             object_count: 0,
-            multi_version_objects: BTreeSet::new(),
+            multi_version_objects: HashSet::default(),
             segments: files.iter().map(create_usage).collect(),
             record_bytes: 0,
             newest_sequence: Sequence(0),
@@ -90,7 +93,7 @@ impl Index {
     }
 
     pub fn get_versions(&self, object: ObjectId) -> &[StoredVersion] {
-        self.buckets[self.get_bucket_index(object)].get(&object).map_or(&[], Vec::as_slice)
+        self.buckets[self.get_bucket_index(object)].get(&object).map_or(&[], VersionList::as_slice)
     }
 
     /// Returns the newest version that is not newer than `key`.
@@ -98,16 +101,24 @@ impl Index {
         self.get_versions(key.object).iter().rfind(|stored| stored.sequence <= key.version)
     }
 
-    /// Iterates in a fixed order over the objects that follow `cursor`, or over all.
+    /// Iterates over all objects, in any order.
+    pub fn iter_objects(&self) -> impl Iterator<Item = (ObjectId, &[StoredVersion])> {
+        self.buckets.iter().flatten().map(|(&object, versions)| (object, versions.as_slice()))
+    }
+
+    /// Iterates in a fixed order over the objects that follow `cursor`, or over all. It sorts each
+    /// bucket that it enters.
     pub fn iter_after(
         &self,
         cursor: Option<ObjectId>,
     ) -> impl Iterator<Item = (ObjectId, &[StoredVersion])> {
         let first_index = cursor.map_or(0, |object| self.get_bucket_index(object));
-        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let first = self.buckets[first_index].range((start, Bound::Unbounded));
-        let entries = first.chain(self.buckets[first_index + 1..].iter().flatten());
-        entries.map(|(&object, versions)| (object, versions.as_slice()))
+        self.buckets[first_index..].iter().enumerate().flat_map(move |(offset, bucket)| {
+            let entries = bucket.iter().filter(|&(&object, _)| offset > 0 || Some(object) > cursor);
+            let mut entries = Vec::from_iter(entries.map(|(&id, versions)| (id, &versions[..])));
+            entries.sort_unstable_by_key(|&(object, _)| object);
+            entries
+        })
     }
 
     /// Lists the newest version up to `sequence` of each object that also has an older one.
@@ -147,7 +158,9 @@ impl Index {
 
     /// Adds `version`, in place of any with the same sequence. Returns whether there was one.
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) -> bool {
-        let replaced = self.remove_versions(object, |stored| stored.sequence == version.sequence);
+        let is_replaced = |stored: &StoredVersion| stored.sequence == version.sequence;
+        let has_replaced = self.get_versions(object).iter().any(is_replaced)
+            && self.remove_versions(object, is_replaced).is_some();
         let bucket_index = self.get_bucket_index(object);
         let versions = self.buckets[bucket_index].entry(object).or_default();
         self.object_count += usize::from(versions.is_empty());
@@ -158,7 +171,7 @@ impl Index {
         versions.reserve_exact(1);
         versions.insert(position, version);
         self.multi_version_objects.extend((versions.len() == 2).then_some(object));
-        replaced.is_some()
+        has_replaced
     }
 
     /// Removes the versions that match `predicate`. Returns the page bytes that this frees, or
@@ -186,7 +199,11 @@ impl Index {
             self.multi_version_objects.remove(&object);
         }
         if versions.is_empty() {
-            self.buckets[bucket_index].remove(&object);
+            let bucket = &mut self.buckets[bucket_index];
+            bucket.remove(&object);
+            if bucket.is_empty() {
+                bucket.shrink_to_fit();
+            }
             self.object_count -= 1;
         }
         freed_bytes

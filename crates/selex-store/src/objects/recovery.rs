@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use selex_types::{ObjectId, get_bucket};
 
-use super::index::{Bucket, Index};
+use super::index::{Bucket, Index, VersionList};
 use super::segments::{EXTENSION, SegmentId};
 use super::version::{Record, StoredVersion, decode_record};
 use crate::directory::Directory;
@@ -31,7 +31,7 @@ pub(super) fn recover_index(
 ) -> Result<(Index, SegmentId)> {
     let files: BTreeMap<SegmentId, u64> = directory.list_files(EXTENSION)?.into_iter().collect();
     journal.replay_frames(|frames, skipped_count| {
-        let mut buckets = vec![Bucket::new(); bucket_count.into()];
+        let mut buckets = vec![Bucket::default(); bucket_count.into()];
         let mut batch_bytes = 0;
         let is_batch_end = |frame: &Bytes| {
             batch_bytes = batch_bytes % BATCH_BYTES + frame.len();
@@ -76,15 +76,21 @@ fn apply_frames(buckets: &mut [Bucket], frames: &[Bytes]) {
         shards.iter_mut().zip(run).for_each(|(shard, records)| shard.push(records));
     }
     buckets.par_chunks_mut(shard_length).zip(shards).for_each(|(buckets, runs)| {
+        // Growing a table step by step would touch its memory twice.
+        let mut counts = vec![0; buckets.len()];
+        let is_whole = |(.., record): &&(_, _, Record)| matches!(record, Record::Versions(_));
+        runs.iter().flatten().filter(is_whole).for_each(|&(index, ..)| counts[index] += 1);
+        let empty_buckets = buckets.iter_mut().zip(counts).filter(|(bucket, _)| bucket.is_empty());
+        empty_buckets.for_each(|(bucket, count)| bucket.reserve(count));
         for (index, object, record) in runs.into_iter().flatten() {
             apply_record(buckets[index].entry(object).or_default(), record);
         }
     });
 }
 
-fn apply_record(versions: &mut Vec<StoredVersion>, record: Record) {
+fn apply_record(versions: &mut VersionList, record: Record) {
     match record {
-        Record::Versions(all) => *versions = all,
+        Record::Versions(all) => *versions = VersionList::from_iter(all),
         Record::Addition(addition) => {
             versions.extend(versions.last().and_then(|base| addition.apply_to(base)));
         }
@@ -92,6 +98,7 @@ fn apply_record(versions: &mut Vec<StoredVersion>, record: Record) {
             // If the record with that version was lost, the older ones are still of use.
             let count = versions.iter().position(|stored| stored.sequence == oldest);
             versions.drain(..count.unwrap_or(0));
+            versions.shrink_to_fit();
         }
     }
 }
@@ -111,7 +118,7 @@ fn remove_incomplete(
     };
     bucket.retain(|_, versions| {
         let version_count = versions.len();
-        versions.retain(&mut is_whole);
+        versions.retain(|version| is_whole(version));
         incomplete_count += version_count - versions.len();
         !versions.is_empty()
     });

@@ -1,11 +1,16 @@
 //! Verifies what the next start would read: the pages and the journal, on the device and by path.
 
+use std::collections::VecDeque;
+
 use selex_types::limits::MIN_SCRUB_BYTES;
 use selex_types::{ObjectId, ObjectVersion};
 
 use super::{Loaded, ObjectStore};
 use crate::error::Result;
 use crate::journal::FrameRange;
+
+/// How many objects a scrub lists at a time.
+const LISTED_OBJECT_COUNT: usize = 64;
 
 /// A pass through the frames that the journal had at the pass's first step.
 #[derive(Debug, Default)]
@@ -30,13 +35,17 @@ impl ObjectStore {
     ) -> Result<Vec<ObjectId>> {
         self.shared.directory.verify_path()?;
         let mut damaged_objects = Vec::new();
+        let mut next_objects = VecDeque::new();
         while byte_budget > 0 {
             let index = self.shared.index.read();
-            let next =
-                index.iter_after(*cursor).next().map(|(id, versions)| (id, versions.to_vec()));
+            if next_objects.is_empty() {
+                let objects = index.iter_after(*cursor).map(|(object, _)| object);
+                next_objects.extend(objects.take(LISTED_OBJECT_COUNT));
+            }
+            *cursor = next_objects.pop_front();
+            let Some(object) = *cursor else { break };
+            let versions = index.get_versions(object).to_vec();
             drop(index);
-            *cursor = next.as_ref().map(|&(object, _)| object);
-            let Some((object, versions)) = next else { break };
             for stored in versions {
                 let key = ObjectVersion { object, version: stored.sequence };
                 let loaded = self.load_device_version(key)?;

@@ -190,8 +190,11 @@ impl SegmentReader {
 
     /// Returns the bytes at `extent`, if they are in the page cache.
     pub fn read_cached_page(&self, extent: Extent) -> Option<Vec<u8>> {
-        let (file, mut pages) = (self.open_segment(extent.segment).ok()?, vec![Vec::new()]);
-        read_run(&file, &[(0, extent)], ReadWriteFlags::NOWAIT, &mut pages).then(|| pages.pop())?
+        let (file, mut bytes) =
+            (self.open_segment(extent.segment).ok()?, vec![0; extent.length.into()]);
+        let buffers = &mut [IoSliceMut::new(&mut bytes)];
+        let byte_count = preadv2(&file, buffers, extent.offset.into(), ReadWriteFlags::NOWAIT);
+        (byte_count == Ok(bytes.len())).then_some(bytes)
     }
 
     /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.

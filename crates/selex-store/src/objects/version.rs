@@ -7,9 +7,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_types::{Digest, ObjectId, Sequence, compute_object_digest};
+use smallvec::SmallVec;
 
 use super::segments::Extent;
-use crate::diff::apply_diff;
+use crate::diff::apply_page_diff;
 
 /// In place of a record's version count: the sequence number of the oldest remaining version follows.
 const PRUNING_MARKER: u32 = u32::MAX;
@@ -35,7 +36,7 @@ impl StoredPage {
     pub fn assemble_bytes(&self, contents: &mut impl Iterator<Item = Vec<u8>>) -> Vec<u8> {
         let mut take_bytes = || contents.next().expect("each extent has been read");
         let bytes = take_bytes();
-        if self.diff.is_some() { apply_diff(&bytes, &take_bytes()) } else { bytes }
+        if self.diff.is_some() { apply_page_diff(&bytes, &take_bytes()) } else { bytes }
     }
 }
 
@@ -89,23 +90,28 @@ impl Addition {
             changed
                 .map_or(base.pages.get(usize::from(index)).copied(), |(_, page)| page.into_page())
         };
-        let pages = (0..self.page_count).map(find_page).collect::<Option<_>>()?;
+        let mut pages: PageList = (0..self.page_count).map(find_page).collect::<Option<_>>()?;
+        pages.shrink_to_fit();
         Some(StoredVersion::from_pages(self.sequence, pages))
     }
 }
+
+pub(super) type PageList = SmallVec<[StoredPage; 1]>;
 
 /// Versions of an object share an extent only at the same page index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct StoredVersion {
     pub sequence: Sequence,
     pub digest: Digest,
-    pub pages: Box<[StoredPage]>,
+    pub pages: PageList,
 }
 
 impl StoredVersion {
-    fn from_pages(sequence: Sequence, pages: Vec<StoredPage>) -> Self {
-        let digest = compute_object_digest(&Vec::from_iter(pages.iter().map(|page| page.digest)));
-        Self { sequence, digest, pages: pages.into() }
+    fn from_pages(sequence: Sequence, pages: PageList) -> Self {
+        let digest = compute_object_digest(&SmallVec::<[_; 4]>::from_iter(
+            pages.iter().map(|page| page.digest),
+        ));
+        Self { sequence, digest, pages }
     }
 
     /// Iterates over the extents that none of `others` shares.
@@ -205,7 +211,7 @@ pub(super) fn decode_record(frame: &mut &[u8]) -> io::Result<(ObjectId, Record)>
             Digest::deserialize(frame)?;
         }
         let page_count = u16::deserialize(frame)?.into();
-        let mut pages = Vec::with_capacity(page_count);
+        let mut pages = PageList::with_capacity(page_count);
         for index in 0..page_count {
             let page = (EncodedPage::deserialize(frame)?.into_page())
                 .or_else(|| versions.last()?.pages.get(index).copied());

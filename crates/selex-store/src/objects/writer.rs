@@ -11,9 +11,12 @@ use selex_types::{BucketId, Digest, DiskSpace, Object, ObjectId, ObjectVersion, 
 
 use super::Shared;
 use super::compaction::{Compaction, is_seal_due};
+use super::index::Index;
 use super::segments::{Extent, SegmentId, SegmentWriter};
-use super::version::{StoredPage, StoredVersion, encode_addition, encode_pruning, encode_record};
-use crate::diff::compute_diff;
+use super::version::{
+    PageList, StoredPage, StoredVersion, encode_addition, encode_pruning, encode_record,
+};
+use crate::diff::compute_page_diff;
 use crate::directory::WriteMode;
 use crate::error::Result;
 use crate::frame::EncodedPayload;
@@ -129,12 +132,14 @@ impl Writer {
 
     fn publish_versions(&mut self, batch: &mut Vec<(ObjectId, StoredVersion)>) -> Result<()> {
         self.segments.flush()?;
+        let shared = self.shared.clone();
+        let index = &mut *shared.index.write();
         for (object, version) in batch.drain(..) {
             let key = ObjectVersion { object, version: version.sequence };
-            if !self.shared.index.read().get_versions(object).contains(&version) {
-                self.insert_version(object, version);
+            if !index.get_versions(object).contains(&version) {
+                self.record_version(index, object, version);
             }
-            self.shared.index.write().confirm_version(key);
+            index.confirm_version(key);
         }
         Ok(())
     }
@@ -158,7 +163,7 @@ impl Writer {
         if verifies_stored_pages {
             self.discard_damaged_pages(&new_pages, &mut stored_pages)?;
         }
-        let mut pages = Vec::with_capacity(new_pages.len());
+        let mut pages = PageList::with_capacity(new_pages.len());
         for (page_index, ((_, page), stored)) in new_pages.into_iter().zip(stored_pages).enumerate()
         {
             pages.push(match (stored, page) {
@@ -170,7 +175,7 @@ impl Writer {
                 (None, None) => return Ok(None),
             });
         }
-        Ok(Some(StoredVersion { sequence: key.version, digest, pages: pages.into() }))
+        Ok(Some(StoredVersion { sequence: key.version, digest, pages }))
     }
 
     /// Appends `page`, or its diff from `base` if that is small. It never waits for a read of `base`.
@@ -178,7 +183,7 @@ impl Writer {
         let (digest, bytes) = (page.digest(), page.bytes());
         if let Some(extent) = base
             && let Some(base_bytes) = self.shared.reader.read_cached_page(extent)
-            && let diff = compute_diff(&base_bytes, bytes)
+            && let diff = compute_page_diff(&base_bytes, bytes)
             && diff.len() <= bytes.len() / DIFF_SIZE_DIVISOR
         {
             return Ok(StoredPage {
@@ -234,7 +239,10 @@ impl Writer {
     }
 
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
-        let mut index = self.shared.index.write();
+        self.record_version(&mut self.shared.clone().index.write(), object, version);
+    }
+
+    fn record_version(&mut self, index: &mut Index, object: ObjectId, version: StoredVersion) {
         match index.get_versions(object).last() {
             Some(base)
                 if self.inherited_sequence < base.sequence && base.sequence < version.sequence =>

@@ -14,7 +14,7 @@ use tempfile::{TempDir, tempdir};
 use super::checkpoints::create_genesis;
 use super::disk;
 use super::objects::{create_key, create_object, open_store};
-use crate::diff::{apply_diff, compute_diff};
+use crate::diff::{apply_diff, apply_page_diff, compute_diff, compute_page_diff};
 use crate::{CheckpointStore, Loaded, ObjectStore, StoreError};
 
 const OBJECT_COUNT: usize = 6;
@@ -45,6 +45,11 @@ fn diff_restores_bytes_of_any_size_and_tolerates_a_wrong_base() {
         assert!(apply_diff(&base, &diff) == bytes, "the base has {} bytes", base.len());
         let wrong_base = &base[..random.random_range(0..=base.len())];
         assert!(apply_diff(wrong_base, &diff).len() <= bytes.len());
+        if base.len().max(bytes.len()) <= PAGE_BYTES {
+            let diff = compute_page_diff(&base, &bytes);
+            assert!(apply_page_diff(&base, &diff) == bytes, "the base has {} bytes", base.len());
+            assert!(apply_page_diff(wrong_base, &diff).len() <= bytes.len());
+        }
     }
 }
 

@@ -78,7 +78,7 @@ pub enum Action {
     },
     /// Queue the execution, then give [`Input::Executed`]. A free thread takes the one with the lowest
     /// [`Rank`](super::Rank). No two unanswered executions have the same rank.
-    Execute(Execution),
+    Execute(Box<Execution>),
     /// Queue the job among the executions, then give [`Input::TentativeFinished`].
     RunTentative(TentativeJob),
     /// Read the newest stored version of `key.object` that is at most `key.version`, then give

@@ -1,15 +1,16 @@
 //! The trusted versions in memory.
 //!
-//! Outputs of own executions stay until their maintainers have written a checkpoint that covers
-//! them; admission bounds their bytes. The cache has the newest other version of each object, whether or not this replica
-//! maintains it, since an old version is the base for fetching a new one.
+//! The cache has the newest version of each object, whether or not this replica maintains it, since an
+//! old version is the base for fetching a new one. So nearly every lookup ends there. Outputs of own
+//! executions are also pinned until their maintainers have written a checkpoint that covers them;
+//! admission bounds their bytes.
 
 use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use selex_types::{Digest, Object, ObjectId, ObjectVersion, Sequence};
 
-use super::outputs::OutputTable;
+use crate::RandomHashMap;
 
 /// Nearly every task reads shared objects, so they have a cache that nothing else can fill. Beyond
 /// this size, it borrows up to half of `cache_bytes`.
@@ -37,17 +38,23 @@ impl Weighter<ObjectId, (Sequence, Object)> for MemoryWeighter {
 
 /// Returns the memory that `object` takes besides an `older` version, whose pages it shares.
 pub fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
-    let older_pages = older.map_or(&[][..], Object::pages);
+    let overhead_bytes = ENTRY_OVERHEAD_BYTES + object.pages().len() * PAGE_OVERHEAD_BYTES;
+    // The pages of a small object are not read, since they are rarely in the CPU's cache.
+    let Some(older_pages) = older.map(Object::pages).filter(|_| object.pages().len() > 1) else {
+        return (overhead_bytes + object.len()) as u64;
+    };
     let pages = object.pages().iter().enumerate();
     let added = pages.filter(|(index, page)| {
         older_pages.get(*index).is_none_or(|older| older.digest() != page.digest())
     });
     let page_bytes: usize = added.map(|(_, page)| page.bytes().len()).sum();
-    (ENTRY_OVERHEAD_BYTES + object.pages().len() * PAGE_OVERHEAD_BYTES + page_bytes) as u64
+    (overhead_bytes + page_bytes) as u64
 }
 
 pub struct Memory {
-    outputs: OutputTable,
+    /// Each with its part of `output_bytes`.
+    outputs: RandomHashMap<ObjectVersion, (Object, u64)>,
+    output_bytes: u64,
     output_limit_bytes: u64,
     reported_percent: u64,
     stable_sequence: Sequence,
@@ -87,7 +94,8 @@ impl Memory {
                 )
             });
         Self {
-            outputs: OutputTable::default(),
+            outputs: RandomHashMap::default(),
+            output_bytes: 0,
             output_limit_bytes: cache_bytes.max(MIN_OUTPUT_LIMIT_BYTES),
             reported_percent: 0,
             stable_sequence: Sequence(0),
@@ -105,23 +113,25 @@ impl Memory {
         self.select_version(key, digest, self.get_cache(key.object).peek(&key.object))
     }
 
-    /// Returns the version of the object that is closest to `key`, as the base of a delta.
+    /// Returns the cached version of the object of `key`, as the base of a delta.
     pub fn find_base(&self, key: ObjectVersion) -> Option<(Sequence, &Object)> {
-        let output = self.outputs.find_newest(key);
         let cached = self.get_cache(key.object).peek(&key.object);
-        let cached = cached.map(|(version, object)| (*version, object));
-        output
-            .into_iter()
-            .chain(cached)
-            .min_by_key(|(version, _)| version.0.abs_diff(key.version.0))
+        cached.map(|(version, object)| (*version, object))
     }
 
     pub fn insert_output(&mut self, key: ObjectVersion, object: Object) {
         if key.version > self.stable_sequence {
-            self.outputs.insert(key, object);
-        } else {
-            self.insert_cached(key, object);
+            // A pinned predecessor already counts for the pages that both have.
+            let cached = self.get_cache(key.object).peek(&key.object);
+            let pinned = cached.filter(|&&(version, _)| {
+                version < key.version
+                    && self.outputs.contains_key(&ObjectVersion { version, ..key })
+            });
+            let byte_count = count_added_bytes(&object, pinned.map(|(_, older)| older));
+            let replaced = self.outputs.insert(key, (object.clone(), byte_count));
+            self.output_bytes = self.output_bytes + byte_count - replaced.map_or(0, |it| it.1);
         }
+        self.insert_cached(key, object);
     }
 
     /// Caches a verified version, unless a newer one is cached.
@@ -131,7 +141,7 @@ impl Memory {
 
     /// Returns the outputs' share of their limit, if it has changed since the last call.
     pub fn take_output_percent(&mut self) -> Option<u16> {
-        let percent = 100 * self.outputs.get_byte_count() / self.output_limit_bytes;
+        let percent = 100 * self.output_bytes / self.output_limit_bytes;
         (std::mem::replace(&mut self.reported_percent, percent) != percent)
             .then(|| percent.try_into().unwrap_or(u16::MAX))
     }
@@ -144,10 +154,12 @@ impl Memory {
         }
     }
 
-    /// Moves the newest output of each object up to `sequence` to the cache, and drops the others.
+    /// Unpins the outputs up to `sequence`.
     pub fn release_outputs_through(&mut self, sequence: Sequence) {
-        self.outputs
-            .release_through(sequence, |key, object| self.caches.insert_version(key, object));
+        // The table would otherwise keep the size of the longest wait for a checkpoint.
+        self.outputs.shrink_to(2 * self.outputs.len());
+        let released = self.outputs.extract_if(|key, _| key.version <= sequence);
+        self.output_bytes -= released.map(|(_, (_, byte_count))| byte_count).sum::<u64>();
     }
 
     fn get_cache(&self, object: ObjectId) -> &VersionCache {
@@ -163,13 +175,35 @@ impl Memory {
         let has_digest = |object: &&Object| digest.is_none_or(|digest| object.digest() == digest);
         let cached =
             cached.filter(|(version, _)| *version == key.version).map(|(_, object)| object);
-        cached.filter(has_digest).or_else(|| self.outputs.get(key).filter(has_digest))
+        cached
+            .filter(has_digest)
+            .or_else(|| self.outputs.get(&key).map(|(object, _)| object).filter(has_digest))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn outputs_stay_until_their_release_and_count_shared_pages_once() {
+        let mut memory = Memory::new(1 << 20);
+        let create_key =
+            |version| ObjectVersion { object: ObjectId(1), version: Sequence(version) };
+        let object = Object::from_bytes(vec![1; 100_000].into()).unwrap();
+        [1, 2, 3]
+            .into_iter()
+            .for_each(|version| memory.insert_output(create_key(version), object.clone()));
+        let list_present = |memory: &Memory| {
+            [1, 2, 3].map(|version| memory.peek_version(create_key(version), None).is_some())
+        };
+        assert_eq!(list_present(&memory), [true; 3]);
+        assert!((100_000..110_000).contains(&memory.output_bytes), "{}", memory.output_bytes);
+        memory.release_outputs_through(Sequence(1));
+        assert_eq!(list_present(&memory), [false, true, true]);
+        memory.release_outputs_through(Sequence(3));
+        assert_eq!((list_present(&memory), memory.output_bytes), ([false, false, true], 0));
+    }
 
     #[test]
     fn shared_objects_borrow_up_to_half_of_the_cache() {

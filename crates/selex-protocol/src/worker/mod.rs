@@ -13,7 +13,6 @@
 //! | `patching` | fetches and verifies changed pages for `persistence`, without loading their base |
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
-//! | `outputs` | the table of those outputs |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
 //! | `sent_requests` | the unanswered requests of `acquisition` |
 //! | `copy_window` | limits the unanswered requests for whole objects at each source |
@@ -29,7 +28,6 @@ mod interface;
 mod memory;
 mod missing_inputs;
 mod outbox;
-mod outputs;
 mod patching;
 mod persistence;
 mod prediction;
@@ -226,7 +224,8 @@ impl Worker {
                 self.scheduler.cancel_tasks_through(sequence);
                 self.predictor.remove_requests_through(context, sequence);
                 self.persister.supersede_versions(context, &changes);
-                for &key in &changes {
+                let has_losses = !context.lost.is_empty();
+                for &key in changes.iter().filter(|_| has_losses) {
                     let superseded = ObjectVersion { version: Sequence(0), ..key }..key;
                     context.lost.extract_if(superseded, |_| true).for_each(drop);
                 }

@@ -76,6 +76,9 @@ impl Predictor {
     /// Adds a task that this worker executes. Returns whether it may be executed early.
     pub fn add_task(&mut self, context: &mut Context, task: &Task) -> bool {
         self.remove_request(context, task.sequence);
+        if task.plan.cost_us < MIN_COST_US && self.requests.is_empty() {
+            return false;
+        }
         let is_chained = iter_object_inputs(task)
             .any(|(key, location)| location.is_none() && !key.object.is_shared());
         let has_known_producer =

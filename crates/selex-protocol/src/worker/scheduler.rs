@@ -14,7 +14,7 @@ use std::time::Duration;
 use selex_service::EarlyExecution;
 use selex_types::{
     Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
-    TaskInput, create_absent_input,
+    TaskInput, TaskMode, create_absent_input,
 };
 use smallvec::SmallVec;
 
@@ -65,6 +65,8 @@ struct PendingTask {
     task: Task,
     /// The rank for admission.
     rank: Rank,
+    /// The rank once it is ready.
+    ready_rank: Rank,
     /// It may have an early execution.
     is_chained: bool,
     /// One per access. Empty until the task is admitted.
@@ -73,6 +75,8 @@ struct PendingTask {
     omitted_objects: Vec<ObjectId>,
     /// What each missing input counts for.
     reserved_bytes_per_input: usize,
+    /// Its part of [`Scheduler::prefetch_bytes`].
+    prefetch_bytes: usize,
     progress: TaskProgress,
 }
 
@@ -117,7 +121,7 @@ impl PendingTask {
         if self.inputs.iter().all(Option::is_some) {
             match self.is_chained {
                 true => ready_chained.insert(self.task.sequence),
-                false => ready.insert(Rank::of_task(&self.task)),
+                false => ready.insert(self.ready_rank),
             };
         }
     }
@@ -149,7 +153,7 @@ fn iter_input_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {
 pub struct Scheduler {
     thread_count: usize,
     /// The tasks that have not started.
-    tasks: HashMap<Sequence, PendingTask>,
+    tasks: HashMap<Sequence, Box<PendingTask>>,
     backlog: BTreeSet<Rank>,
     /// Includes the ready tasks.
     admitted: BTreeSet<Rank>,
@@ -184,17 +188,20 @@ impl Scheduler {
     ) {
         let (sequence, now) = (task.sequence, context.now);
         assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
-        let rank = Rank { yields_through: sequence, ..Rank::of_task(&task) };
+        let ready_rank = Rank::of_task(&task);
+        let rank = Rank { yields_through: sequence, ..ready_rank };
         let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
-        let pending = PendingTask {
+        let pending = Box::new(PendingTask {
             task,
             rank,
+            ready_rank,
             is_chained,
             inputs: Vec::new(),
             omitted_objects: Vec::new(),
             reserved_bytes_per_input: 0,
+            prefetch_bytes: 0,
             progress,
-        };
+        });
         if self.backlog.is_empty() && self.prefetch_bytes < PREFETCH_BYTES {
             return self.admit_task(context, fetcher, pending);
         }
@@ -353,7 +360,7 @@ impl Scheduler {
         &mut self,
         context: &mut Context,
         predictor: &mut Predictor,
-    ) -> Option<(Execution, EarlyExecution, u32)> {
+    ) -> Option<(Box<Execution>, EarlyExecution, u32)> {
         for sequence in Vec::from_iter(self.ready_chained.iter().copied()) {
             let pending = self.tasks.get_mut(&sequence).expect("a ready task is pending");
             match predictor.take_early_state(sequence) {
@@ -366,7 +373,7 @@ impl Scheduler {
                 _ => {
                     pending.is_chained = false;
                     self.ready_chained.remove(&sequence);
-                    self.ready.insert(Rank::of_task(&pending.task));
+                    self.ready.insert(pending.ready_rank);
                 }
             }
         }
@@ -385,7 +392,7 @@ impl Scheduler {
     /// Drops the inputs of an admitted task.
     fn return_to_backlog(&mut self, rank: Rank) {
         let pending = self.tasks.get_mut(&rank.sequence).expect("an admitted task is pending");
-        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        self.prefetch_bytes -= std::mem::take(&mut pending.prefetch_bytes);
         for (input, object) in pending.task.inputs.iter_mut().zip(pending.inputs.drain(..)) {
             // The coordinator does not repeat the location of an own output that had arrived.
             if let (TaskInput::Version { location, .. }, Some(object)) = (input, object) {
@@ -397,7 +404,7 @@ impl Scheduler {
         }
         self.missing_inputs.insert_all(iter_input_keys(&pending.task), rank.sequence);
         self.admitted.remove(&rank);
-        self.ready.remove(&Rank::of_task(&pending.task));
+        self.ready.remove(&pending.ready_rank);
         self.ready_chained.remove(&rank.sequence);
         self.backlog.insert(rank);
     }
@@ -407,7 +414,7 @@ impl Scheduler {
         &mut self,
         context: &mut Context,
         fetcher: &ObjectFetcher,
-        mut pending: PendingTask,
+        mut pending: Box<PendingTask>,
     ) {
         let task = &pending.task;
         let mut datasets = task.plan.accesses.iter().filter(|access| access.object.is_dataset());
@@ -436,7 +443,8 @@ impl Scheduler {
         pending.omitted_objects.clear();
         pending.reserved_bytes_per_input = fetcher.get_mean_bytes().max(MIN_RESERVED_BYTES);
         pending.progress.ready_at = context.now;
-        self.prefetch_bytes += pending.count_prefetch_bytes();
+        pending.prefetch_bytes = pending.count_prefetch_bytes();
+        self.prefetch_bytes += pending.prefetch_bytes;
         self.admitted.insert(pending.rank);
         pending.register_if_ready(&mut self.ready, &mut self.ready_chained);
         self.tasks.insert(pending.task.sequence, pending);
@@ -479,10 +487,11 @@ impl Scheduler {
         self.missing_inputs.remove(key, sequence);
         let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
         let index = pending.find_input_index(key);
-        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        self.prefetch_bytes -= pending.prefetch_bytes;
         pending.inputs[index] = Some(object);
         pending.progress.ready_at = now;
-        self.prefetch_bytes += pending.count_prefetch_bytes();
+        pending.prefetch_bytes = pending.count_prefetch_bytes();
+        self.prefetch_bytes += pending.prefetch_bytes;
         pending.register_if_ready(&mut self.ready, &mut self.ready_chained);
     }
 
@@ -494,18 +503,19 @@ impl Scheduler {
             || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
     }
 
-    fn begin_execution(&mut self, context: &Context, sequence: Sequence) -> Execution {
+    fn begin_execution(&mut self, context: &Context, sequence: Sequence) -> Box<Execution> {
         let PendingTask { task, inputs, omitted_objects, progress, .. } =
-            self.remove_task(sequence).expect("a ready task is pending");
+            *self.remove_task(sequence).expect("a ready task is pending");
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
         self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
         let mut inputs =
             Vec::from_iter(inputs.into_iter().map(|input| input.expect("the task is ready")));
         let mut lost_inputs = Vec::new();
-        for ((access, input), object) in
-            task.plan.accesses.iter().zip(&task.inputs).zip(&mut inputs)
-        {
+        // The accesses have left the CPU's cache by now, and usually need no look.
+        let may_lack_inputs = task.mode != TaskMode::Execute;
+        let accesses = task.plan.accesses.iter().zip(&task.inputs).zip(&mut inputs);
+        for ((access, input), object) in accesses.take_while(|_| may_lack_inputs) {
             let TaskInput::Version { version, location } = input else { continue };
             let key = ObjectVersion { object: access.object, version: *version };
             let digest = location.as_ref().map(|location| location.digest);
@@ -519,16 +529,16 @@ impl Scheduler {
                 lost_inputs.extend(digest.map(|digest| (key.object, digest)));
             }
         }
-        Execution { task, inputs, lost_inputs }
+        Box::new(Execution { task, inputs, lost_inputs })
     }
 
-    fn remove_task(&mut self, sequence: Sequence) -> Option<PendingTask> {
+    fn remove_task(&mut self, sequence: Sequence) -> Option<Box<PendingTask>> {
         let pending = self.tasks.remove(&sequence)?;
-        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        self.prefetch_bytes -= pending.prefetch_bytes;
         self.backlog.remove(&pending.rank);
         self.waiting_for_dataset.remove(&pending.rank);
         self.admitted.remove(&pending.rank);
-        self.ready.remove(&Rank::of_task(&pending.task));
+        self.ready.remove(&pending.ready_rank);
         self.ready_chained.remove(&sequence);
         Some(pending)
     }

@@ -3,9 +3,9 @@
 //! At its low priority a thread can be preempted anywhere and for long, so the protocol threads must
 //! never wait for one. Results therefore return through wait-free rings and an eventfd, instead of
 //! a channel or a waker, which take locks around system calls. The job queue is locked only for one
-//! insertion or removal.
+//! removal, or for the insertions of one step.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -49,13 +49,15 @@ impl Work {
 }
 
 struct Job {
+    rank: Rank,
     work: Work,
     is_slow: bool,
     sleeps: bool,
 }
 
 struct Shared {
-    jobs: Mutex<BTreeMap<Rank, Box<Job>>>,
+    /// In ascending order of rank, in which nearly all jobs arrive.
+    jobs: Mutex<VecDeque<Job>>,
     /// One per thread.
     is_parked: Vec<AtomicBool>,
     /// Never read: readiness is edge-triggered, and each write is an edge.
@@ -68,8 +70,8 @@ struct Shared {
 }
 
 impl Shared {
-    fn lock_jobs(&self) -> MutexGuard<'_, BTreeMap<Rank, Box<Job>>> {
-        self.jobs.lock().expect("the map does not panic")
+    fn lock_jobs(&self) -> MutexGuard<'_, VecDeque<Job>> {
+        self.jobs.lock().expect("the queue does not panic")
     }
 }
 
@@ -125,27 +127,34 @@ impl Executor {
         Ok(executor)
     }
 
-    pub fn submit(&mut self, work: Work, faults: &FaultSwitch) {
+    /// Queues all of `work`.
+    pub fn submit_work(&mut self, work: &mut Vec<Work>, faults: &FaultSwitch) {
+        let job_count = work.len();
+        if job_count == 0 {
+            return;
+        }
         let (is_slow, sleeps) = (faults.get_faults().slow, faults.has_sleeping_executions());
-        self.sleeping_execution_count += u64::from(sleeps);
-        let rank = match &work {
-            Work::Task(execution, _) => Rank::of_task(execution.task()),
-            Work::Tentative(job) => job.get_rank(),
-        };
-        let job = Box::new(Job { work, is_slow, sleeps });
-        let replaced = self.shared.lock_jobs().insert(rank, job);
-        assert!(replaced.is_none(), "two executions have {rank:?}");
-        self.unpark_thread();
+        self.sleeping_execution_count += u64::from(sleeps) * job_count as u64;
+        let mut jobs = self.shared.lock_jobs();
+        for work in work.drain(..) {
+            let rank = match &work {
+                Work::Task(execution, _) => Rank::of_task(execution.task()),
+                Work::Tentative(job) => job.get_rank(),
+            };
+            let index = jobs.iter().rposition(|job| job.rank < rank).map_or(0, |index| index + 1);
+            jobs.insert(index, Job { rank, work, is_slow, sleeps });
+        }
+        drop(jobs);
+        self.unpark_threads(job_count);
     }
 
-    /// Wakes one parked thread. The one that is pinned to the caller's core is the last choice.
-    fn unpark_thread(&self) {
+    /// Wakes up to `count` parked threads. The one that is pinned to the caller's core is the last choice.
+    fn unpark_threads(&self, count: usize) {
         let (own_core, is_parked) = (rustix::thread::sched_getcpu(), &self.shared.is_parked);
         let first = self.cores.partition_point(|&core| core <= own_core);
-        let mut indexes = (first..is_parked.len()).chain(0..first);
-        if let Some(index) = indexes.find(|&index| is_parked[index].swap(false, SeqCst)) {
-            self.threads[index].0.unpark();
-        }
+        let indexes = (first..is_parked.len()).chain(0..first);
+        let parked = indexes.filter(|&index| is_parked[index].swap(false, SeqCst));
+        parked.take(count).for_each(|index| self.threads[index].0.unpark());
     }
 
     /// Appends the finished executions, and has `context` woken for later ones.
@@ -184,13 +193,15 @@ impl ExecutionThread {
     fn run(mut self) {
         // The estimated work since the oldest result that has not been announced.
         let mut deferred_cost_us: Option<u32> = None;
+        // Reading the clock is a system call, so the end of one job is the start of the next.
+        let mut last_cpu_time = None;
         while !self.shared.is_stopped.load(SeqCst) {
             if self.outputs.is_full() {
                 self.announce_outputs();
                 std::thread::sleep(Duration::from_millis(1));
                 continue;
             }
-            let job = self.shared.lock_jobs().pop_first().map(|(_, job)| *job);
+            let job = self.shared.lock_jobs().pop_front();
             let cost_us = job.as_ref().map_or(u32::MAX, |job| job.work.get_cost_us());
             deferred_cost_us = deferred_cost_us.map(|deferred| deferred.saturating_add(cost_us));
             if deferred_cost_us.take_if(|deferred| *deferred > MAX_DEFERRED_COST_US).is_some() {
@@ -198,18 +209,26 @@ impl ExecutionThread {
             }
             match job {
                 Some(job) => {
-                    self.run_job(job);
+                    let start = last_cpu_time.unwrap_or_else(get_thread_cpu_time);
+                    last_cpu_time = self.run_job(job, start);
                     deferred_cost_us.get_or_insert(0);
                 }
-                None => self.wait_for_job(),
+                None => {
+                    last_cpu_time = None;
+                    self.wait_for_job()
+                }
             }
         }
     }
 
-    fn run_job(&mut self, Job { work, is_slow, sleeps }: Job) {
+    /// Takes the thread's CPU time at the job's start, and returns that at its end if it has read it.
+    fn run_job(
+        &mut self,
+        Job { work, is_slow, sleeps, .. }: Job,
+        start: Duration,
+    ) -> Option<Duration> {
         let declared_cost = Duration::from_micros(work.get_cost_us().into());
         let started_at = sleeps.then(Instant::now);
-        let start = get_thread_cpu_time();
         let (lock, service) = (&self.shared.execution_lock, &*self.service);
         let mut input = match work {
             Work::Task(execution, attempt) => {
@@ -225,7 +244,8 @@ impl ExecutionThread {
                 Input::TentativeFinished { output, cpu_us: 0 }
             }
         };
-        let mut cpu_time = get_thread_cpu_time() - start;
+        let end = get_thread_cpu_time();
+        let mut cpu_time = end - start;
         if let Some(started_at) = started_at {
             cpu_time =
                 cpu_time.max(declared_cost) * if is_slow { SLOW_EXECUTION_FACTOR } else { 1 };
@@ -239,6 +259,7 @@ impl ExecutionThread {
             *cpu_us = cpu_time.as_micros().try_into().unwrap_or(u32::MAX);
         }
         self.outputs.push(input).expect("the ring had room before the job started");
+        (!is_slow && !sleeps).then_some(end)
     }
 
     fn announce_outputs(&self) {

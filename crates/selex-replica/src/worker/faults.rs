@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_faults::{Delivery, FaultContext, FaultSwitch};
-use selex_transport::{FrameSender, Priority};
+use selex_transport::Priority;
 use selex_types::{FetchMessage, ObjectDelta, ReplicaId, WallTime, encode};
+
+use super::fetch_frames::FrameBuilder;
 
 #[derive(Clone)]
 pub struct FaultInjector {
@@ -41,28 +43,25 @@ impl FaultInjector {
         }
     }
 
-    /// A closed link loses the message, which the requester's timeout covers.
+    /// Adds `message` to the next frame of `link`.
     pub fn send_message(
         &self,
-        link: &FrameSender,
+        link: &mut FrameBuilder,
         recipient: Option<ReplicaId>,
         message: FetchMessage,
     ) {
-        let send = |link: &FrameSender, message| {
-            let _ = link.send(encode::<FetchMessage>(&message), Priority::Immediate);
-        };
         let faults = self.switch.get_faults();
         if faults.is_empty() {
-            return send(link, message);
+            return link.push(&message);
         }
         let context = FaultContext { faults, sender: self.replica, now: WallTime::now() };
         match context.rewrite_fetch_message(recipient, message) {
-            Some(Delivery { message, delay }) if delay.is_zero() => send(link, message),
+            Some(Delivery { message, delay }) if delay.is_zero() => link.push(&message),
             Some(Delivery { message, delay }) => {
-                let link = link.clone();
+                let sender = link.sender.clone();
                 tokio::spawn(async move {
                     tokio::time::sleep(delay).await;
-                    send(&link, message);
+                    _ = sender.send(encode(&message), Priority::Immediate);
                 });
             }
             None => {}

@@ -5,11 +5,11 @@
 //! its rate, so a requester may pipeline without a limit. While they have too many unsent bytes, it
 //! is told that the worker is busy.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use selex_protocol::worker::{Input, Peer};
@@ -17,22 +17,24 @@ use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
     BasePage, Directory, FetchMessage, LocalTime, PublicKey, RateLimit, RateLimiter, ReplicaId,
-    ReplicaSet, decode, get_encoded_length,
+    ReplicaSet, get_encoded_length,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::datasets::DatasetStore;
 use super::faults::FaultInjector;
+use super::fetch_frames::{FULL_FRAME_BYTES, FrameBuilder, MAX_MESSAGE_COUNT, decode_frame};
 
 const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of::<BasePage>() + 64;
-const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 32;
+const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 2 * MAX_MESSAGE_COUNT;
 /// This and the following limits apply to each replica, and to all administrators together.
 const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
 const REPLICA_LIMIT: RateLimit =
     RateLimit { messages_per_s: 50_000, items_per_s: 0, bytes_per_s: 1_000_000_000, burst_ms: 50 };
 const MAX_UNSENT_BYTES: usize = 2 * MAX_FETCH_RESPONSE_BYTES;
 /// A connection is not read while its queue is half full. The last MiB is for refusals.
-const CONNECTION_LIMITS: Limits = Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + (1 << 20));
+const CONNECTION_LIMITS: Limits =
+    Limits::new(FULL_FRAME_BYTES + MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + (1 << 20));
 /// One more connection replaces the key's oldest.
 const MAX_CONNECTION_COUNT_PER_WORKER: usize = 1;
 const MAX_CONNECTION_COUNT_PER_ADMINISTRATOR: usize = 16;
@@ -40,12 +42,12 @@ const MAX_CONNECTION_COUNT_PER_ADMINISTRATOR: usize = 16;
 /// The replica of a worker's key, or `None` for an administrator's.
 type Requester = Option<ReplicaId>;
 
-/// Counts an unanswered request against its connection and its requester.
+/// Counts unanswered requests against their connection and their requester.
 type Permits = [OwnedSemaphorePermit; 2];
 
 enum RequestEvent {
-    Request(FetchMessage, Permits),
-    /// The connection carried something other than a request.
+    Requests(Vec<FetchMessage>, Permits),
+    /// The connection carried something other than requests.
     Rejected,
     Closed,
 }
@@ -66,12 +68,17 @@ impl Quota {
         self.rate.lock().expect("the limiter does not panic")
     }
 
-    async fn admit_request(&self, connection: &Arc<Semaphore>, byte_count: usize) -> Permits {
+    async fn admit_requests(
+        &self,
+        connection: &Arc<Semaphore>,
+        count: u32,
+        byte_count: usize,
+    ) -> Permits {
         let acquire = async |semaphore: &Arc<Semaphore>| {
-            semaphore.clone().acquire_owned().await.expect("it is never closed")
+            semaphore.clone().acquire_many_owned(count).await.expect("it is never closed")
         };
         let permits = [acquire(connection).await, acquire(&self.unanswered).await];
-        let cost = REPLICA_LIMIT.compute_cost(1, 0, byte_count);
+        let cost = REPLICA_LIMIT.compute_cost(count as usize, 0, byte_count);
         while !self.lock_rate().try_charge(LocalTime::now(), cost) {
             let now = LocalTime::now();
             let delay = self.lock_rate().get_ready_time(now).duration_since(now);
@@ -84,7 +91,9 @@ impl Quota {
 struct OpenConnection {
     key: PublicKey,
     requester: Requester,
-    sender: FrameSender,
+    frames: FrameBuilder,
+    /// What the responses since the last flush have sent or hashed. They are charged together.
+    uncharged_bytes: usize,
     abort_handle: AbortHandle,
 }
 
@@ -99,8 +108,12 @@ pub struct InboundConnections {
     requesters: Option<HashMap<PublicKey, Requester>>,
     connections: BTreeMap<u64, OpenConnection>,
     quotas: HashMap<Requester, Arc<Quota>>,
-    /// One per unanswered request. They outlive their connection, so reconnecting frees no quota.
-    permits: HashMap<u64, Vec<Permits>>,
+    /// Those of each connection's unanswered requests. They outlive it, so reconnecting frees no quota.
+    permits: HashMap<u64, Permits>,
+    /// The connections with responses since the last flush, and how many each has.
+    response_counts: BTreeMap<u64, usize>,
+    /// The unsent bytes of each requester that has such a connection.
+    unsent_bytes: HashMap<Requester, usize>,
     pub rejected_count: u64,
     next_id: u64,
     /// f + 1.
@@ -111,13 +124,15 @@ pub struct InboundConnections {
 impl InboundConnections {
     pub fn new(faults: FaultInjector) -> Self {
         let (connections, requests) = (BTreeMap::new(), SelectAll::new());
-        let (quotas, permits) = Default::default();
+        let (quotas, permits, response_counts, unsent_bytes) = Default::default();
         Self {
             faults,
             requesters: None,
             connections,
             quotas,
             permits,
+            response_counts,
+            unsent_bytes,
             rejected_count: 0,
             next_id: 0,
             required_peer_count: usize::MAX,
@@ -175,48 +190,78 @@ impl InboundConnections {
         let events = read_requests(sender.clone(), receiver, quota);
         let (events, abort_handle) = stream::abortable(events.map(move |event| (id, event)));
         self.requests.push(events.boxed());
-        self.connections.insert(id, OpenConnection { key, requester, sender, abort_handle });
+        let frames = FrameBuilder::new(sender);
+        self.connections.insert(
+            id,
+            OpenConnection { key, requester, frames, uncharged_bytes: 0, abort_handle },
+        );
     }
 
-    /// Returns `None` for an event that is not an input.
-    pub fn poll_input(&mut self, context: &mut Context) -> Poll<Option<Input>> {
+    /// Handles the next event of any connection, and appends its inputs.
+    pub fn poll_inputs(&mut self, context: &mut Context, inputs: &mut Vec<Input>) -> Poll<()> {
         let Some((id, event)) = ready!(self.requests.poll_next_unpin(context)) else {
             return Poll::Pending;
         };
-        Poll::Ready(match (event, self.connections.get(&id)) {
-            (RequestEvent::Request(message, permit), Some(connection)) => {
-                (!self.faults.is_partitioned_from(connection.requester)).then(|| {
-                    self.permits.entry(id).or_default().push(permit);
-                    Input::Message { sender: Peer::Connection(id), message }
-                })
+        match (event, self.connections.get(&id)) {
+            (RequestEvent::Requests(..), Some(connection))
+                if self.faults.is_partitioned_from(connection.requester) => {}
+            (RequestEvent::Requests(messages, mut permits), Some(_)) => {
+                for (permit, earlier) in
+                    permits.iter_mut().zip(self.permits.remove(&id).into_iter().flatten())
+                {
+                    permit.merge(earlier);
+                }
+                self.permits.insert(id, permits);
+                let sender = Peer::Connection(id);
+                inputs
+                    .extend(messages.into_iter().map(|message| Input::Message { sender, message }));
             }
             (event, _) => {
                 self.rejected_count += u64::from(matches!(event, RequestEvent::Rejected));
-                self.connections.remove(&id).and(None)
+                self.connections.remove(&id);
             }
-        })
+        }
+        Poll::Ready(())
     }
 
     pub fn send_response(&mut self, id: u64, mut message: FetchMessage) {
-        if let Entry::Occupied(mut permits) = self.permits.entry(id) {
-            permits.get_mut().pop();
-            if permits.get().is_empty() {
-                permits.remove();
-            }
-        }
-        let Some(connection) = self.connections.get(&id) else { return };
-        let (requester, sender) = (connection.requester, connection.sender.clone());
-        let hashed_bytes = count_hashed_bytes(&message);
-        let related = self.connections.values().filter(|other| other.requester == requester);
-        let unsent_bytes: usize = related.map(|other| other.sender.get_queued_bytes()).sum();
-        if unsent_bytes + get_encoded_length(&message) > MAX_UNSENT_BYTES
+        *self.response_counts.entry(id).or_default() += 1;
+        let Some(&OpenConnection { requester, .. }) = self.connections.get(&id) else { return };
+        let unsent_bytes = self.unsent_bytes.entry(requester).or_insert_with(|| {
+            let related = self.connections.values().filter(|other| other.requester == requester);
+            related.map(|other| other.frames.sender.get_queued_bytes()).sum()
+        });
+        let (hashed_bytes, mut byte_count) =
+            (count_hashed_bytes(&message), get_encoded_length(&message));
+        if *unsent_bytes + byte_count > MAX_UNSENT_BYTES
             && let FetchMessage::Response { delta, .. } = &mut message
         {
             *delta = None;
+            byte_count = get_encoded_length(&message);
         }
-        let cost = REPLICA_LIMIT.compute_cost(0, 0, get_encoded_length(&message) + hashed_bytes);
-        self.quotas[&requester].lock_rate().charge_cost(LocalTime::now(), cost);
-        self.faults.send_message(&sender, requester, message);
+        *unsent_bytes += byte_count;
+        let connection = self.connections.get_mut(&id).expect("the connection was just found");
+        connection.uncharged_bytes += byte_count + hashed_bytes;
+        self.faults.send_message(&mut connection.frames, requester, message);
+        // An administrator's reader takes one response per frame.
+        if requester.is_none() {
+            connection.frames.flush();
+        }
+    }
+
+    /// Sends the responses, and returns their requests' permits.
+    pub fn flush_responses(&mut self, now: LocalTime) {
+        self.unsent_bytes.clear();
+        while let Some((id, count)) = self.response_counts.pop_first() {
+            let mut permits = self.permits.remove(&id).expect("each response has a request");
+            permits.iter_mut().for_each(|permit| drop(permit.split(count)));
+            self.permits.extend((permits[0].num_permits() > 0).then_some((id, permits)));
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.frames.flush();
+            let cost =
+                REPLICA_LIMIT.compute_cost(0, 0, std::mem::take(&mut connection.uncharged_bytes));
+            self.quotas[&connection.requester].lock_rate().charge_cost(now, cost);
+        }
     }
 }
 
@@ -226,7 +271,7 @@ fn count_hashed_bytes(message: &FetchMessage) -> usize {
     delta.iter_changed_pages().map(|page| page.get_kept_bytes()).sum()
 }
 
-/// The caller drops the stream after the first event that is not a request.
+/// The caller drops the stream after the first event that has no requests.
 fn read_requests(
     sender: FrameSender,
     receiver: FrameReceiver,
@@ -237,16 +282,16 @@ fn read_requests(
         (sender, receiver, quota, unanswered),
         async |(sender, mut receiver, quota, unanswered)| {
             sender.wait_for_capacity().await;
+            let is_request = |message: &_| matches!(message, FetchMessage::Request { .. });
             let event = match receiver.receive().await {
-                Ok(frame) => {
-                    let permit = quota.admit_request(&unanswered, frame.len()).await;
-                    match decode(&frame) {
-                        Ok(message @ FetchMessage::Request { .. }) => {
-                            RequestEvent::Request(message, permit)
-                        }
-                        _ => RequestEvent::Rejected,
+                Ok(frame) => match decode_frame(&frame) {
+                    Ok(messages) if messages.iter().all(is_request) => {
+                        let count = messages.len() as u32;
+                        let permits = quota.admit_requests(&unanswered, count, frame.len()).await;
+                        RequestEvent::Requests(messages, permits)
                     }
-                }
+                    _ => RequestEvent::Rejected,
+                },
                 Err(_) => RequestEvent::Closed,
             };
             Some((event, (sender, receiver, quota, unanswered)))

@@ -10,6 +10,7 @@ pub(crate) mod datasets;
 mod disk;
 mod executor;
 mod faults;
+mod fetch_frames;
 mod inbound;
 mod memory_limit;
 mod outbound;

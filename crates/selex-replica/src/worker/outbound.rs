@@ -5,20 +5,22 @@
 //! A link ends if its source sends anything but one response per request. It also ends if it cannot
 //! connect and is not used, since a faulty replica can announce any host's address.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use rand::seq::{IteratorRandom, SliceRandom};
 use selex_protocol::worker::{Input, Peer};
-use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
+use selex_transport::{Endpoint, Limits, Link, LinkEvent, Purpose};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use selex_types::timing::REFRESH_INTERVAL;
-use selex_types::{Directory, FetchMessage, ReplicaId, WorkerAddress, WorkerInfo, decode};
+use selex_types::{Directory, FetchMessage, ReplicaId, WorkerAddress, WorkerInfo};
 
 use super::faults::FaultInjector;
+use super::fetch_frames::{FrameBuilder, decode_frame};
 
 const LINK_LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
 /// Limits [`OutboundLinks::dial_new_workers`], so that handshakes do not hold up requests.
@@ -28,7 +30,7 @@ const MAX_REDIAL_COUNT: usize = 4;
 
 struct OpenLink {
     info: WorkerInfo,
-    sender: FrameSender,
+    frames: FrameBuilder,
     unanswered_count: usize,
     /// A request was sent since the last failure.
     is_used: bool,
@@ -51,6 +53,8 @@ pub struct OutboundLinks {
     undialed_workers: Vec<WorkerAddress>,
     own_address: WorkerAddress,
     redialed_at: Instant,
+    /// The links that have had a request since the last flush.
+    unflushed_links: Vec<WorkerAddress>,
     pub rejected_count: u64,
     events: SelectAll<BoxStream<'static, (WorkerAddress, LinkEvent)>>,
 }
@@ -65,11 +69,12 @@ impl OutboundLinks {
             endpoint,
             faults,
             workers: Vec::new(),
-            links: HashMap::new(),
+            links: HashMap::default(),
             known_workers: HashSet::from([own_address]),
             undialed_workers: Vec::new(),
             own_address,
             redialed_at: Instant::now(),
+            unflushed_links: Vec::new(),
             rejected_count: 0,
             events: SelectAll::new(),
         }
@@ -113,16 +118,24 @@ impl OutboundLinks {
         source: WorkerAddress,
         message: FetchMessage,
     ) {
-        let Some(link) = self.open_link(context, source) else { return };
+        self.open_link(context, source);
+        let Some(link) = self.links.get_mut(&source) else { return };
         link.unanswered_count += 1;
         link.is_used = true;
-        self.faults.send_message(&self.links[&source].sender, Some(source.replica), message);
+        self.unflushed_links.extend(link.frames.is_empty().then_some(source));
+        self.faults.send_message(&mut link.frames, Some(source.replica), message);
     }
 
-    /// Returns the link to `source`, and dials it if there is none.
-    fn open_link(&mut self, context: &mut Context, source: WorkerAddress) -> Option<&mut OpenLink> {
-        let info = find_worker(&self.workers, source)?;
-        let link = self.links.entry(source).or_insert_with(|| {
+    pub fn flush_requests(&mut self) {
+        for source in self.unflushed_links.drain(..) {
+            self.links.entry(source).and_modify(|link| link.frames.flush());
+        }
+    }
+
+    /// Dials `source` unless it has a link.
+    fn open_link(&mut self, context: &mut Context, source: WorkerAddress) {
+        let Some(info) = find_worker(&self.workers, source) else { return };
+        self.links.entry(source).or_insert_with(|| {
             let (sender, link) =
                 Link::dial(&self.endpoint, &info.address, info.key, Purpose::Fetch, LINK_LIMITS);
             let (events, abort_handle) = stream::abortable(link.map(move |event| (source, event)));
@@ -131,33 +144,39 @@ impl OutboundLinks {
             context.waker().wake_by_ref();
             OpenLink {
                 info: info.clone(),
-                sender,
+                frames: FrameBuilder::new(sender),
                 unanswered_count: 0,
                 is_used: true,
                 abort_handle,
             }
         });
-        Some(link)
     }
 
-    /// Returns `None` for an event that is not an input.
-    pub fn poll_input(&mut self, context: &mut Context) -> Poll<Option<Input>> {
+    /// Handles the next event of any link, and appends its inputs.
+    pub fn poll_inputs(&mut self, context: &mut Context, inputs: &mut Vec<Input>) -> Poll<()> {
         let Some((source, event)) = ready!(self.events.poll_next_unpin(context)) else {
             return Poll::Pending;
         };
-        let Some(link) = self.links.get_mut(&source) else { return Poll::Ready(None) };
-        Poll::Ready(match event {
-            LinkEvent::Connected => None,
-            LinkEvent::Frame(_) if self.faults.is_partitioned_from(Some(source.replica)) => None,
-            LinkEvent::Frame(frame) => match decode(&frame) {
-                Ok(message @ FetchMessage::Response { .. }) if link.unanswered_count > 0 => {
-                    link.unanswered_count -= 1;
-                    Some(Input::Message { sender: Peer::Worker(source), message })
+        let Some(link) = self.links.get_mut(&source) else { return Poll::Ready(()) };
+        let is_response = |message: &_| matches!(message, FetchMessage::Response { .. });
+        match event {
+            LinkEvent::Connected => {}
+            LinkEvent::Frame(_) if self.faults.is_partitioned_from(Some(source.replica)) => {}
+            LinkEvent::Frame(frame) => match decode_frame(&frame) {
+                Ok(messages)
+                    if messages.len() <= link.unanswered_count
+                        && messages.iter().all(is_response) =>
+                {
+                    link.unanswered_count -= messages.len();
+                    let sender = Peer::Worker(source);
+                    inputs.extend(
+                        messages.into_iter().map(|message| Input::Message { sender, message }),
+                    );
                 }
                 _ => {
                     self.rejected_count += 1;
                     self.links.remove(&source);
-                    Some(Input::Unreachable(source))
+                    inputs.push(Input::Unreachable(source));
                 }
             },
             LinkEvent::Disconnected(error) => {
@@ -165,8 +184,9 @@ impl OutboundLinks {
                 if !std::mem::take(&mut link.is_used) {
                     self.links.remove(&source);
                 }
-                Some(Input::Unreachable(source))
+                inputs.push(Input::Unreachable(source));
             }
-        })
+        }
+        Poll::Ready(())
     }
 }

@@ -22,8 +22,8 @@ use crate::coalescing::count_request;
 
 /// How often counters are reported and the scrubber takes a step.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// After this many inputs from one source, the other tasks of the runtime get a turn.
-const MAX_INPUT_COUNT_PER_STEP: usize = 32;
+/// After this many frames from one kind of link, the other tasks of the runtime get a turn.
+const MAX_FRAME_COUNT_PER_STEP: usize = 16;
 
 pub struct Session<'a> {
     driver: &'a mut WorkerDriver,
@@ -40,6 +40,7 @@ pub struct Session<'a> {
     maintenance_timer: Interval,
     inputs: Vec<Input>,
     actions: Vec<Action>,
+    work: Vec<Work>,
     step_durations: Box<DurationHistogram>,
 }
 
@@ -78,6 +79,7 @@ impl<'a> Session<'a> {
             is_reachable: true,
             inputs: Vec::new(),
             actions: Vec::new(),
+            work: Vec::new(),
             step_durations: Box::default(),
             driver,
         })
@@ -95,7 +97,7 @@ impl<'a> Session<'a> {
             self.worker.handle(now, input);
         }
         self.worker.poll_actions(now, &mut self.actions);
-        let mut events = self.dispatch_actions(context);
+        let mut events = self.dispatch_actions(context, now);
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.report_datasets(context, &mut events);
             self.disk.start_scrub_step();
@@ -202,13 +204,13 @@ impl<'a> Session<'a> {
         {
             self.inbound.adopt_connection(connection, &mut self.driver.datasets);
         }
-        collect_inputs(context, &mut self.inputs, |context| self.outbound.poll_input(context));
-        collect_inputs(context, &mut self.inputs, |context| self.inbound.poll_input(context));
+        poll_frames(context, |context| self.outbound.poll_inputs(context, &mut self.inputs));
+        poll_frames(context, |context| self.inbound.poll_inputs(context, &mut self.inputs));
         Ok(())
     }
 
     /// Returns the events for the coordinator.
-    fn dispatch_actions(&mut self, context: &mut Context) -> Vec<WorkerEvent> {
+    fn dispatch_actions(&mut self, context: &mut Context, now: LocalTime) -> Vec<WorkerEvent> {
         let mut events = Vec::new();
         for action in self.actions.drain(..) {
             match action {
@@ -222,18 +224,18 @@ impl<'a> Session<'a> {
                 Action::Execute(execution) => {
                     count_request();
                     let attempt = self.driver.crash_log.begin_attempt(execution.task());
-                    self.executor
-                        .submit(Work::Task(execution.into(), attempt), &self.driver.faults);
+                    self.work.push(Work::Task(execution, attempt));
                 }
-                Action::RunTentative(job) => {
-                    self.executor.submit(Work::Tentative(job), &self.driver.faults);
-                }
+                Action::RunTentative(job) => self.work.push(Work::Tentative(job)),
                 Action::Load { id, key, purpose } => {
                     self.disk.start_load(context, id, key, purpose)
                 }
                 Action::Store(operation) => self.disk.start_operation(operation),
             }
         }
+        self.executor.submit_work(&mut self.work, &self.driver.faults);
+        self.outbound.flush_requests();
+        self.inbound.flush_responses(now);
         events
     }
 
@@ -261,15 +263,8 @@ impl<'a> Session<'a> {
     }
 }
 
-/// `poll_input` yields `None` for an event that is not an input.
-fn collect_inputs(
-    context: &mut Context,
-    inputs: &mut Vec<Input>,
-    mut poll_input: impl FnMut(&mut Context) -> Poll<Option<Input>>,
-) {
-    for _ in 0..MAX_INPUT_COUNT_PER_STEP {
-        let Poll::Ready(input) = poll_input(context) else { return };
-        inputs.extend(input);
+fn poll_frames(context: &mut Context, mut poll_frame: impl FnMut(&mut Context) -> Poll<()>) {
+    if (0..MAX_FRAME_COUNT_PER_STEP).all(|_| poll_frame(context).is_ready()) {
+        context.waker().wake_by_ref();
     }
-    context.waker().wake_by_ref();
 }

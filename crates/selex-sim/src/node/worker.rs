@@ -300,9 +300,7 @@ impl Cluster {
                     return;
                 }
                 let rank = Rank::of_task(execution.task());
-                self.get_machine(node, worker)
-                    .queued_executions
-                    .insert(rank, Job::Task(execution.into()));
+                self.get_machine(node, worker).queued_executions.insert(rank, Job::Task(execution));
             }
             // It keeps its thread, as a predictor that hangs does.
             Action::RunTentative(_) if self.options.predictor == Predictor::Hanging => {

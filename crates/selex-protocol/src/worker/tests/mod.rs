@@ -171,7 +171,7 @@ impl Harness {
                 let Peer::Worker(source) = recipient else { panic!("request to {recipient:?}") };
                 self.requests.push_back(SentRequest { source, fetch_id, key, base });
             }
-            Action::Execute(execution) => self.executions.push_back(execution),
+            Action::Execute(execution) => self.executions.push_back(*execution),
             Action::RunTentative(job) => self.tentative_jobs.push_back(job),
             Action::Load { id, key, .. } => {
                 self.load_count += 1;

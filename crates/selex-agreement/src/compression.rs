@@ -5,11 +5,13 @@
 //! replica's batches for a time. So a faulty entry replica costs one round trip per such period.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use integer_encoding::{VarIntReader, VarIntWriter};
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::timing::GRACE_PERIOD;
 use selex_types::{BatchId, BatchOffset, Digest, ReplicaId, ReplicaSet, RequestBatch};
@@ -29,13 +31,32 @@ pub struct CompressedBlock {
     references: Vec<Reference>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Reference {
     /// The literal bytes between the previous copy and this one.
     literal_bytes: u32,
     batch_index: u16,
     offset: u32,
     length: u32,
+}
+
+/// Each field is a varint, so a typical reference has six bytes.
+impl BorshSerialize for Reference {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = [self.literal_bytes, self.batch_index.into(), self.offset, self.length];
+        fields.into_iter().try_for_each(|field| writer.write_varint(field).map(drop))
+    }
+}
+
+impl BorshDeserialize for Reference {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            literal_bytes: reader.read_varint()?,
+            batch_index: reader.read_varint()?,
+            offset: reader.read_varint()?,
+            length: reader.read_varint()?,
+        })
+    }
 }
 
 impl CompressedBlock {
@@ -221,6 +242,7 @@ mod tests {
         let compressed = compress(ReplicaSet::EMPTY, now).unwrap();
         assert_eq!(compressed.literals.payload, "<|>");
         assert_eq!(store.expand_block(&compressed), Ok(block.clone()));
+        assert_eq!(selex_types::decode(&selex_types::encode(&compressed)), Ok(compressed.clone()));
         assert_eq!(compressed.list_copies(), copies);
         assert_eq!(BatchStore::default().expand_block(&compressed), Err(entries));
         let corruptions: [fn(&mut Reference); 4] = [

@@ -21,7 +21,7 @@ mod worker_link;
 mod worker_process;
 
 pub use arguments::{ReplicaArguments, WorkerArguments};
-pub use coordinator::run_replica;
+pub use coordinator::{BatchEncoder, run_replica};
 pub use creation::*;
 pub use earlier_outcomes::check_stopped_processes;
 pub use migration::{MigratedData, list_local_processes, migrate_process};

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use selex_protocol::PeerError;
 use selex_protocol::coordinator::UnverifiedRequest;
@@ -15,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Sleep;
 
 use super::agreement::HandleSlot;
+use super::batch_codec::{BatchDecoder, BatchError};
 use super::events::EventSender;
 use super::ingress::QueueLimit;
 use super::verifier::Origin;
@@ -134,9 +134,17 @@ pub(super) struct BatchPermit {
     _permit: OwnedSemaphorePermit,
 }
 
+#[derive(Debug)]
+pub(super) enum DroppedBatch {
+    /// See [`BatchError::Gap`].
+    NeedsReset,
+    Refused(PeerError),
+}
+
 /// Receives one peer's batches.
 pub(super) struct BatchReceiver {
     entry: ReplicaId,
+    decoder: BatchDecoder,
     limit: QueueLimit,
     guard: EntryGuard,
     pacer: mpsc::UnboundedSender<(RequestBatch, OwnedSemaphorePermit)>,
@@ -147,24 +155,33 @@ impl BatchReceiver {
     pub fn start(entry: ReplicaId, runtime: &Handle, events: EventSender) -> Self {
         let ((pacer, batches), guard) = (mpsc::unbounded_channel(), EntryGuard::new(entry));
         runtime.spawn(pace_batches(batches, events, guard.clone()));
-        Self { entry, limit: QueueLimit::new(), guard, pacer }
+        Self { entry, decoder: BatchDecoder::default(), limit: QueueLimit::new(), guard, pacer }
     }
 
     /// Agreement gets the batch at once, so that it has it before any proposal that follows.
     pub fn receive_batch(
         &mut self,
-        bytes: &[u8],
+        frame: &[u8],
         agreement: &HandleSlot,
         now: LocalTime,
-    ) -> Result<(), PeerError> {
-        if bytes.len() > RequestBatch::MAX_BYTES {
-            self.guard.start_ban(&format_args!("a batch has {} bytes", bytes.len()));
+    ) -> Result<(), DroppedBatch> {
+        if self.guard.is_banned() {
+            return Ok(());
         }
-        if !self.guard.is_banned()
-            && let Some(permit) = self.limit.acquire_permit(now, bytes.len()).transpose()?
-        {
-            // A slice would retain the link's whole buffer.
-            let batch = RequestBatch::new(self.entry, Bytes::copy_from_slice(bytes));
+        let bytes = match self.decoder.decode_batch(frame) {
+            Ok(bytes) => bytes,
+            Err(BatchError::Gap) => return Err(DroppedBatch::NeedsReset),
+            Err(BatchError::Malformed) => {
+                self.guard.start_ban(&format_args!(
+                    "a batch of {} bytes is malformed or too large",
+                    frame.len()
+                ));
+                return Ok(());
+            }
+        };
+        if let Some(permit) = self.limit.acquire_permit(now, bytes.len()) {
+            let permit = permit.map_err(DroppedBatch::Refused)?;
+            let batch = RequestBatch::new(self.entry, bytes.into());
             agreement.get().inspect(|handle| handle.add_batch(batch.clone()));
             drop(self.pacer.send((batch, permit)));
         }
@@ -199,6 +216,7 @@ async fn pace_batches(
 
 #[cfg(test)]
 mod tests {
+    use super::super::batch_codec::BatchEncoder;
     use super::super::events::create_queues;
     use super::*;
 
@@ -206,8 +224,11 @@ mod tests {
     async fn batches_are_delayed_beyond_their_rate_and_skipped_after_redundant_requests() {
         let (events, mut inbox, _) = create_queues(std::sync::mpsc::channel().1);
         let mut receiver = BatchReceiver::start(ReplicaId(1), &Handle::current(), events);
+        let mut frame = Vec::new();
+        BatchEncoder::default()
+            .encode_batch(&RequestBatch::new(ReplicaId(1), vec![0; 4].into()), &mut frame);
         let mut send_batch =
-            || receiver.receive_batch(&[0; 4], &HandleSlot::default(), LocalTime(1)).unwrap();
+            || receiver.receive_batch(&frame, &HandleSlot::default(), LocalTime(1)).unwrap();
         let (started_at, batch_count) = (Instant::now(), 4000);
         (0..batch_count).for_each(|_| send_batch());
         for _ in 1..batch_count {

@@ -7,6 +7,7 @@
 //! An embedded worker has its own thread and runtime.
 
 mod agreement;
+mod batch_codec;
 mod client_shard;
 mod client_table;
 mod clients;
@@ -46,6 +47,7 @@ use crate::monitoring::MonitoringServer;
 use crate::process::{CriticalTasks, Process, run_on_threads, spawn_critical_task};
 use crate::threads;
 use agreement::AgreementLink;
+pub use batch_codec::BatchEncoder;
 use client_table::ClientTable;
 use ordering::OrderingDriver;
 use outputs::Outputs;

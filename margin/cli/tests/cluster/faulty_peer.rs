@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_config::ProcessId;
+use selex_replica::BatchEncoder;
 use selex_transport::{Endpoint, Limits, Mesh, MeshReceiver, Priority};
 use selex_types::limits::{MAX_PEER_MESSAGE_BYTES, SESSION_ID_OFFSET};
 use selex_types::{
     ADMINISTRATOR_NAME, AddressProof, Command, Digest, ForwardedRequest, PeerMessage, ReplicaId,
-    ReplicaSet, RequestBody, RequestId, RequestNumber, RequestTerms, SessionId, Timestamp,
-    WallTime, decode, encode,
+    ReplicaSet, RequestBatch, RequestBody, RequestId, RequestNumber, RequestTerms, SessionId,
+    Timestamp, WallTime, decode, encode,
 };
 use tokio::runtime::Runtime;
 
@@ -19,6 +20,7 @@ use crate::common::{ChildGuard, Workspace, wait_until};
 const FAULTY_REPLICA: ReplicaId = ReplicaId(3);
 const COORDINATOR_TAG: u8 = 1;
 const BATCH_TAG: u8 = 2;
+const BATCH_RESET_TAG: u8 = 3;
 
 /// Starts the other replicas, and connects to them on `runtime`.
 fn start_peers(workspace: &Workspace, runtime: &Runtime) -> ([ChildGuard; 3], Mesh, MeshReceiver) {
@@ -57,6 +59,17 @@ fn create_batch(workspace: &Workspace, numbers: std::ops::Range<u64>) -> Vec<For
     numbers.map(create_request).collect()
 }
 
+fn encode_batch(encoder: &mut BatchEncoder, requests: &[ForwardedRequest]) -> Bytes {
+    let mut frame = vec![BATCH_TAG];
+    encoder.encode_batch(&RequestBatch::new(FAULTY_REPLICA, encode(requests)), &mut frame);
+    frame.into()
+}
+
+/// Returns a frame that depends on no earlier one.
+fn encode_first_batch(requests: &[ForwardedRequest]) -> Bytes {
+    encode_batch(&mut BatchEncoder::default(), requests)
+}
+
 fn send_frame(mesh: &Mesh, frame: &Bytes) {
     mesh.send(ReplicaSet::all(3), frame, Priority::Immediate);
 }
@@ -64,7 +77,7 @@ fn send_frame(mesh: &Mesh, frame: &Bytes) {
 /// Forwards the barrier with `number` until a checkpoint covers it. No other client may be active.
 fn order_barrier(workspace: &Workspace, mesh: &Mesh, number: u64) {
     wait_until("a forwarded request's checkpoint", || {
-        send_frame(mesh, &encode(&(BATCH_TAG, create_batch(workspace, number..number + 1))));
+        send_frame(mesh, &encode_first_batch(&create_batch(workspace, number..number + 1)));
         let sequence = workspace.get_status()["replicas"][0]["status"]["stable_sequence"].as_u64();
         sequence > Some(number)
     });
@@ -87,7 +100,7 @@ fn entry_replica_is_ignored_for_10_s_after_a_wrong_signature_or_a_malformed_batc
         std::fs::read_to_string(&log_path).unwrap().matches("ignoring a replica's batches").count()
     };
     assert_eq!(count_bans(), 0);
-    for (number, frame) in [(1, encode(&(BATCH_TAG, forged))), (2, encode(&(BATCH_TAG, 1u32)))] {
+    for (number, frame) in [(1, encode_first_batch(&forged)), (2, encode(&(BATCH_TAG, 1u32)))] {
         let (started_at, earlier_count) = (Instant::now(), count_bans());
         wait_until("a ban by each replica", || {
             send_frame(&mesh, &frame);
@@ -108,7 +121,7 @@ fn clients_are_served_while_an_entry_replica_floods_the_others_with_one_batch() 
         }
     });
     order_barrier(&workspace, &mesh, 0);
-    let frame = encode(&(BATCH_TAG, create_batch(&workspace, 1..400)));
+    let frame = encode_first_batch(&create_batch(&workspace, 1..400));
     runtime.spawn(async move {
         loop {
             send_frame(&mesh, &frame);
@@ -117,6 +130,33 @@ fn clients_are_served_while_an_entry_replica_floods_the_others_with_one_batch() 
     });
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();
+    deposits.finish();
+}
+
+#[test]
+fn replicas_request_and_perform_a_reset_of_the_compression_after_a_lost_batch() {
+    /// The index of `is_reset`, after the tag and the frame's number.
+    const RESET_FLAG_INDEX: usize = 5;
+    let (workspace, runtime) = (Workspace::with_cluster("--replicas 4"), Runtime::new().unwrap());
+    let (_processes, mesh, mut receiver) = start_peers(&workspace, &runtime);
+    let (frame_sender, frames) = std::sync::mpsc::channel();
+    runtime.spawn(async move { while frame_sender.send(receiver.receive().await.1).is_ok() {} });
+    let mut encoder = BatchEncoder::default();
+    let [_lost, next] =
+        [0..1, 1..2].map(|numbers| encode_batch(&mut encoder, &create_batch(&workspace, numbers)));
+    wait_until("a request for a reset", || {
+        send_frame(&mesh, &next);
+        frames.try_iter().any(|frame| *frame == [BATCH_RESET_TAG])
+    });
+    let deposits = Deposits::start(&workspace);
+    // Without requests, each replica would reset its table only for each of its three connections.
+    let mut reset_count = 0;
+    wait_until("20 resets", || {
+        send_frame(&mesh, &[BATCH_RESET_TAG].as_slice().into());
+        let batches = frames.try_iter().filter(|frame| frame[0] == BATCH_TAG);
+        reset_count += batches.filter(|frame| frame[RESET_FLAG_INDEX] == 1).count();
+        reset_count >= 20
+    });
     deposits.finish();
 }
 

@@ -46,23 +46,17 @@ class Cluster:
         print(f"{time.monotonic() - self.started_at:5.1f} s: {text}", flush=True)
 
     def list_workers(self, replica):
-        return sorted(
-            worker for other, worker in self.children if other == replica and worker
-        )
+        return sorted(worker for other, worker in self.children if other == replica and worker)
 
     def list_arguments(self, replica, worker):
         role = ["worker", f"--worker={worker}"] if worker else ["replica"]
-        threads = (
-            ["--execution-thread-count=2"] if worker or not self.options.workers else []
-        )
+        threads = ["--execution-thread-count=2"] if worker or not self.options.workers else []
         return [*role, f"--replica={replica}", *threads]
 
     def start_process(self, replica, worker, program=None):
         command = [program or self.options.selex, *self.list_arguments(replica, worker)]
         with (self.directory / f"replica-{replica}-{worker or 0}.log").open("a") as log:
-            child = subprocess.Popen(
-                [*command, self.cluster_flag], stdout=log, stderr=log
-            )
+            child = subprocess.Popen([*command, self.cluster_flag], stdout=log, stderr=log)
         self.children[replica, worker] = child
 
     def drain_process(self, replica, worker):
@@ -92,16 +86,10 @@ class Cluster:
         def has_workers(report):
             expected_count = max(len(self.list_workers(report["replica"])), 1)
             own = report["status"]
-            return (
-                own["worker_count"] == expected_count
-                and own["incomplete_bucket_count"] == 0
-            )
+            return own["worker_count"] == expected_count and own["incomplete_bucket_count"] == 0
 
         self.wait_for_status(
-            lambda status: (
-                status["faulty_count"] == 0
-                and all(map(has_workers, status["replicas"]))
-            )
+            lambda status: status["faulty_count"] == 0 and all(map(has_workers, status["replicas"]))
         )
 
     def create_cluster(self, workload_name, duration_s, **phase_keys):
@@ -110,9 +98,7 @@ class Cluster:
         workload["state"]["portfolio_count"] = self.options.portfolio_count
         phase = workload["phase"][0] | phase_keys | {"rate": self.options.rate}
         phase.pop("load", None)
-        phases = [
-            phase | {"duration_s": seconds} for seconds in (WARM_UP_S, duration_s)
-        ]
+        phases = [phase | {"duration_s": seconds} for seconds in (WARM_UP_S, duration_s)]
         workload |= {"phase": phases, "fault": []}
         lines = (f"{key} = {format_toml(value)}\n" for key, value in workload.items())
         self.workload_path.write_text("".join(lines))
@@ -148,17 +134,13 @@ class Cluster:
                 f"--report={report_path}",
             ]
             with report_path.with_suffix(".log").open("w") as log:
-                self.generators[report_path] = subprocess.Popen(
-                    command, stdout=log, stderr=log
-                )
+                self.generators[report_path] = subprocess.Popen(command, stdout=log, stderr=log)
         time.sleep(max(start_time + WARM_UP_S - time.time(), 0))
         self.started_at = time.monotonic()
 
     def check_load(self, program):
         """Waits for the load, checks every reply with `program`, and returns the report."""
-        is_running = all(
-            generator.poll() is None for generator in self.generators.values()
-        )
+        is_running = all(generator.poll() is None for generator in self.generators.values())
         assert is_running, "the load has ended before the last step; raise --duration-s"
         for path, generator in self.generators.items():
             assert generator.wait() == 0, path.with_suffix(".log").read_text()[-2000:]
@@ -171,16 +153,12 @@ class Cluster:
 
 def add_cluster_arguments(parser, worker_count, portfolio_count, rate):
     parser.add_argument("--replicas", type=int, default=4)
-    parser.add_argument(
-        "--workers", type=int, default=worker_count, help="separate, per replica"
-    )
+    parser.add_argument("--workers", type=int, default=worker_count, help="separate, per replica")
     parser.add_argument("--portfolio-count", type=int, default=portfolio_count)
     parser.add_argument("--rate", type=int, default=rate, help="requests per second")
     parser.add_argument("--duration-s", type=int, help="the length of the load")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument(
-        "--output", type=Path, help="keep the cluster, logs and report there"
-    )
+    parser.add_argument("--output", type=Path, help="keep the cluster, logs and report there")
 
 
 @contextlib.contextmanager

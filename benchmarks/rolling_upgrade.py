@@ -25,9 +25,7 @@ def build_next_release():
     target_directory = ROOT / "target/next-release"
     source_directory = target_directory / "source"
     shutil.rmtree(source_directory, ignore_errors=True)
-    for name in subprocess.check_output(
-        ["git", "ls-files"], cwd=ROOT, text=True
-    ).splitlines():
+    for name in subprocess.check_output(["git", "ls-files"], cwd=ROOT, text=True).splitlines():
         (source_directory / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(ROOT / name, source_directory / name)
     subprocess.run(
@@ -85,9 +83,7 @@ def start_archiver(cluster, program):
 
 def upgrade_cluster(cluster, options):
     old, new, replicas = options.selex, options.new, cluster.replicas
-    revision = str(
-        cluster.get_status()["replicas"][0]["status"]["versions"]["revision"] + 1
-    )
+    revision = str(cluster.get_status()["replicas"][0]["status"]["versions"]["revision"] + 1)
     activate = ["upgrade", "activate", revision]
     # The patch's rule refuses this weight. Client 0 is the administrator.
     update_weight = ["client", "update", "0", "--weight=101"]
@@ -104,9 +100,7 @@ def upgrade_cluster(cluster, options):
     cluster.stop_processes([ARCHIVER])
     start_archiver(cluster, new)
     cluster.print_step("activation")
-    cluster.check_command(
-        *activate, *(["--force"] if options.force else []), program=new
-    )
+    cluster.check_command(*activate, *(["--force"] if options.force else []), program=new)
     check_refusal(cluster, "exceeds the limit", *update_weight)
     if options.force:
         assert cluster.children[replicas[-1], None].wait(RESTART_S) != 0
@@ -136,34 +130,20 @@ def audit_archive(cluster, program):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--old", dest="selex", type=Path, default=ROOT / "target/release/selex"
-    )
-    parser.add_argument(
-        "--new", type=Path, help=f"[default: build it with {PATCH_PATH.name}]"
-    )
-    parser.add_argument(
-        "--build-only", action="store_true", help="print the new build's path"
-    )
-    parser.add_argument(
-        "--rollback-count", type=int, default=2, help="replicas that go back"
-    )
+    parser.add_argument("--old", dest="selex", type=Path, default=ROOT / "target/release/selex")
+    parser.add_argument("--new", type=Path, help=f"[default: build it with {PATCH_PATH.name}]")
+    parser.add_argument("--build-only", action="store_true", help="print the new build's path")
+    parser.add_argument("--rollback-count", type=int, default=2, help="replicas that go back")
     parser.add_argument("--drain", action=argparse.BooleanOptionalAction, default=True)
-    parser.add_argument(
-        "--force", action="store_true", help="activate with one old replica"
-    )
+    parser.add_argument("--force", action="store_true", help="activate with one old replica")
     add_cluster_arguments(parser, worker_count=1, portfolio_count=50_000, rate=3000)
     options = parser.parse_args()
     options.new = options.new or build_next_release()
     if options.build_only:
         return print(options.new)
-    restart_count = (options.replicas + 2 * options.rollback_count + 1) * (
-        options.workers + 1
-    )
+    restart_count = (options.replicas + 2 * options.rollback_count + 1) * (options.workers + 1)
     with open_cluster(options) as cluster:
-        cluster.create_cluster(
-            "trading_day", options.duration_s or restart_count * RESTART_S
-        )
+        cluster.create_cluster("trading_day", options.duration_s or restart_count * RESTART_S)
         start_archiver(cluster, options.selex)
         cluster.start_load([options.selex, options.new])
         upgrade_cluster(cluster, options)

@@ -60,9 +60,7 @@ def require_all_holders(cluster):
 
 def remove_worker_entry(cluster, replica, worker):
     path = cluster.directory / f"cluster/replica-{replica}/replica.toml"
-    text, count = re.subn(
-        rf"\[\[workers\]\]\nid = {worker}\nkey = .*\n", "", path.read_text()
-    )
+    text, count = re.subn(rf"\[\[workers\]\]\nid = {worker}\nkey = .*\n", "", path.read_text())
     assert count == 1, f"{path} has no entry for worker {worker}"
     path.write_text(text)
 
@@ -85,11 +83,7 @@ def maintain_workers(cluster):
             cluster.children[BACKUP] = subprocess.Popen(command, stdout=log, stderr=log)
         cluster.print_step("draining worker 1 of all replicas")
         with concurrent.futures.ThreadPoolExecutor(len(cluster.replicas)) as executor:
-            list(
-                executor.map(
-                    lambda replica: cluster.drain_process(replica, 1), cluster.replicas
-                )
-            )
+            list(executor.map(lambda replica: cluster.drain_process(replica, 1), cluster.replicas))
         cluster.print_step("removing them")
         cluster.stop_processes([(replica, 1) for replica in cluster.replicas])
         for replica in cluster.replicas:
@@ -120,9 +114,7 @@ def fail_workers(cluster):
 
 def measure_memory_mb(cluster, is_worker):
     """Returns the largest resident memory of a worker or a coordinator."""
-    children = (
-        child for key, child in cluster.children.items() if bool(key[1]) == is_worker
-    )
+    children = (child for key, child in cluster.children.items() if bool(key[1]) == is_worker)
     texts = (Path(f"/proc/{child.pid}/status").read_text() for child in children)
     return max(int(re.search(r"VmRSS:\s*(\d+)", text)[1]) for text in texts) // 1000
 
@@ -152,12 +144,8 @@ def interrupt_buckets(cluster):
     cluster.start_process(*holders[0])
     cluster.wait_for_status(lambda status: not status["buckets_without_holder"])
     cluster.print_step("every bucket has a holder")
-    status = cluster.wait_for_status(
-        lambda status: status["stable_sequence"] > sequence
-    )
-    cluster.print_step(
-        f"checkpoints have caught up: {describe_backlog(cluster, status)}"
-    )
+    status = cluster.wait_for_status(lambda status: status["stable_sequence"] > sequence)
+    cluster.print_step(f"checkpoints have caught up: {describe_backlog(cluster, status)}")
 
 
 SCENARIOS = {
@@ -173,21 +161,15 @@ def main():
     )
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--selex", type=Path, default=ROOT / "target/release/selex")
-    parser.add_argument(
-        "--workload", default="dead_workers", help="its state, cost and mix apply"
-    )
+    parser.add_argument("--workload", default="dead_workers", help="its state, cost and mix apply")
     parser.add_argument("--outage-s", type=int, default=300)
     add_cluster_arguments(parser, worker_count=2, portfolio_count=10_000, rate=1000)
     options = parser.parse_args()
     is_outage = options.scenario == "outage"
-    duration_s = (
-        options.outage_s + RECOVERY_S if is_outage else options.replicas * REPLICA_S
-    )
+    duration_s = options.outage_s + RECOVERY_S if is_outage else options.replicas * REPLICA_S
     with open_cluster(options) as cluster:
         duration_s = options.duration_s or duration_s
-        cluster.create_cluster(
-            options.workload, duration_s, timeout_ms=TIMEOUT_MS, keyed_share=1.0
-        )
+        cluster.create_cluster(options.workload, duration_s, timeout_ms=TIMEOUT_MS, keyed_share=1.0)
         cluster.start_load([options.selex])
         SCENARIOS[options.scenario](cluster)
         report = cluster.check_load(options.selex)

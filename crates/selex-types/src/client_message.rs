@@ -192,6 +192,8 @@ pub enum Query {
         worker: Option<crate::WorkerId>,
         is_draining: bool,
     },
+    /// Ends this connection's [`Self::LeaseObjects`] of this height.
+    ReleaseObjects(Height),
 }
 
 /// The requests of an archive: those after `base` up to `last`.
@@ -240,4 +242,6 @@ pub enum QueryResponse {
     Proof(crate::ProofResponse),
     /// Replaces a refusal while the replica catches up, since its state may be outdated.
     NotReady,
+    /// [`Query::LeaseObjects`] is granted, but keeps over half of the superseded versions that a lease may.
+    LeaseExpiring,
 }

@@ -3,13 +3,13 @@
 //! Replacing the checkpoint file commits an update. Nothing that the previous one refers to is changed
 //! before that, and no file is removed until afterwards.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use selex_dataset::{CHUNK_BYTES, run_blocking};
 use selex_filesystem::{create_directories, lock_directory, sync_directory};
 use selex_replica::StagingDirectory;
@@ -85,9 +85,17 @@ struct BucketState {
     tables: Option<[PartitionInfo; 2]>,
 }
 
+struct UpdatedBucket {
+    file: BucketFile,
+    /// The first row that was left for a later checkpoint.
+    next_row: Option<usize>,
+    /// The error of an object whose loss is unconfirmed.
+    unavailable: Option<OperationError>,
+}
+
 /// What the concurrent updates of the buckets share.
-struct Update<'a> {
-    reader: &'a CheckpointReader,
+#[derive(Default)]
+struct Update {
     directory: PathBuf,
     verifies_objects: bool,
     fetched_count: AtomicU64,
@@ -164,69 +172,127 @@ impl BackupWriter {
     }
 
     /// Also returns the error of an object that counts as lost although not all replicas confirm it.
+    ///
+    /// The replicas keep only a limited number of superseded versions for a lease. So a long pass over
+    /// the buckets moves to newer checkpoints as it goes, and the next pass fetches what has changed
+    /// since. Once passes no longer get shorter, the last one keeps its checkpoint.
     async fn fetch_changes(
         &mut self,
         min_sequence: Sequence,
         verifies_objects: bool,
         report_progress: impl Fn(u64, u64),
     ) -> Result<(CreatedBackup, Option<OperationError>)> {
-        self.remove_unused_files()?;
-        let previous = self.committed.as_ref().map(|(checkpoint, _)| checkpoint);
-        let base = previous.map(|checkpoint| &*checkpoint.snapshot);
-        let min_sequence = base.map_or(min_sequence, |it| min_sequence.max(it.position().sequence));
-        let reader = CheckpointReader::open_with_base(&self.cluster, min_sequence, base).await?;
+        let previous = self.committed.as_ref().map(|(checkpoint, _)| checkpoint.clone());
+        let mut reader = self.open_reader(min_sequence, previous.as_ref()).await?;
+        let bucket_count = reader.checkpoint().snapshot.bucket_count();
+        self.buckets.resize(bucket_count.into(), BucketState::default());
+        let mut update =
+            Update { directory: self.directory.clone(), verifies_objects, ..Update::default() };
+        let mut may_move = true;
+        let mut previous_pass_time = Duration::MAX;
+        let first_unavailable = loop {
+            let started_at = Instant::now();
+            let mut buckets = (0..bucket_count).map(|index| (BucketId(index), 0)).collect();
+            let first_unavailable = self
+                .update_buckets(&reader, &update, &mut buckets, may_move, &report_progress)
+                .await?;
+            if buckets.is_empty() {
+                break first_unavailable;
+            }
+            while !buckets.is_empty() {
+                reader = self.replace_reader(reader).await?;
+                self.update_buckets(&reader, &update, &mut buckets, may_move, &report_progress)
+                    .await?;
+            }
+            reader = self.replace_reader(reader).await?;
+            may_move = started_at.elapsed() <= previous_pass_time / 2;
+            (previous_pass_time, update.verifies_objects) = (started_at.elapsed(), false);
+        };
         let checkpoint = reader.checkpoint().clone();
-        let snapshot = &checkpoint.snapshot;
-        let stored = previous.filter(|_| !verifies_objects).map(list_datasets).unwrap_or_default();
-        let contents = &list_datasets(&checkpoint) - &stored;
-
-        self.buckets.resize(snapshot.bucket_count().into(), BucketState::default());
-        let is_outdated = |(bucket, state): &(BucketId, BucketState)| {
-            verifies_objects
-                || state.tables != Some(get_tables(snapshot, *bucket))
-                || !state.file.lost_objects.is_empty()
-        };
-        let buckets = (0..).map(BucketId).zip(self.buckets.clone());
-        let buckets = Vec::from_iter(buckets.filter(is_outdated));
+        let stored = previous.filter(|_| !verifies_objects).as_ref().map(list_datasets);
+        let contents = &list_datasets(&checkpoint) - &stored.unwrap_or_default();
         let chunk_counts = contents.iter().map(|it| it.byte_count.div_ceil(CHUNK_BYTES as u64));
-        let (mut done_count, total_count) = (0, buckets.len() as u64 + chunk_counts.sum::<u64>());
-        let mut count_step = || {
-            done_count += 1;
-            report_progress(done_count, total_count);
-        };
-        let (fetched_count, written_bytes, repaired_count) = Default::default();
-        let update = &Update {
-            reader: &reader,
-            directory: self.directory.clone(),
-            verifies_objects,
-            fetched_count,
-            written_bytes,
-            repaired_count,
-        };
-        let update_bucket = |(bucket, state): (BucketId, BucketState)| async move {
-            update.update_bucket(bucket, state.file).await.map(|result| (bucket, result))
-        };
-        let mut results =
-            stream::iter(buckets).map(update_bucket).buffer_unordered(CONCURRENT_BUCKET_COUNT);
-        let mut first_unavailable = None;
-        while let Some(result) = results.next().await {
-            let (bucket, (file, unavailable)) = result?;
-            let tables = Some(get_tables(snapshot, bucket));
-            self.buckets[bucket.index()] = BucketState { file, tables };
-            first_unavailable = first_unavailable.or(unavailable);
-            count_step();
-        }
+        let mut done_count = u64::from(bucket_count);
+        let total_count = done_count + chunk_counts.sum::<u64>();
         for content in contents {
-            self.cluster.download_dataset(&self.directory, content, &mut count_step).await?;
+            let count_step = || {
+                done_count += 1;
+                report_progress(done_count, total_count);
+            };
+            self.cluster.download_dataset(&self.directory, content, count_step).await?;
         }
+        reader.lease.release();
         let backup = CreatedBackup {
             lost_objects: self.buckets.iter().flat_map(|it| it.file.lost_objects.clone()).collect(),
-            fetched_count: update.fetched_count.load(Ordering::Relaxed),
-            written_bytes: update.written_bytes.load(Ordering::Relaxed),
-            repaired_count: update.repaired_count.load(Ordering::Relaxed),
-            checkpoint: checkpoint.clone(),
+            fetched_count: update.fetched_count.into_inner(),
+            written_bytes: update.written_bytes.into_inner(),
+            repaired_count: update.repaired_count.into_inner(),
+            checkpoint,
         };
         Ok((backup, first_unavailable))
+    }
+
+    /// Leases a checkpoint that covers `min_sequence` and `base`.
+    async fn open_reader(
+        &self,
+        min_sequence: Sequence,
+        base: Option<&StableCheckpoint>,
+    ) -> Result<CheckpointReader> {
+        self.remove_unused_files()?;
+        let base = base.map(|checkpoint| &*checkpoint.snapshot);
+        let min_sequence = base.map_or(min_sequence, |it| min_sequence.max(it.position().sequence));
+        CheckpointReader::open_with_base(&self.cluster, min_sequence, base).await
+    }
+
+    /// Returns a reader of a later checkpoint, unless the cluster has ordered nothing since.
+    async fn replace_reader(&self, reader: CheckpointReader) -> Result<CheckpointReader> {
+        let next = self.open_reader(Sequence(0), Some(reader.checkpoint())).await?;
+        // A connection has only one lease of each height.
+        if next.checkpoint().certificate.height != reader.checkpoint().certificate.height {
+            reader.lease.release();
+        }
+        Ok(next)
+    }
+
+    /// Brings `buckets` to the checkpoint of `reader`, each from its row on. With `may_move`, it leaves
+    /// the rest in `buckets` once the lease is expiring. Returns the error of an object whose loss is unconfirmed.
+    async fn update_buckets(
+        &mut self,
+        reader: &CheckpointReader,
+        update: &Update,
+        buckets: &mut BTreeMap<BucketId, usize>,
+        may_move: bool,
+        report_progress: impl Fn(u64, u64),
+    ) -> Result<Option<OperationError>> {
+        let snapshot = &reader.checkpoint().snapshot;
+        let has_time = &|| !(may_move && reader.lease.is_expiring());
+        buckets.retain(|&bucket, _| {
+            let state = &self.buckets[bucket.index()];
+            update.verifies_objects
+                || state.tables != Some(get_tables(snapshot, bucket))
+                || !state.file.lost_objects.is_empty()
+        });
+        let files = Vec::from_iter(self.buckets.iter().map(|state| state.file.clone()));
+        let update_bucket = |(bucket, first_row): (BucketId, usize)| {
+            let file = files[bucket.index()].clone();
+            let result = update.update_bucket(reader, bucket, file, first_row, has_time);
+            result.map_ok(move |result| (bucket, first_row, result))
+        };
+        let mut results = stream::iter(buckets.clone().into_iter().take_while(|_| has_time()))
+            .map(update_bucket)
+            .buffer_unordered(CONCURRENT_BUCKET_COUNT);
+        let mut first_unavailable = None;
+        while let Some(result) = results.next().await {
+            let (bucket, first_row, UpdatedBucket { file, next_row, unavailable }) = result?;
+            let is_whole = first_row == 0 && next_row.is_none();
+            let tables = is_whole.then(|| get_tables(snapshot, bucket));
+            self.buckets[bucket.index()] = BucketState { file, tables };
+            first_unavailable = first_unavailable.or(unavailable);
+            buckets.remove(&bucket);
+            buckets.extend(next_row.map(|row| (bucket, row)));
+            report_progress((files.len() - buckets.len()) as u64, files.len() as u64);
+        }
+        Ok(first_unavailable)
     }
 
     fn commit_checkpoint(&mut self, checkpoint: &StableCheckpoint) -> Result<()> {
@@ -277,30 +343,36 @@ impl BackupWriter {
     }
 }
 
-impl Update<'_> {
-    /// Returns the bucket's new state, and the error of an object whose loss is unconfirmed.
+impl Update {
+    /// Fetches the changed objects from `first_row` on: one, and then more while `has_time` holds.
     async fn update_bucket(
         &self,
+        reader: &CheckpointReader,
         bucket: BucketId,
         file: BucketFile,
-    ) -> Result<(BucketFile, Option<OperationError>)> {
+        first_row: usize,
+        has_time: impl Fn() -> bool,
+    ) -> Result<UpdatedBucket> {
         let (directory, verifies_objects) = (self.directory.clone(), self.verifies_objects);
-        let snapshot = self.reader.checkpoint().snapshot.clone();
-        let (mut writer, requests) = run_blocking(move || {
+        let snapshot = reader.checkpoint().snapshot.clone();
+        let (mut writer, mut requests) = run_blocking(move || {
             let writer = BucketWriter::open(&directory, bucket, file, verifies_objects)?;
-            let requests = Vec::from_iter(snapshot.iter_bucket(bucket).filter_map(|entry| {
+            let rows = snapshot.iter_bucket(bucket).enumerate().skip(first_row);
+            let requests = VecDeque::from_iter(rows.filter_map(|(row, entry)| {
                 match writer.index.get_page_digests(entry.object) {
                     Some(base) if compute_object_digest(&base) == entry.digest => None,
-                    base => Some((entry, base.unwrap_or_default())),
+                    base => Some((row, (entry, base.unwrap_or_default()))),
                 }
             }));
             Result::<_>::Ok((writer, requests))
         })
         .await?;
         let (mut lost_objects, mut first_unavailable) = (Vec::new(), None);
-        let mut batches = pin!(
-            self.reader.read_patches(requests.into_iter()).ready_chunks(MAX_BATCH_OBJECT_COUNT)
-        );
+        let first = requests.pop_front();
+        let later = std::iter::from_fn(|| requests.pop_front_if(|_| has_time()));
+        let timely = first.into_iter().chain(later).map(|(_, request)| request);
+        let mut batches =
+            Box::pin(reader.read_patches(timely).ready_chunks(MAX_BATCH_OBJECT_COUNT));
         while let Some(results) = batches.next().await {
             let mut patches = Vec::new();
             for result in results {
@@ -324,10 +396,12 @@ impl Update<'_> {
             })
             .await?;
         }
+        drop(batches);
         let (file, writer) = run_blocking(move || (writer.finish(lost_objects), writer)).await;
         self.written_bytes.fetch_add(writer.written_bytes, Ordering::Relaxed);
         self.repaired_count.fetch_add(writer.has_found_damage.into(), Ordering::Relaxed);
-        Ok((file?, first_unavailable))
+        let next_row = requests.front().map(|&(row, _)| row);
+        Ok(UpdatedBucket { file: file?, next_row, unavailable: first_unavailable })
     }
 }
 

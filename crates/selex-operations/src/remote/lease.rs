@@ -14,11 +14,37 @@ use super::{RETRY_DELAY, RemoteCluster};
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Renews the lease on every replica until it is dropped.
-pub(super) struct Lease {
-    _renewals: JoinSet<()>,
+pub(crate) struct Lease {
+    cluster: RemoteCluster,
+    height: Height,
+    renewals: JoinSet<()>,
+    /// Each replica's latest answer.
+    grants: watch::Receiver<BTreeMap<ReplicaId, Grant>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Grant {
+    Refused,
+    Granted,
+    Expiring,
 }
 
 impl Lease {
+    /// Returns whether f + 1 replicas have announced that they will soon end the lease.
+    pub fn is_expiring(&self) -> bool {
+        let count = self.grants.borrow().values().filter(|&&it| it == Grant::Expiring).count();
+        count >= self.cluster.get_quorums().weak()
+    }
+
+    /// Tells the replicas in the background, so that they need not wait for the lease to expire.
+    pub fn release(mut self) {
+        self.renewals.abort_all();
+        for replica in self.cluster.get_quorums().all().iter() {
+            let (cluster, query) = (self.cluster.clone(), Query::ReleaseObjects(self.height));
+            tokio::spawn(async move { cluster.send_query(replica, query).await });
+        }
+    }
+
     /// Like [`Self::acquire`], for one of several attempts that share `last_refused_height`.
     ///
     /// Over a slow link, each offered checkpoint is pruned before its lease arrives. So a repeated
@@ -52,8 +78,11 @@ impl Lease {
         let (sender, mut receiver) = watch::channel(BTreeMap::new());
         let replicas = cluster.get_quorums().all();
         let renew = |replica| renew_lease(cluster.clone(), replica, height, sender.clone());
-        let lease = Self { _renewals: replicas.iter().map(renew).collect() };
-        let count_grants = |grants: &BTreeMap<_, bool>| grants.values().filter(|&&it| it).count();
+        let (renewals, grants) = (replicas.iter().map(renew).collect(), receiver.clone());
+        let lease = Self { cluster: cluster.clone(), height, renewals, grants };
+        let count_grants = |grants: &BTreeMap<_, Grant>| {
+            grants.values().filter(|&&it| it != Grant::Refused).count()
+        };
         let is_decided = |grants: &BTreeMap<_, _>| {
             let count = count_grants(grants);
             count >= required_count || count + replicas.len() - grants.len() < required_count
@@ -70,14 +99,17 @@ async fn renew_lease(
     cluster: RemoteCluster,
     replica: ReplicaId,
     height: Height,
-    grants: watch::Sender<BTreeMap<ReplicaId, bool>>,
+    grants: watch::Sender<BTreeMap<ReplicaId, Grant>>,
 ) {
     let mut delay = RETRY_DELAY;
     loop {
-        let response = cluster.send_query(replica, Query::LeaseObjects(height)).await;
-        let is_granted = response == Some(QueryResponse::LeaseObjects { is_granted: true });
-        grants.send_modify(|grants| _ = grants.insert(replica, is_granted));
-        if is_granted {
+        let grant = match cluster.send_query(replica, Query::LeaseObjects(height)).await {
+            Some(QueryResponse::LeaseObjects { is_granted: true }) => Grant::Granted,
+            Some(QueryResponse::LeaseExpiring) => Grant::Expiring,
+            _ => Grant::Refused,
+        };
+        grants.send_modify(|grants| _ = grants.insert(replica, grant));
+        if grant != Grant::Refused {
             delay = RENEWAL_INTERVAL;
         }
         sleep(delay).await;

@@ -37,7 +37,7 @@ pub struct CheckpointReader {
     checkpoint: StableCheckpoint,
     fetcher: Arc<ObjectFetcher>,
     window_bytes: Arc<Semaphore>,
-    _lease: Lease,
+    pub(crate) lease: Lease,
     _worker_trackers: JoinSet<()>,
 }
 
@@ -105,7 +105,7 @@ impl CheckpointReader {
             window: Window::default(),
         });
         let window_bytes = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
-        Ok(Self { checkpoint, fetcher, window_bytes, _lease: lease, _worker_trackers: trackers })
+        Ok(Self { checkpoint, fetcher, window_bytes, lease, _worker_trackers: trackers })
     }
 
     pub fn checkpoint(&self) -> &StableCheckpoint {

@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use selex_operations::{Backup, BackupWriter, CreatedBackup, OperationError};
+use selex_operations::{Backup, BackupWriter, CreatedBackup, OperationError, create_backup};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Object, ObjectId, Sequence};
+use selex_types::{Height, Object, ObjectId, Sequence};
 use tempfile::tempdir;
 
 use crate::backup::{assert_backup_state, list_object_files};
@@ -108,6 +108,47 @@ async fn cancelled_updates_keep_the_previous_state() {
     link.lock().unwrap().bytes_per_second = f64::INFINITY;
     update_backup(&cluster, directory.path(), false).await.unwrap();
     assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn backup_that_outlasts_the_retention_of_its_versions_moves_to_later_checkpoints() {
+    const SMALL_OBJECT_COUNT: u64 = 14_000;
+    let (link, directory) = (SlowLink::create_unlimited(), tempdir().unwrap());
+    let cluster = MockCluster::start_with_link(Behavior::Correct, Some(link.clone())).await;
+    let write_objects = |step: usize, round: u8| {
+        let object = Object::from_bytes(vec![round; 1000].into()).unwrap();
+        for id in (1000..1000 + SMALL_OBJECT_COUNT).step_by(step).map(ObjectId) {
+            cluster.lock_state().ledger.insert_version(id, Sequence(round.into()), object.clone());
+        }
+        cluster.execute_requests(0);
+    };
+    write_objects(1, 0);
+    link.lock().unwrap().bytes_per_second = 1e6;
+    // A checkpoint follows every 500 fetches, and the replicas retain the last 22.
+    let supersede_versions = async {
+        for round in 1..=u8::MAX {
+            while cluster.lock_state().fetch_count.get() < 500 * usize::from(round) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            write_objects(100, round);
+            let mut state = cluster.lock_state();
+            state.min_lasting_height = Height(state.ledger.checkpoints.len() as u64 - 3);
+            state.ledger.versions.retain(|key, _| {
+                key.object.0 < 1000
+                    || key.object.0 % 100 > 0
+                    || key.version.0 + 22 > u64::from(round)
+            });
+        }
+    };
+    let remote = cluster.connect();
+    let backup = tokio::select! {
+        result = create_backup(&remote, Sequence(0), directory.path(), |_, _| {}) => result.unwrap(),
+        () = supersede_versions => panic!("the backup does not end"),
+    };
+    assert_eq!(backup.lost_objects, []);
+    assert!(backup.fetched_count < SMALL_OBJECT_COUNT + 600, "{}", backup.fetched_count);
+    let index = backup.checkpoint.snapshot.position().height.0 as usize - 1;
+    assert_backup_state(&cluster, directory.path(), index);
 }
 
 #[tokio::test]

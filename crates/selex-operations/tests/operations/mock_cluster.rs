@@ -53,6 +53,8 @@ pub struct MockState {
     /// The replicas retain no objects of the checkpoint that they offer, unless an earlier lease
     /// covers it, as if the offer were two checkpoints old.
     pub are_offers_outdated: bool,
+    /// The leases of earlier checkpoints are expiring.
+    pub min_lasting_height: Height,
     pub fetch_count: Cell<usize>,
     min_leased_height: Cell<Height>,
     link: Option<Arc<Mutex<SlowLink>>>,
@@ -77,6 +79,7 @@ impl MockCluster {
             is_latest_checkpoint_private: false,
             added_worker: None,
             are_offers_outdated: false,
+            min_lasting_height: Height(0),
             fetch_count: Cell::new(0),
             min_leased_height: Cell::new(Height(u64::MAX)),
             link,
@@ -239,6 +242,10 @@ impl MockState {
                 }
                 QueryResponse::LeaseObjects { is_granted: height >= self.min_leased_height.get() }
             }
+            Query::LeaseObjects(height) if height < self.min_lasting_height => {
+                QueryResponse::LeaseExpiring
+            }
+            Query::ReleaseObjects(_) => QueryResponse::LeaseObjects { is_granted: false },
             Query::LeaseObjects(_) => {
                 QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }
             }

@@ -52,7 +52,6 @@ impl Announcer {
         outbox: &mut Outbox,
         recovery: RecoveryStatus,
         start_nonce: Option<StartNonce>,
-        load_us: u32,
         ordering_delay: Duration,
     ) {
         if context.now >= self.next_heartbeat_at {
@@ -64,7 +63,7 @@ impl Announcer {
                 maintained_sequence: context.maintained_sequence,
                 is_ready: context.is_ready() && context.workers.has_owners(),
                 is_draining: context.is_draining,
-                load_us,
+                load_us: context.mean_load_us,
                 ordering_delay_ms: ordering_delay.as_millis() as u32,
                 recovery,
                 start_nonce,

@@ -266,7 +266,6 @@ impl TrackingHalf {
             &mut self.outbox,
             recovery,
             nonce,
-            self.context.mean_load_us,
             self.ordering.ordering_delay,
         );
         self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);

@@ -23,9 +23,15 @@ impl TrackingHalf {
                 None,
                 request,
             )),
-            Query::LeaseObjects(height) => QueryResponse::LeaseObjects {
-                is_granted: self.replicator.lease_objects(height, self.context.now),
-            },
+            Query::LeaseObjects(height) => self.replicator.retention.lease_objects(
+                height,
+                requester.connection,
+                self.context.now,
+            ),
+            Query::ReleaseObjects(height) => {
+                self.replicator.retention.release_objects(height, requester.connection);
+                QueryResponse::LeaseObjects { is_granted: false }
+            }
             Query::SearchVersion(key) => QueryResponse::SearchVersion {
                 is_lost: self.loss_detector.search_version(
                     &self.context,

@@ -107,6 +107,21 @@ fn workers_are_replaced_in_all_replicas_at_once_without_losing_a_holder() {
 }
 
 #[test]
+fn drain_of_a_worker_waits_until_an_earlier_lease_is_released() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let (replica, worker) = (ReplicaId(0), WorkerId(0));
+    cluster.wait_until_healthy();
+    let height = cluster.get_status(replica).stable_height;
+    query_as_administrator(&mut cluster, replica, Query::LeaseObjects(height));
+    drain(&mut cluster, replica, Some(worker));
+    cluster.run_workload(10 * SECOND, 50);
+    assert_ne!(cluster.get_status(replica).draining_workers, [(worker, 0)]);
+    query_as_administrator(&mut cluster, replica, Query::ReleaseObjects(height));
+    cluster.run_workload(2 * SECOND, 50);
+    assert_eq!(cluster.get_status(replica).draining_workers, [(worker, 0)]);
+}
+
+#[test]
 fn only_worker_does_not_drain() {
     let mut cluster = start_cluster(1);
     drain(&mut cluster, ReplicaId(0), Some(WorkerId(0)));

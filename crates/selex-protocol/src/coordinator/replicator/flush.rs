@@ -123,6 +123,7 @@ impl Replicator {
         // A worker that has just joined may need the space for its first job.
         self.prune_versions(context, outbox);
         self.send_due_jobs(context, outbox, log);
+        self.advance_write_ahead(context, outbox, log);
         self.inventory
             .take_closed_jobs()
             .into_iter()
@@ -223,19 +224,12 @@ impl Replicator {
         let (snapshot, stable) = (&checkpoint.snapshot, context.state.base.position().sequence);
         let (height, through) = (snapshot.position().height, snapshot.position().sequence);
         let mut flush = self.flushes.remove(&height).expect("the checkpoint has a flush");
-        let (demoted, mut jobs) = (context.state.control.get_demoted(), Vec::new());
+        let mut jobs = Vec::new();
         for bucket in context.state.placement.iter_buckets() {
             if flush.requested.contains(bucket) {
                 continue;
             }
-            let is_maintainer = self.is_kept(context, bucket)
-                || (context
-                    .state
-                    .placement
-                    .get_maintainers(bucket, demoted)
-                    .contains(context.config.replica)
-                    && self.outdated_copies.is_filled(bucket));
-            let priority = match is_maintainer {
+            let priority = match self.writes_all_changes(context, bucket) {
                 true => Some(PersistPriority::Maintainer),
                 false => is_substitute(bucket).then_some(PersistPriority::Substitute),
             };

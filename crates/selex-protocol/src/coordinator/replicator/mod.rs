@@ -41,7 +41,7 @@ pub(super) struct Replicator {
     pub datasets: datasets::DatasetKeeper,
     inventory: Inventory,
     outdated_copies: standby::OutdatedCopies,
-    retention: retention::Retention,
+    pub retention: retention::Retention,
     redundancy: Option<redundancy::RedundancyCheck>,
     /// The buckets of each replica while none is demoted.
     maintained: Vec<BucketSet>,
@@ -171,11 +171,6 @@ impl Replicator {
     /// Returns the last request of the oldest checkpoint that is leased, or still can be.
     pub fn get_pruned_sequence(&self) -> Sequence {
         self.retention.get_pruned_sequence()
-    }
-
-    /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
-    pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
-        self.retention.lease_objects(height, now)
     }
 
     /// Returns whether this replica writes every checkpoint of `bucket`, as a maintainer or a standby.

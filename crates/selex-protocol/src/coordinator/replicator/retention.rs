@@ -7,20 +7,21 @@ use std::time::Duration;
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::timing::{IDLE_TIMEOUT, REFRESH_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
-    BucketId, ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence,
-    Snapshot, StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
+    BucketId, ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, QueryResponse,
+    ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand,
+    WorkerId,
 };
 
 use super::Replicator;
 use crate::coordinator::job::Changes;
-use crate::coordinator::{AgreementCommand, Context, Outbox};
+use crate::coordinator::{AgreementCommand, ConnectionId, Context, Outbox};
 
 /// The blocks after a stable checkpoint are kept until the present one is this much newer, so that a
 /// peer that has just synced it can go on from there.
 const BLOCK_RETENTION: Duration = Duration::from_secs(8);
 /// Snapshot leases for all administrators together, and for all offers. A peer has one.
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
-/// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
+/// Only the oldest object lease costs disk space, and one that is not released outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
 /// Leases are only in memory. After a start, their readers have this long to renew them.
 const LEASE_RENEWAL_GRACE: Duration = Duration::from_secs(12);
@@ -43,12 +44,12 @@ struct SnapshotLease {
     expires_at: LocalTime,
 }
 
-pub(super) struct Retention {
+pub(crate) struct Retention {
     /// The stable checkpoint before the present one, or the present one after a start or a sync.
     previous: Arc<Snapshot>,
     stable_positions: VecDeque<Position>,
     snapshot_leases: Vec<SnapshotLease>,
-    object_leases: BTreeMap<Height, LocalTime>,
+    object_leases: BTreeMap<(Height, Option<ConnectionId>), LocalTime>,
     /// The arguments of each bucket's first [`Self::request_release`] that waits for a lease.
     pending_releases: BTreeMap<BucketId, (Option<WorkerId>, Height)>,
     /// Stable checkpoints whose superseded versions are still on disk, each with their count.
@@ -64,7 +65,7 @@ pub(super) struct Retention {
 impl Retention {
     pub fn new(stable: Arc<Snapshot>, now: LocalTime) -> Self {
         let is_restart = stable.position().height > Height(0);
-        let grace = is_restart.then_some((Height(0), now + LEASE_RENEWAL_GRACE));
+        let grace = is_restart.then_some(((Height(0), None), now + LEASE_RENEWAL_GRACE));
         Self {
             stable_positions: VecDeque::new(),
             snapshot_leases: Vec::new(),
@@ -102,7 +103,9 @@ impl Retention {
         height: Height,
     ) -> Option<Height> {
         let pending = self.pending_releases.remove(&bucket).filter(|&(other, _)| other == kept);
-        let Some(&leased_height) = self.object_leases.keys().next() else { return Some(height) };
+        let Some(&(leased_height, _)) = self.object_leases.keys().next() else {
+            return Some(height);
+        };
         let first_height = pending.map_or(height, |(_, first_height)| first_height);
         if leased_height >= first_height {
             return Some(first_height);
@@ -116,14 +119,32 @@ impl Retention {
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
-    pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
+    pub fn lease_objects(
+        &mut self,
+        height: Height,
+        reader: ConnectionId,
+        now: LocalTime,
+    ) -> QueryResponse {
+        let key = (height, Some(reader));
         let has_capacity = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
-            || self.object_leases.contains_key(&height);
+            || self.object_leases.contains_key(&key);
         let is_granted = has_capacity && height >= self.pruned.height;
         if is_granted || (has_capacity && self.may_have_earlier_versions) {
-            self.object_leases.insert(height, now + IDLE_TIMEOUT);
+            self.object_leases.insert(key, now + IDLE_TIMEOUT);
         }
-        is_granted
+        match is_granted && self.count_superseded_after(height) > MAX_UNPRUNED_ENTRY_COUNT / 2 {
+            true => QueryResponse::LeaseExpiring,
+            false => QueryResponse::LeaseObjects { is_granted },
+        }
+    }
+
+    pub fn release_objects(&mut self, height: Height, reader: ConnectionId) {
+        self.object_leases.remove(&(height, Some(reader)));
+    }
+
+    fn count_superseded_after(&self, height: Height) -> usize {
+        let later = self.unpruned.iter().filter(|(position, _)| position.height > height);
+        later.map(|(_, entry_count)| entry_count).sum()
     }
 
     fn lease_snapshot(&mut self, lessee: Lessee, snapshot: Arc<Snapshot>, now: LocalTime) {
@@ -141,12 +162,14 @@ impl Retention {
 
     fn expire_leases(&mut self, now: LocalTime, space: DiskSpace) {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
-        let entry_count: usize = self.unpruned.iter().map(|(_, entry_count)| entry_count).sum();
+        let entry_count = self.count_superseded_after(Height(0));
         let is_over_limit = entry_count >= MAX_UNPRUNED_ENTRY_COUNT || space >= DiskSpace::Critical;
         let last_change = self.unpruned.iter().rfind(|(_, count)| *count > 0);
         let min_height = last_change.map_or(self.pruned.height, |(position, _)| position.height);
         self.object_leases.retain(|_, expires_at| *expires_at > now);
-        for (height, _) in self.object_leases.extract_if(..min_height, |_, _| is_over_limit) {
+        for ((height, _), _) in
+            self.object_leases.extract_if(..(min_height, None), |_, _| is_over_limit)
+        {
             tracing::warn!(%height, ?space, entry_count, "ending a lease to delete superseded versions; a running backup or export may fail");
         }
     }
@@ -239,7 +262,7 @@ impl Replicator {
         } = &mut self.retention;
         // Peers that lag still fetch the versions of the previous checkpoint.
         let kept = if space >= DiskSpace::Full { &context.state.base } else { &*previous };
-        let last = object_leases.keys().copied().fold(kept.position().height, Height::min);
+        let last = object_leases.keys().map(|key| key.0).fold(kept.position().height, Height::min);
         let count = unpruned.partition_point(|(position, _)| position.height <= last);
         if let Some((position, _)) = unpruned.drain(..count).next_back() {
             *pruned = position;

@@ -43,7 +43,7 @@ impl Replicator {
         self.write_ahead.cuts.push_back(position);
     }
 
-    pub fn advance_write_ahead(
+    pub(super) fn advance_write_ahead(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,

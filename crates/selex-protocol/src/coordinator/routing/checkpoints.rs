@@ -12,7 +12,6 @@ impl TrackingHalf {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         checkpointer.build_next_snapshot(outbox);
         let log = tracker.get_log();
-        replicator.advance_write_ahead(context, outbox, log);
         for (height, claims) in
             replicator.advance_flushes(context, outbox, log, checkpointer.get_pending())
         {

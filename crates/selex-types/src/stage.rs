@@ -67,9 +67,14 @@ impl DurationHistogram {
     /// Counts one duration.
     pub fn record_duration(&mut self, duration: Duration) {
         let duration_us = u64::try_from(duration.as_micros()).unwrap_or(u64::MAX);
-        let index = (0..BUCKET_COUNT - 1).find(|&index| duration_us <= get_bound_us(index));
-        self.counts[index.unwrap_or(BUCKET_COUNT - 1)] += 1;
+        self.counts[find_bucket(duration_us)] += 1;
         self.sum_us = self.sum_us.saturating_add(duration_us);
+    }
+
+    /// Returns the number of durations in the buckets after that of `duration`.
+    pub fn count_above(&self, duration: Duration) -> u64 {
+        let duration_us = u64::try_from(duration.as_micros()).unwrap_or(u64::MAX);
+        self.counts[find_bucket(duration_us) + 1..].iter().sum()
     }
 
     /// Returns the sum of all durations.
@@ -127,6 +132,14 @@ fn get_bound_us(index: usize) -> u64 {
     (FIRST_BOUND_US + FIRST_BOUND_US / 2 * (index as u64 % 2)) << (index / 2)
 }
 
+/// Returns the index of the first bucket whose bound is at least `duration_us`.
+fn find_bucket(duration_us: u64) -> usize {
+    // In half of the first bound, the bounds are 2, 3, 4, 6, 8 and so on.
+    let units = duration_us.saturating_sub(1) / (FIRST_BOUND_US / 2);
+    let Some(exponent) = (units / 2).checked_ilog2() else { return 0 };
+    (2 * exponent as usize + (units >> exponent) as usize - 1).min(BUCKET_COUNT - 1)
+}
+
 /// Defines `$name`, which has one histogram for each value of `$key::ALL`.
 macro_rules! define_histograms {
     ($(#[$documentation:meta])* $name:ident, $key:ident) => {
@@ -177,6 +190,15 @@ define_histograms! {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_bound_is_the_last_duration_of_its_bucket() {
+        for index in 0..BUCKET_COUNT - 1 {
+            let bound_us = get_bound_us(index);
+            assert_eq!([bound_us, bound_us + 1].map(find_bucket), [index, index + 1]);
+        }
+        assert_eq!([0, u64::MAX].map(find_bucket), [0, BUCKET_COUNT - 1]);
+    }
 
     #[test]
     fn quantiles_of_a_uniform_distribution_are_close_and_ignore_earlier_counts() {

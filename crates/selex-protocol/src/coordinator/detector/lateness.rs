@@ -9,16 +9,9 @@ use selex_types::{LocalTime, Sequence, WorkerId};
 
 use super::breaker::TRIAL_PERIOD;
 use super::breaker::{Breaker, BreakerState};
+use super::lags::RecentLags;
 use crate::HashMap;
 
-/// The share of a correct replica's receipts that lag more than the estimate.
-const LATE_SHARE: f32 = 0.04;
-/// How much one such receipt raises the estimate.
-const ESTIMATE_STEP: f32 = 0.05;
-/// How much an overdue receipt raises it, which lags at least four times as long.
-const OVERDUE_ESTIMATE_STEP: f32 = 0.25;
-/// An estimate that no lag comes near is left over from an outage, and halves this often.
-const ESTIMATE_HALF_LIFE: Duration = Duration::from_millis(500);
 /// The weight of one request in a worker's share of overdue receipts.
 const OVERDUE_WEIGHT: f32 = 1.0 / 32.0;
 /// Above this share a breaker opens. Five overdue receipts in a row reach it.
@@ -71,34 +64,18 @@ impl WorkerRecord {
 /// The lateness of one replica. A request counts for the worker that owns its primary bucket.
 #[derive(Default)]
 pub(super) struct Lateness {
-    /// An upper quantile of the lag, by stochastic approximation.
-    lag_estimate: Duration,
-    /// When a lag last came near the estimate, or the estimate was last halved.
-    confirmed_at: LocalTime,
+    pub lags: RecentLags,
     workers: HashMap<WorkerId, WorkerRecord>,
 }
 
 impl Lateness {
-    pub fn get_lag_estimate(&self) -> Duration {
-        self.lag_estimate
-    }
-
     pub fn get_health(&self, worker: WorkerId, now: LocalTime) -> WorkerHealth {
         self.workers.get(&worker).map_or(WorkerHealth::Timely, |record| record.get_health(now))
     }
 
-    /// Forgets the workers that `is_announced` rejects, and old lateness. Keeps the estimate within
-    /// `limits`.
-    pub fn expire_records(
-        &mut self,
-        now: LocalTime,
-        limits: [Duration; 2],
-        is_announced: impl Fn(WorkerId) -> bool,
-    ) {
-        if now > self.confirmed_at + ESTIMATE_HALF_LIFE {
-            (self.lag_estimate, self.confirmed_at) = (self.lag_estimate / 2, now);
-        }
-        self.lag_estimate = self.lag_estimate.clamp(limits[0], limits[1]);
+    /// Forgets the workers that `is_announced` rejects, and old lateness.
+    pub fn expire_records(&mut self, now: LocalTime, is_announced: impl Fn(WorkerId) -> bool) {
+        self.lags.expire_lags(now);
         self.workers.retain(|&worker, record| {
             record.late_period.take_if(|period| now > period.extended_at + TRIAL_PERIOD);
             is_announced(worker)
@@ -115,15 +92,7 @@ impl Lateness {
         now: LocalTime,
     ) {
         let record = self.workers.entry(worker).or_default();
-        // Stalls can be as frequent as `LATE_SHARE`, and would raise the estimate to their own length.
-        if record.get_health(now) != WorkerHealth::Stalled {
-            if lag > self.lag_estimate / 2 {
-                self.confirmed_at = now;
-            }
-            let is_above = lag > self.lag_estimate;
-            let step = if is_above { 1.0 - LATE_SHARE } else { -LATE_SHARE };
-            self.lag_estimate = scale_estimate(self.lag_estimate, ESTIMATE_STEP * step);
-        }
+        self.lags.record_lag(lag);
         record.last_receipt_at = now;
         record.overdue_share *= 1.0 - OVERDUE_WEIGHT;
         if lag <= hedge_delay {
@@ -157,19 +126,13 @@ impl Lateness {
         }
     }
 
-    /// Records that a receipt has been missing for a whole timeout.
-    pub fn record_overdue(&mut self, worker: WorkerId, now: LocalTime) {
-        self.lag_estimate = scale_estimate(self.lag_estimate, OVERDUE_ESTIMATE_STEP);
-        self.confirmed_at = now;
+    /// Records that a receipt has been missing for a whole `timeout`.
+    pub fn record_overdue(&mut self, worker: WorkerId, timeout: Duration, now: LocalTime) {
+        self.lags.record_lag(timeout);
         let record = self.workers.entry(worker).or_default();
         record.overdue_share += OVERDUE_WEIGHT * (1.0 - record.overdue_share);
         if record.overdue_share > MAX_OVERDUE_SHARE {
             record.breaker.open(now);
         }
     }
-}
-
-/// Saturates, since any number of observations can come before the estimate is next limited.
-fn scale_estimate(estimate: Duration, step: f32) -> Duration {
-    Duration::from_nanos((estimate.as_nanos() as u64 as f32 * (1.0 + step)) as u64)
 }

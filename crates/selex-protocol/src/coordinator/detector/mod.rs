@@ -13,6 +13,7 @@
 
 mod breaker;
 mod faults;
+mod lags;
 mod lateness;
 mod probing;
 mod reporting;
@@ -72,7 +73,7 @@ pub(crate) struct Suspicion {
     pub slow_workers: Vec<(WorkerAddress, WorkerHealth)>,
     /// The replicas of `slow_workers`.
     pub slow_worker_replicas: ReplicaSet,
-    /// The lag that few receipts of a typical replica exceed.
+    /// The lag from which a hedge probably finishes before a typical replica's late receipt.
     pub hedge_delay: Duration,
     pub receipt_timeout: Duration,
 }
@@ -150,7 +151,9 @@ impl FailureDetector {
             Observation::Late { worker, sequence } => {
                 lateness.record_late(worker, sequence, hedge_delay, now)
             }
-            Observation::Overdue { worker } => lateness.record_overdue(worker, now),
+            Observation::Overdue { worker } => {
+                lateness.record_overdue(worker, context.suspicion.receipt_timeout, now)
+            }
             Observation::Fault(kind) => faults.record_proof(kind, now),
             Observation::WrongReceipt(receipt) => faults.record_wrong_receipt(receipt, now),
             Observation::CheckpointVote { is_complete, incomplete_bucket_count } => {
@@ -206,11 +209,11 @@ impl FailureDetector {
 
         // At most f of the 3f peers are faulty, so the median lies between correct ones.
         let peers = context.get_peer_ids().difference(demoted).iter();
-        let mut lags: Vec<_> =
-            peers.map(|peer| self.lateness[peer.index()].get_lag_estimate()).collect();
-        lags.sort_unstable();
-        let median_lag = lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let hedge_delay = median_lag.max(self.update_min_hedge_delay(context));
+        let limits = [self.update_min_hedge_delay(context), context.config.tuning.max_hedge_delay];
+        let mut delays: Vec<_> =
+            peers.map(|peer| self.lateness[peer.index()].lags.compute_hedge_delay(limits)).collect();
+        delays.sort_unstable();
+        let hedge_delay = *delays.get(delays.len().saturating_sub(1) / 2).unwrap_or(&limits[0]);
         Suspicion {
             suspected,
             avoided: select_suspects(Evidence::Failing),
@@ -243,12 +246,9 @@ impl FailureDetector {
         context: &Context,
         replica: ReplicaId,
     ) -> Vec<(WorkerAddress, WorkerHealth)> {
-        let (tuning, infos) = (&context.config.tuning, context.peers.get_workers(replica));
+        let infos = context.peers.get_workers(replica);
         let lateness = &mut self.lateness[replica.index()];
-        let limits = [tuning.min_busy_hedge_delay, tuning.max_hedge_delay];
-        lateness.expire_records(context.now, limits, |worker| {
-            infos.iter().any(|info| info.id == worker)
-        });
+        lateness.expire_records(context.now, |worker| infos.iter().any(|info| info.id == worker));
         let rate_worker =
             |worker| (WorkerAddress { replica, worker }, lateness.get_health(worker, context.now));
         let mut workers: Vec<_> = infos.iter().map(|info| rate_worker(info.id)).collect();

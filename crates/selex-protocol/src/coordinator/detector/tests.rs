@@ -114,17 +114,22 @@ fn proof_and_long_silence_are_faults_and_outrank_lateness() {
 }
 
 #[test]
-fn any_number_of_overdue_receipts_leaves_the_delays_within_their_limits() {
-    let Harness { context, mut detector, .. } = Harness::new(1);
-    for peer in context.get_peer_ids().iter() {
-        for _ in 0..10_000 {
-            detector.record_observation(
-                &context,
-                peer,
-                Observation::Overdue { worker: WorkerId(0) },
-            );
+fn any_lag_leaves_the_delays_within_their_limits() {
+    let mut harness = Harness::new(1);
+    let hedge_delay = harness.run_for(1000, |_, _| u32::MAX).hedge_delay;
+    assert_eq!(hedge_delay, harness.context.config.tuning.max_hedge_delay);
+    assert_eq!(harness.run_for(2100, |_, _| 0).hedge_delay, 12 * MILLISECOND);
+}
+
+/// A replica's receipts arrive in bursts of 50 with one lag, as those of a block do.
+#[test]
+fn hedge_delay_exceeds_jitter_but_not_rare_stalls() {
+    for stall_ms in [0, 70] {
+        let mut harness = Harness::new(50);
+        for index in 0..500 {
+            let lag_ms = if index % 100 == 0 { stall_ms } else { [2, 5, 20, 9][index % 4] };
+            harness.run_for(10, |_, _| lag_ms);
         }
+        assert_eq!(harness.context.suspicion.hedge_delay, 24 * MILLISECOND);
     }
-    let hedge_delay = detector.compute_suspicion(&context).hedge_delay;
-    assert_eq!(hedge_delay, context.config.tuning.max_hedge_delay);
 }

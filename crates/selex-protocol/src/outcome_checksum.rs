@@ -1,17 +1,27 @@
 //! The checksum of a [`selex_types::OutcomeFingerprint`].
 
-use selex_types::{Outcome, Plan, encode};
+use selex_types::{OutcomeSlice, Plan};
+use smallvec::SmallVec;
 
-pub(crate) fn compute_checksum(plan: &Plan, outcome: &Outcome) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    match &outcome.result {
-        Ok(reply) => hasher.update(reply),
-        Err(failure) => hasher.update(&encode(failure)),
+/// The indexes among a plan's writes that a checksum omits, in ascending order. A key index also
+/// changes if an unrelated request with a key in it has lost its outcome.
+pub(crate) struct OmittedWrites(SmallVec<[u16; 8]>);
+
+impl OmittedWrites {
+    pub fn new(plan: &Plan) -> Self {
+        let writes = (0..).zip(plan.iter_writes());
+        Self(writes.filter(|(_, object)| object.is_key_index_node()).map(|it| it.0).collect())
     }
-    // A key index also changes if an unrelated request with a key in it has lost its outcome.
-    let writes = plan.iter_writes().zip(&outcome.write_digests);
-    let writes = writes.filter(|(object, _)| !object.is_key_index_node());
-    // A prefix of a digest is as good as a checksum of it.
-    writes.for_each(|(_, digest)| hasher.update(&digest.0[..4]));
-    hasher.finalize()
+}
+
+pub(crate) fn compute_checksum(omitted: &OmittedWrites, outcome: OutcomeSlice) -> u32 {
+    let (Ok(result) | Err(result)) = outcome.get_result_bytes();
+    let mut bytes = SmallVec::<[u8; 256]>::from_slice(result);
+    for (index, digest) in (0..).zip(outcome.get_write_digests()) {
+        if !omitted.0.contains(&index) {
+            // A prefix of a digest is as good as a checksum of it.
+            bytes.extend_from_slice(&digest[..4]);
+        }
+    }
+    crc32fast::hash(&bytes)
 }

@@ -148,7 +148,7 @@ proptest! {
                 None => prop_assert!(operations[index].0.iter().any(|entry| model.entries.contains_key(entry))),
             }
             objects.extend(plan.iter_writes().zip(outputs));
-            for (object, size_class) in outcome.iter_sizes(&plan) {
+            for (object, size_class) in plan.iter_sizes(outcome.size_classes.0.clone()) {
                 prop_assert_eq!(size_class, selex_types::SizeClass::from_byte_count(objects[&object].len()));
             }
             prop_assert_eq!(outcome.result, model.execute_operation(&context, &operations[index]));
@@ -233,7 +233,7 @@ fn compact_node(node: ObjectId, object: &Object, now: Timestamp) -> Object {
     let context = Context { running_time: now, ..Context::new(Sequence(1), now, caller) };
     let (plan, inputs) = (plan_compaction(node).unwrap(), [object.clone()]);
     let (outcome, mut outputs) = run_request(&TableService, &context, &[], &plan, &inputs);
-    let stated_sizes = Vec::from_iter(outcome.iter_sizes(&plan));
+    let stated_sizes = Vec::from_iter(plan.iter_sizes(outcome.size_classes.0.clone()));
     assert_eq!(stated_sizes.is_empty(), outputs[0] == *object);
     let aborted = abort_request(&TableService, &context, &[], &plan, &inputs, Failure::Aborted);
     assert_eq!(aborted.1, inputs);

@@ -21,8 +21,11 @@ pub fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> Hi
             sequence: Sequence(base.sequence.0 + index + 1),
             time,
             caller: Caller { client, roles: 1 },
-            request: &key.sign(CLUSTER, body),
-            outcome: &Outcome::from_result(Ok(Bytes::new())),
+            request: EncodedRequest {
+                revision: body.get_revision(),
+                bytes: &encode(&key.sign(CLUSTER, body)),
+            },
+            outcome: &(&Outcome::from_result(Ok(Bytes::new()))).into(),
             running_time: time,
             full_node: None,
         });

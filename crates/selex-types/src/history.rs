@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::history_tree::compute_leaf;
 use crate::limits::SYNC_CHUNK_BYTES;
 use crate::{
-    Certificate, DecodeError, Digest, HistoryRecord, HistoryRefusals, Manifest, Membership,
-    Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
-    append_encoded, decode, get_encoded_length,
+    Certificate, DecodeError, Digest, EncodedOutcome, EncodedRequest, HistoryRecord,
+    HistoryRefusals, Manifest, Membership, Sequence, Snapshot, SnapshotError, StableCheckpoint,
+    Timestamp, append_encoded, decode, get_encoded_length,
 };
 
 /// A point in the history: the last request before it, and the running hash up to that request.
@@ -96,38 +97,66 @@ pub fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// A chunk whose base is not yet known. Each record is hashed while it is in the CPU's cache.
+#[derive(Debug, Default)]
+struct UnlinkedChunk {
+    records: Vec<u8>,
+    leaves: Vec<Digest>,
+    /// The last record's running time, if that record gives the chunk a tree.
+    tree_time: Option<Timestamp>,
+}
+
+impl UnlinkedChunk {
+    fn link_to(self, base: HistoryPosition) -> Option<HistoryChunk> {
+        let records = self.records.into();
+        let Some(time) = self.tree_time else { return HistoryChunk::from_records(base, records) };
+        let range = ChunkRange { base, end: base.append_leaves(self.leaves)?, time };
+        Some(HistoryChunk { range, records })
+    }
+}
+
 /// Encodes the records between two checkpoints, and divides them into chunks.
 #[derive(Debug, Default)]
 pub struct ChunkBuilder {
-    full_chunks: Vec<Vec<u8>>,
-    current_chunk: Vec<u8>,
+    full_chunks: Vec<UnlinkedChunk>,
+    current_chunk: UnlinkedChunk,
 }
 
 impl ChunkBuilder {
     /// Adds the next record, and returns the length of its encoding.
-    pub fn push_record(&mut self, record: HistoryRecord<&Request, &Outcome>) -> usize {
-        let length = get_encoded_length(&record);
+    pub fn push_record(&mut self, record: HistoryRecord<EncodedRequest, &EncodedOutcome>) -> usize {
         let chunk = &mut self.current_chunk;
-        if chunk.len() + LENGTH_BYTES + length > SYNC_CHUNK_BYTES && !chunk.is_empty() {
-            self.full_chunks.push(std::mem::replace(chunk, Vec::with_capacity(SYNC_CHUNK_BYTES)));
+        let start = chunk.records.len();
+        append_encoded(&mut chunk.records, &(0u32, &record));
+        let (prefix, encoding) = chunk.records[start..].split_at_mut(LENGTH_BYTES);
+        let (length, leaf) = (encoding.len(), compute_leaf(encoding));
+        prefix.copy_from_slice(&(length as u32).to_le_bytes());
+        if chunk.records.len() > SYNC_CHUNK_BYTES && start > 0 {
+            // The spare capacity usually takes the record that no longer fits.
+            let mut records = Vec::with_capacity(SYNC_CHUNK_BYTES + SYNC_CHUNK_BYTES / 64);
+            records.extend(chunk.records.drain(start..));
+            let next_chunk = UnlinkedChunk { records, ..UnlinkedChunk::default() };
+            self.full_chunks.push(std::mem::replace(chunk, next_chunk));
         }
-        append_encoded(chunk, &(length as u32));
-        append_encoded(chunk, &record);
+        chunk.leaves.push(leaf);
+        let has_tree = record.request.revision.has_history_tree();
+        chunk.tree_time = has_tree.then_some(record.running_time);
         length
     }
 
     /// Removes and returns the chunks that take no more records. The first follows `base`.
     pub fn take_full_chunks(&mut self, mut base: HistoryPosition) -> Vec<HistoryChunk> {
-        let chunks = self.full_chunks.drain(..).map(|records| {
-            let chunk = HistoryChunk::from_records(base, records.into());
-            chunk.inspect(|chunk| base = chunk.range.end).expect("an encoded record is decodable")
+        let chunks = self.full_chunks.drain(..).map(|chunk| {
+            let chunk = chunk.link_to(base).expect("an encoded record is decodable");
+            base = chunk.range.end;
+            chunk
         });
         chunks.collect()
     }
 
     /// Returns the remaining chunks, which follow `base`, and the position after them.
     pub fn finish(mut self, base: HistoryPosition) -> (Vec<HistoryChunk>, HistoryPosition) {
-        if !self.current_chunk.is_empty() {
+        if !self.current_chunk.records.is_empty() {
             self.full_chunks.push(std::mem::take(&mut self.current_chunk));
         }
         let chunks = self.take_full_chunks(base);

@@ -16,7 +16,7 @@ struct TreeRoot {
     digest: Digest,
 }
 
-fn compute_leaf(encoded_record: &[u8]) -> Digest {
+pub(crate) fn compute_leaf(encoded_record: &[u8]) -> Digest {
     Digest::compute_sha256(&[&[0], encoded_record])
 }
 
@@ -26,8 +26,14 @@ fn compute_parent(left: Digest, right: Digest) -> Digest {
 
 /// Returns the tree over `records`, after it has passed each level below the root to `inspect_level`.
 /// A node without a sibling moves up unchanged.
-fn compute_tree(records: &[u8], mut inspect_level: impl FnMut(&[Digest])) -> Option<TreeRoot> {
-    let mut level = Vec::from_iter(split_records(records).map(compute_leaf));
+fn compute_tree(records: &[u8], inspect_level: impl FnMut(&[Digest])) -> Option<TreeRoot> {
+    reduce_leaves(split_records(records).map(compute_leaf).collect(), inspect_level)
+}
+
+fn reduce_leaves(
+    mut level: Vec<Digest>,
+    mut inspect_level: impl FnMut(&[Digest]),
+) -> Option<TreeRoot> {
     let record_count = u32::try_from(level.len()).ok()?;
     while level.len() > 1 {
         inspect_level(&level);
@@ -63,6 +69,11 @@ impl HistoryPosition {
             let sequence = Sequence(sequence.0.checked_add(1)?);
             Some(Self { sequence, digest: extend_history_digest(digest, record) })
         })
+    }
+
+    /// Like [`Self::append_records`] for a chunk with a tree, whose records have these `leaves`.
+    pub(crate) fn append_leaves(self, leaves: Vec<Digest>) -> Option<Self> {
+        self.append_tree(reduce_leaves(leaves, |_| {})?)
     }
 
     fn append_tree(self, tree: TreeRoot) -> Option<Self> {

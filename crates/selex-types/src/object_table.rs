@@ -128,6 +128,8 @@ pub(crate) struct TableIndex {
     /// A power of two of them, with at least a third free.
     slots: Arc<[u32]>,
     pub max_version: Sequence,
+    /// An ordinary object's row has no size class.
+    pub has_unknown_size: bool,
 }
 
 impl TableIndex {
@@ -136,13 +138,16 @@ impl TableIndex {
         let slot_count = (row_count + row_count / 2 + 1).next_power_of_two();
         let mask = u32::try_from(slot_count - 1).expect("a table has fewer than 2^31 rows");
         let (mut slots, mut max_version) = (vec![0; slot_count], Sequence(0));
+        let mut has_unknown_size = false;
         for (row_number, entry) in (1..).zip(iter_object_table(table)) {
             let hash = hash_object(entry.object);
             let free = iter_probes(hash, mask).find(|&index| slots[index] == 0);
             slots[free.expect("a slot is free")] = (hash & !mask) | row_number;
             max_version = max_version.max(entry.version);
+            has_unknown_size |=
+                entry.size_class == SizeClass::UNKNOWN && entry.object.is_ordinary();
         }
-        Self { slots: slots.into(), max_version }
+        Self { slots: slots.into(), max_version, has_unknown_size }
     }
 
     /// Looks up `object` in `table`, from which this index was built.

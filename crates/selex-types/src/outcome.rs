@@ -1,12 +1,14 @@
 //! What an ordered request produced.
 
-use std::borrow::Borrow;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Caller, Digest, ObjectId, Plan, Request, Sequence, SizeClass, SizeClasses, Timestamp};
+use crate::{
+    Caller, Digest, EncodedOutcome, EncodedValue, ObjectId, Plan, Request, Revision, Sequence,
+    SizeClass, SizeClasses, Timestamp,
+};
 
 /// Why an ordered request changed no object's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -117,18 +119,22 @@ impl Outcome {
     pub fn from_result(result: RequestResult) -> Self {
         Self { result, write_digests: Vec::new(), size_classes: SizeClasses::default() }
     }
+}
 
-    /// Iterates over the sizes that the outcome states for the objects of its request's `plan`.
-    pub fn iter_sizes(&self, plan: &Plan) -> impl Iterator<Item = (ObjectId, SizeClass)> {
-        let nodes = plan.iter_writes().filter(|object| object.is_table_node());
-        let sizes =
-            nodes.chain(plan.iter_ordinary_objects()).zip(self.size_classes.0.iter().copied());
+impl Plan {
+    /// Iterates over the sizes that an outcome with `size_classes` states for the plan's objects.
+    pub fn iter_sizes(
+        &self,
+        size_classes: impl IntoIterator<Item = SizeClass>,
+    ) -> impl Iterator<Item = (ObjectId, SizeClass)> {
+        let nodes = self.iter_writes().filter(|object| object.is_table_node());
+        let sizes = nodes.chain(self.iter_ordinary_objects()).zip(size_classes);
         sizes.filter(|&(object, class)| object.is_ordinary() || class != SizeClass::UNKNOWN)
     }
 }
 
 /// One position of the order with its outcome: enough to execute the request again.
-/// With references as `R` and `O`, it has the same encoding and needs no copies.
+/// With an [`EncodedRequest`] and an [`EncodedOutcome`], it has the same encoding.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryRecord<R = Request, O = Outcome> {
     pub sequence: Sequence,
@@ -142,16 +148,42 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     pub full_node: Option<ObjectId>,
 }
 
-impl<R: Borrow<Request>, O: Borrow<Outcome>> BorshSerialize for HistoryRecord<R, O> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let request = self.request.borrow();
-        let Outcome { result, write_digests, size_classes } = self.outcome.borrow();
-        (self.sequence, self.time, self.caller, request, result, write_digests)
-            .serialize(writer)?;
-        if request.body.get_revision().has_size_classes() {
+/// The encoding of a [`Request`] of `revision`.
+#[derive(Clone, Copy)]
+pub struct EncodedRequest<'a> {
+    pub revision: Revision,
+    pub bytes: &'a [u8],
+}
+
+impl<R, O> HistoryRecord<R, O> {
+    /// `outputs` are the outcome's result and write digests.
+    fn serialize_parts(
+        &self,
+        (request, revision): (impl BorshSerialize, Revision),
+        (outputs, size_classes): (impl BorshSerialize, impl BorshSerialize),
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        (self.sequence, self.time, self.caller, request, outputs).serialize(writer)?;
+        if revision.has_size_classes() {
             (self.running_time, size_classes, self.full_node).serialize(writer)?;
         }
         Ok(())
+    }
+}
+
+impl BorshSerialize for HistoryRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Outcome { result, write_digests, size_classes } = &self.outcome;
+        let request = (&self.request, self.request.body.get_revision());
+        self.serialize_parts(request, ((result, write_digests), size_classes), writer)
+    }
+}
+
+impl BorshSerialize for HistoryRecord<EncodedRequest<'_>, &EncodedOutcome> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let (outputs, size_classes) = self.outcome.split_for_record();
+        let request = (EncodedValue(self.request.bytes), self.request.revision);
+        self.serialize_parts(request, (EncodedValue(outputs), EncodedValue(size_classes)), writer)
     }
 }
 

@@ -170,7 +170,13 @@ impl Snapshot {
             let stated = sizes.remove(&write.object);
             write.size_class = stated.unwrap_or_else(|| self.get_size_class(write.object));
         }
-        let (objects, size_classes): (Vec<_>, Vec<_>) = sizes.into_iter().unzip();
+        // A read states the class of the last write, so it adds nothing to a row that has one.
+        let may_lack_size = |&(object, _): &(ObjectId, SizeClass)| {
+            let indexes = get_bucket_partitions(get_bucket(object, self.bucket_count()));
+            indexes.iter().any(|&index| self.table_indexes[index].has_unknown_size)
+        };
+        let (objects, size_classes): (Vec<_>, Vec<_>) =
+            sizes.into_iter().filter(may_lack_size).unzip();
         let groups = objects.chunks(PREFETCH_LENGTH).inspect(|group| self.prefetch_objects(group));
         writes.extend(groups.flatten().zip(size_classes).filter_map(|(&object, size_class)| {
             let entry = self.find_object(object).filter(|entry| entry.size_class != size_class)?;

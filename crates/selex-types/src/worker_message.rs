@@ -307,6 +307,8 @@ pub enum WorkerEvent {
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
+    /// The same for a version that only persist jobs need.
+    UnavailableForJobs(ObjectVersion),
     Pong,
     Persisted(Vec<PersistJobId>),
     /// The task is dropped because of its earlier attempts.

@@ -308,6 +308,13 @@ impl<'a> Replica<'a> {
                     send_input(recipient, Input::Peer { sender: self.id, message });
                 }
             }
+            Action::SendTasks { worker, tasks } => {
+                let mut commands = Vec::new();
+                tasks.append_commands(&mut commands);
+                for command in commands {
+                    self.perform_action(step, Action::SendToWorker { worker, command });
+                }
+            }
             Action::SendToWorker { worker, command } => {
                 let event = match command {
                     WorkerCommand::Execute(task) => WorkerEvent::Executed {

@@ -4,21 +4,26 @@
 //! copying them, and a job later encodes the history from the same array.
 
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use selex_types::{
-    Caller, ClientId, Digest, LogicVersion, Outcome, Position, ResultSlot, Sequence, Timestamp,
+    Caller, ClientId, Digest, LogicVersion, ObjectVersion, Position, RequestResult, ResultSlot,
+    Sequence, Timestamp,
 };
 
 use super::SharedRequest;
 use super::admission::Charge;
+use super::request_summary::RequestSummary;
 use super::state::{Assignment, OrderedRequest};
 
+/// What receipts need comes first.
+#[repr(C)]
 pub(crate) struct RequestDescriptor {
+    pub summary: RequestSummary,
     pub request: SharedRequest,
     pub result_slot: ResultSlot,
-    /// Set once this replica trusts it. If `assignment` has no executors, the order has set it.
-    pub outcome: OnceLock<Arc<Outcome>>,
+    /// Present if the order has decided it, and so `assignment` has no executors.
+    pub decided_result: Option<Box<RequestResult>>,
     pub assignment: Assignment,
     pub block_time: Timestamp,
     pub running_time: Timestamp,
@@ -42,16 +47,17 @@ impl RequestDescriptor {
             decision,
             ..
         } = ordered;
-        let (assignment, outcome) = match decision {
-            Ok(assignment) => (assignment, OnceLock::new()),
-            Err(result) => (Assignment::default(), Arc::new(Outcome::from_result(result)).into()),
+        let (assignment, decided_result) = match decision {
+            Ok(assignment) => (assignment, None),
+            Err(result) => (Assignment::default(), Some(Box::new(result))),
         };
         Self {
+            summary: RequestSummary::new(&request),
             charge: request.get_charge(assignment.input_bytes),
             has_low_priority: request.request.body.has_low_priority(),
             request,
             result_slot,
-            outcome,
+            decided_result,
             assignment,
             block_time,
             running_time,
@@ -59,6 +65,14 @@ impl RequestDescriptor {
             account,
             logic_version,
         }
+    }
+
+    /// Iterates over the versions that the request reads or overwrites.
+    pub fn iter_inputs(&self) -> impl Iterator<Item = ObjectVersion> + '_ {
+        let pairs = self.request.plan.accesses.iter().zip(&self.assignment.inputs);
+        pairs.filter_map(|(access, &input)| {
+            Some(ObjectVersion { object: access.object, version: input? })
+        })
     }
 }
 
@@ -74,16 +88,15 @@ impl BlockDescriptors {
         Sequence(self.position.sequence.0 + 1 - self.requests.len() as u64)
     }
 
-    /// Iterates over each request's sequence number and a reference to its descriptor.
-    pub fn iter_shared(self: &Arc<Self>) -> impl Iterator<Item = (Sequence, SharedDescriptor)> {
-        let first = self.get_first_sequence();
-        (0..self.requests.len()).map(move |index| {
-            (Sequence(first.0 + index as u64), SharedDescriptor { block: self.clone(), index })
-        })
+    /// Returns the sequence number of the request at `index`, and a reference to its descriptor.
+    pub fn share_descriptor(self: &Arc<Self>, index: usize) -> (Sequence, SharedDescriptor) {
+        let sequence = Sequence(self.get_first_sequence().0 + index as u64);
+        (sequence, SharedDescriptor { block: self.clone(), index })
     }
 }
 
 /// One element of [`BlockDescriptors::requests`].
+#[derive(Clone)]
 pub(crate) struct SharedDescriptor {
     block: Arc<BlockDescriptors>,
     index: usize,

@@ -1,7 +1,7 @@
 //! What the coordinator's two halves tell each other.
 //!
 //! Each direction is reliable and ordered, and may have any delay. The halves share only immutable
-//! values, and each request's write-once [`ResultSlot`] and outcome.
+//! values, and each request's write-once [`ResultSlot`].
 
 use std::sync::Arc;
 

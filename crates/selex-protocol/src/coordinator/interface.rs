@@ -10,7 +10,7 @@ use selex_types::{
 };
 
 use super::{
-    HistoryRead, HistoryReadOutput, HistoryRetention, Job, JobOutput, OrderingEvents,
+    HistoryRead, HistoryReadOutput, HistoryRetention, Job, JobOutput, OrderingEvents, TaskBatch,
     TrackingEvents,
 };
 use crate::Tuning;
@@ -131,6 +131,11 @@ pub enum Action {
     SendToWorker {
         worker: WorkerId,
         command: WorkerCommand,
+    },
+    /// Send the batch's commands, in order with those of `SendToWorker`. Any thread may create them.
+    SendTasks {
+        worker: WorkerId,
+        tasks: TaskBatch,
     },
     SendToOrdering(TrackingEvents),
     /// Connect to these members from now on, accept no other keys, and store the membership.

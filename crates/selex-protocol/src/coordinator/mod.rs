@@ -44,6 +44,7 @@ mod query;
 mod receipt_queue;
 mod repeat_window;
 mod replicator;
+mod request_summary;
 mod routing;
 mod state;
 mod state_sync;
@@ -85,8 +86,8 @@ use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
 pub use state::{RecordReplayer, ReplayTask, check_outcome};
 use state_sync::StateSync;
-pub use tracker::list_block_tasks;
 use tracker::{RequestLog, RequestTracker};
+pub use tracker::{TaskBatch, list_block_tasks};
 
 /// The state machine that has ordered requests executed, certified and checkpointed.
 pub struct TrackingHalf {

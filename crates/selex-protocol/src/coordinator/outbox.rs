@@ -1,18 +1,19 @@
 //! Collects what components produce: actions for the driver, events for each other, and counts.
 
-use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use selex_types::{
-    CoordinatorCounters, Heartbeat, LocalTime, ObjectId, ObjectVersion, Outcome, PeerErrorCount,
-    PeerMessage, QueryResponse, Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage,
-    StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
+    CoordinatorCounters, EncodedOutcome, Heartbeat, LocalTime, ObjectId, ObjectVersion,
+    OutcomeSlice, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId, ReplicaSet,
+    Sequence, ServerMessage, Snapshot, StageHistograms, WorkerCommand, WorkerId,
+    get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
 use super::receipt_queue::ReceiptQueue;
 use super::repeat_window::{RepeatKind, RepeatWindows};
-use super::{Action, AgreementCommand, ConnectionId, Observation, Requester};
+use super::{Action, AgreementCommand, ConnectionId, Observation, Requester, TaskBatch};
 use crate::{HashMap, PeerError};
 
 /// What one component tells another. The coordinator routes it before the input's handling ends.
@@ -44,6 +45,8 @@ pub(crate) struct Outbox {
     pub spare_actions: Vec<Action>,
     /// For each worker, the index in `actions` of its confirmation, unless a speculation follows that.
     confirmation_indexes: HashMap<WorkerId, usize>,
+    /// For each worker, the index of its last action if that is a batch of tasks.
+    task_batch_indexes: HashMap<WorkerId, usize>,
     receipts: ReceiptQueue,
     ordering_events: Vec<TrackingEvent>,
 }
@@ -136,7 +139,23 @@ impl Outbox {
         if matches!(command, WorkerCommand::Speculate { .. }) {
             self.confirmation_indexes.remove(&worker);
         }
+        self.task_batch_indexes.remove(&worker);
         self.push(Action::SendToWorker { worker, command });
+    }
+
+    /// Returns the batch to which the worker's next task belongs. `base` is the stable checkpoint.
+    pub fn get_task_batch(&mut self, worker: WorkerId, base: &Arc<Snapshot>) -> &mut TaskBatch {
+        let index = self.task_batch_indexes.entry(worker).or_insert(self.actions.len());
+        if !matches!(self.actions.get(*index),
+            Some(Action::SendTasks { tasks, .. }) if Arc::ptr_eq(&tasks.base, base))
+        {
+            *index = self.actions.len();
+            self.actions.push(Action::SendTasks { worker, tasks: TaskBatch::new(base.clone()) });
+        }
+        match &mut self.actions[*index] {
+            Action::SendTasks { tasks, .. } => tasks,
+            action => unreachable!("{action:?} is no batch of tasks"),
+        }
     }
 
     /// Adds `sequence` to the worker's one [`WorkerCommand::Confirm`] for the block.
@@ -158,13 +177,19 @@ impl Outbox {
         self.ordering_events.push(event);
     }
 
-    /// Queues a receipt for `peer`. It leaves with other traffic unless the peer waits for it.
-    pub fn queue_receipt(&mut self, peer: ReplicaId, receipt: &Receipt<&Outcome>) {
-        self.receipts.push(peer, receipt, self.now, &mut self.actions);
+    /// Queues a receipt for `peers`. It leaves with other traffic unless a peer waits for it.
+    pub fn queue_receipt(&mut self, peers: ReplicaSet, receipt: &Receipt<OutcomeSlice>) {
+        for peer in peers.intersection(self.peers).iter() {
+            self.receipts.push(peer, receipt, self.now, &mut self.actions);
+        }
     }
 
     /// Sends `peer` the answer to its query at once.
-    pub fn send_receipts(&mut self, peer: ReplicaId, receipts: &[Receipt<impl Borrow<Outcome>>]) {
+    pub fn send_receipts(
+        &mut self,
+        peer: ReplicaId,
+        receipts: &[Receipt<EncodedOutcome<impl AsRef<[u8]>>>],
+    ) {
         for receipt in receipts {
             self.receipts.push(peer, receipt, self.now, &mut self.actions);
         }
@@ -179,6 +204,7 @@ impl Outbox {
 
     pub fn drain(&mut self, now: LocalTime) -> Vec<Action> {
         self.confirmation_indexes.clear();
+        self.task_batch_indexes.clear();
         self.receipts.drain_into(now, &mut self.actions);
         if !self.ordering_events.is_empty() {
             let events = TrackingEvents(std::mem::take(&mut self.ordering_events));

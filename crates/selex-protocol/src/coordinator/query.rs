@@ -81,7 +81,7 @@ impl TrackingHalf {
             self.ordering.timely_request_count,
             self.ordering.is_saturated,
         );
-        self.traffic.handle_tick(&self.context);
+        self.traffic.handle_tick(&self.context, self.tracker.get_log());
         if self.holders.is_update_due(self.context.now) {
             let absent = self.list_absent_buckets();
             let Self { context, outbox, tracker, holders, .. } = self;

@@ -1,10 +1,9 @@
 //! Collects this replica's receipts in one buffer per peer, and decides when each buffer leaves.
 
-use std::borrow::Borrow;
 use std::time::Duration;
 
 use selex_types::{
-    LocalTime, Outcome, PeerMessage, Receipt, ReceiptBatchBuilder, ReplicaId, ReplicaSet,
+    EncodedOutcome, LocalTime, PeerMessage, Receipt, ReceiptBatchBuilder, ReplicaId, ReplicaSet,
 };
 
 use super::Action;
@@ -25,10 +24,10 @@ pub(super) struct ReceiptQueue {
 }
 
 impl ReceiptQueue {
-    pub fn push<O: Borrow<Outcome>>(
+    pub fn push<B: AsRef<[u8]>>(
         &mut self,
         peer: ReplicaId,
-        receipt: &Receipt<O>,
+        receipt: &Receipt<EncodedOutcome<B>>,
         now: LocalTime,
         actions: &mut Vec<Action>,
     ) {
@@ -87,7 +86,7 @@ mod tests {
         let (receipt, mut actions) =
             (Receipt { sequence: Sequence(1), content, worker: None }, vec![]);
         for peer in [1, 2].map(ReplicaId) {
-            queue.push::<Outcome>(peer, &receipt, now, &mut actions);
+            queue.push::<&[u8]>(peer, &receipt, now, &mut actions);
         }
         queue.drain_into(now, &mut actions);
         let describe_batch = |action| match action {

@@ -11,7 +11,7 @@ use selex_types::{
 };
 
 use super::{TentativeJob, TentativeOutput};
-use crate::outcome_checksum::compute_checksum;
+use crate::outcome_checksum::{OmittedWrites, compute_checksum};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -364,7 +364,10 @@ impl Execution {
                 let execution = (self.lacks_only_key_index())
                     .then(|| run_request(service, context, payload, plan, &self.inputs));
                 let is_certified = |(outcome, _): &(Outcome, _)| {
-                    outcome.result.is_ok() && compute_checksum(plan, outcome) == checksum
+                    let encoded = selex_types::EncodedOutcome::from(outcome);
+                    outcome.result.is_ok()
+                        && compute_checksum(&OmittedWrites::new(plan), encoded.as_slice())
+                            == checksum
                 };
                 match execution.filter(is_certified) {
                     Some(execution) => execution,

@@ -401,8 +401,11 @@ impl Worker {
                 Progress::NewBase(key, object) => {
                     self.persister.store_base(&mut self.context, key, object)
                 }
-                Progress::Unavailable(key) if self.is_needed(key) => {
+                Progress::Unavailable(key) if self.scheduler.is_waiting_for(key) => {
                     self.context.outbox.report_event(WorkerEvent::Unavailable(key));
+                }
+                Progress::Unavailable(key) if self.is_needed(key) => {
+                    self.context.outbox.report_event(WorkerEvent::UnavailableForJobs(key));
                 }
                 Progress::Unavailable(key) => self.fetcher.cancel_acquisition(key),
                 Progress::RetryDue(key) => {

@@ -15,7 +15,7 @@ use super::client_table::ClientTable;
 use super::events::ControlEvent;
 use super::peers::PeerLinks;
 use super::vote_file::VoteFile;
-use super::workers::WorkerTable;
+use super::workers::{QueuedCommand, WorkerTable};
 use crate::process::{CriticalTasks, Process};
 use crate::revision_file::record_revision;
 
@@ -62,7 +62,12 @@ impl Outputs {
                 }
                 self.clients.send_message(connection, message)
             }
-            Action::SendToWorker { worker, command } => self.workers.queue_command(worker, command),
+            Action::SendToWorker { worker, command } => {
+                self.workers.queue_command(worker, QueuedCommand::Single(command))
+            }
+            Action::SendTasks { worker, tasks } => {
+                self.workers.queue_command(worker, QueuedCommand::Tasks(tasks))
+            }
             Action::SendToOrdering(events) => drop(self.ordering.send(events)),
             Action::SetMembership(membership) => {
                 tracing::info!(epoch = membership.epoch, "adopted a membership");

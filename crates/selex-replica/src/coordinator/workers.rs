@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use selex_config::{ClusterDirectory, EMBEDDED_WORKER, ReplicaSettings, WorkerSettings};
-use selex_protocol::coordinator::Input;
+use selex_protocol::coordinator::{Input, TaskBatch};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
 use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
-use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::oneshot;
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
@@ -23,16 +23,33 @@ use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
 pub(super) struct WorkerTable(BTreeMap<WorkerId, ConnectedWorker>);
 
 /// Dropping it closes the link.
-pub(super) enum CommandSender {
-    Embedded(UnboundedSender<Vec<WorkerCommand>>),
-    /// The driver encodes the commands, so that the thread that allocated them also frees them.
-    Remote(FrameSender),
+pub(super) type CommandSender = UnboundedSender<CommandBatch>;
+
+pub(super) enum QueuedCommand {
+    Single(WorkerCommand),
+    Tasks(TaskBatch),
+}
+
+/// The thread of the worker or of its link turns it into commands.
+pub(super) struct CommandBatch(Vec<QueuedCommand>);
+
+impl From<CommandBatch> for Vec<WorkerCommand> {
+    fn from(batch: CommandBatch) -> Self {
+        let mut commands = Vec::with_capacity(batch.0.len());
+        for queued in batch.0 {
+            match queued {
+                QueuedCommand::Single(command) => commands.push(command),
+                QueuedCommand::Tasks(tasks) => tasks.append_commands(&mut commands),
+            }
+        }
+        commands
+    }
 }
 
 struct ConnectedWorker {
     link: WorkerLinkId,
     commands: CommandSender,
-    unsent_commands: Vec<WorkerCommand>,
+    unsent_commands: Vec<QueuedCommand>,
 }
 
 impl WorkerTable {
@@ -49,7 +66,7 @@ impl WorkerTable {
         self.0.insert(link.worker, ConnectedWorker { link, commands, unsent_commands: Vec::new() });
     }
 
-    pub fn queue_command(&mut self, worker: WorkerId, command: WorkerCommand) {
+    pub fn queue_command(&mut self, worker: WorkerId, command: QueuedCommand) {
         if let Some(connected) = self.0.get_mut(&worker) {
             connected.unsent_commands.push(command);
         }
@@ -59,10 +76,7 @@ impl WorkerTable {
         for connected in self.0.values_mut().filter(|worker| !worker.unsent_commands.is_empty()) {
             let batch = std::mem::take(&mut connected.unsent_commands);
             // A link that has ended is about to report it.
-            match &connected.commands {
-                CommandSender::Embedded(sender) => _ = sender.send(batch),
-                CommandSender::Remote(sender) => _ = send_commands(sender, &batch),
-            }
+            _ = connected.commands.send(CommandBatch(batch));
         }
     }
 }
@@ -99,7 +113,6 @@ pub(super) async fn start_embedded_worker(
 async fn run_embedded_worker(mut worker: WorkerDriver, events: EventSender) -> anyhow::Result<()> {
     let link = WorkerLinkId { worker: EMBEDDED_WORKER, generation: 0 };
     let (commands, command_receiver) = mpsc::unbounded_channel();
-    let commands = CommandSender::Embedded(commands);
     events.send_worker_event(link, WorkerLinkEvent::Joined { info: worker.get_info(), commands });
     let send_events = |batch| events.send_worker_event(link, WorkerLinkEvent::Events(batch));
     worker.run(&mut EmbeddedLink { commands: command_receiver, send_events }).await
@@ -178,9 +191,12 @@ impl WorkerAcceptor {
         let info: WorkerInfo = decode(&receiver.receive().await?)?;
         ensure!((info.id, info.key) == (link.worker, key), "it runs as worker {}", info.id);
         tracing::info!(worker = %info.id, thread_count = info.thread_count, "worker joined");
-        let commands = CommandSender::Remote(sender);
+        let (commands, batches) = mpsc::unbounded_channel();
         self.events.send_worker_event(link, WorkerLinkEvent::Joined { info, commands });
-        self.receive_events(link, receiver).await
+        tokio::select! {
+            result = send_commands(sender, batches) => result,
+            result = self.receive_events(link, receiver) => result,
+        }
     }
 
     async fn receive_events(
@@ -204,10 +220,20 @@ impl WorkerAcceptor {
     }
 }
 
-/// Speculations start the executions and come once per block, so they are not paced.
-fn send_commands(sender: &FrameSender, commands: &[WorkerCommand]) -> anyhow::Result<()> {
-    let is_urgent =
-        commands.iter().any(|command| matches!(command, WorkerCommand::Speculate { .. }));
-    let priority = if is_urgent { Priority::Urgent } else { Priority::Immediate };
-    Ok(send_batch(sender, commands, priority)?)
+async fn send_commands(
+    sender: FrameSender,
+    mut batches: UnboundedReceiver<CommandBatch>,
+) -> anyhow::Result<Infallible> {
+    while let Some(batch) = batches.recv().await {
+        let commands = Vec::from(batch);
+        // Tasks come once per block, so they are not paced.
+        let is_task = |command: &_| {
+            matches!(command, WorkerCommand::Execute(_) | WorkerCommand::Speculate { .. })
+        };
+        let priority =
+            if commands.iter().any(is_task) { Priority::Urgent } else { Priority::Immediate };
+        // The receiver reports why a link has ended.
+        _ = send_batch(&sender, &commands, priority);
+    }
+    bail!("the coordinator has closed the link")
 }

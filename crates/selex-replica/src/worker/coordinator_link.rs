@@ -15,14 +15,16 @@ pub trait CoordinatorLink: Send {
 }
 
 /// The link to a coordinator in this process.
-pub struct EmbeddedLink<F> {
-    pub commands: UnboundedReceiver<Vec<WorkerCommand>>,
+pub struct EmbeddedLink<B, F> {
+    pub commands: UnboundedReceiver<B>,
     pub send_events: F,
 }
 
-impl<F: FnMut(Vec<WorkerEvent>) + Send> CoordinatorLink for EmbeddedLink<F> {
+impl<B: Into<Vec<WorkerCommand>> + Send, F: FnMut(Vec<WorkerEvent>) + Send> CoordinatorLink
+    for EmbeddedLink<B, F>
+{
     fn poll_commands(&mut self, context: &mut Context) -> Poll<Option<Vec<WorkerCommand>>> {
-        self.commands.poll_recv(context)
+        self.commands.poll_recv(context).map(|batch| batch.map(B::into))
     }
 
     fn send_events(&mut self, events: Vec<WorkerEvent>) {

@@ -178,6 +178,14 @@ impl Cluster {
                 self.check_command(node, &command);
                 self.send_command(node, worker, command);
             }
+            Action::SendTasks { worker, tasks } => {
+                let mut commands = Vec::new();
+                tasks.append_commands(&mut commands);
+                for command in commands {
+                    self.check_command(node, &command);
+                    self.send_command(node, worker, command);
+                }
+            }
             Action::SendToOrdering(events) => self.send_between_halves(
                 node,
                 NodeEvent::OrderingInput(OrderingInput::Tracking(events)),

@@ -359,7 +359,8 @@ impl Oracle {
         outcome: &Outcome,
     ) -> Option<OutcomeDigest> {
         let time = self.records.get(&sequence)?.task.as_ref()?.time;
-        Some(OutcomeDigest::compute(&self.block_digests[&time], sequence, outcome))
+        let outcome = selex_types::EncodedOutcome::from(outcome);
+        Some(OutcomeDigest::compute(&self.block_digests[&time], sequence, outcome.as_slice()))
     }
 
     pub fn record_answer(&mut self, request_digest: Digest, answer: &Answer) {

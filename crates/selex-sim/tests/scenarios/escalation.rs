@@ -248,6 +248,28 @@ fn overloaded_replicas_still_substitute_for_one_that_withholds() {
 }
 
 #[test]
+fn maintainer_rebuilds_an_output_only_if_its_producers_never_deliver_it() {
+    for (delay, is_rebuilt) in [(Some(SECOND), false), (None, true)] {
+        let mut cluster = start_cluster(1);
+        let ranking = cluster.rank_replicas(OBJECT);
+        cluster
+            .add_behavior(ranking[0], Withhold { delay, ..Withhold::drop_all(Traffic::Objects) });
+        cluster.wait_for_checkpoint();
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.run_for(50 * MILLISECOND);
+        cluster.crash_worker(ranking[1], cluster.get_workers(ranking[1])[0]);
+        cluster.resume_replica(ranking[1]);
+        cluster.run_for(8 * SECOND);
+        let replay_count = cluster.sum_statuses(|status| status.counters.replayed_request_count);
+        assert_eq!(
+            replay_count > 0,
+            is_rebuilt,
+            "{replay_count} replays with a delay of {delay:?}"
+        );
+    }
+}
+
+#[test]
 fn certified_version_that_no_holder_delivers_is_rebuilt() {
     let mut cluster = start_cluster(1);
     let ranking = cluster.rank_replicas(OBJECT);

@@ -1,25 +1,27 @@
 //! A replica's statements of outcomes, and their encoding in batches (journal/compact-receipts.md).
 
-use std::borrow::Borrow;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::codec::with_encoding;
 use crate::{
-    DecodeError, Digest, Failure, Outcome, Sequence, SizeClasses, WorkerId, append_encoded,
+    DecodeError, Digest, EncodedOutcome, Outcome, OutcomeSlice, Sequence, WorkerId, append_encoded,
 };
 
 /// The flags in the first byte of an encoded receipt.
 const IS_FULL: u8 = 1;
-/// The sequence is a `u64`. Otherwise it is an `i16` difference from the previous receipt's.
-const HAS_ABSOLUTE_SEQUENCE: u8 = 2;
 /// The worker follows. Otherwise it is that of the previous receipt.
-const HAS_WORKER: u8 = 4;
+const HAS_WORKER: u8 = 2;
+/// The other bits are the difference from the previous receipt's sequence plus [`DIFFERENCE_BIAS`].
+const FLAG_BITS: u32 = 2;
+const DIFFERENCE_BIAS: u64 = 24;
+/// With these values in place of a difference, an `i16` difference or the sequence follows.
+const LONG_DIFFERENCE: u8 = 62;
+const ABSOLUTE_SEQUENCE: u8 = 63;
 
-/// The sender's statement of one request's outcome. f + 1 matching receipts certify it. With a
-/// reference as `O`, it is encoded without a copy of the outcome.
+/// The sender's statement of one request's outcome. f + 1 matching receipts certify it. `O` may be
+/// an [`EncodedOutcome`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt<O = Outcome> {
     pub sequence: Sequence,
@@ -37,6 +39,18 @@ pub enum ReceiptContent<O = Outcome> {
     /// At most f replicas, which the order determines, may send it to one recipient. So any f + 1
     /// matching receipts include a full one.
     Abbreviated(OutcomeDigest),
+}
+
+impl<O> Receipt<O> {
+    pub fn map_outcome<'a, P>(&'a self, convert: impl FnOnce(&'a O) -> P) -> Receipt<P> {
+        let content = match self.content {
+            ReceiptContent::Full { request_checksum, ref outcome } => {
+                ReceiptContent::Full { request_checksum, outcome: convert(outcome) }
+            }
+            ReceiptContent::Abbreviated(digest) => ReceiptContent::Abbreviated(digest),
+        };
+        Receipt { sequence: self.sequence, content, worker: self.worker }
+    }
 }
 
 /// A prefix of a request's digest. It detects a sender with another order, which only occurs beyond
@@ -60,9 +74,10 @@ pub struct OutcomeDigest(pub [u8; 16]);
 
 impl OutcomeDigest {
     /// `block_digest` is that of the block that ordered the request at `sequence`.
-    pub fn compute(block_digest: &Digest, sequence: Sequence, outcome: &Outcome) -> Self {
-        let fields = (b"selex receipt", block_digest, sequence, outcome);
-        let digest = with_encoding(&fields, |bytes| Digest::compute_sha256(&[bytes]));
+    pub fn compute(block_digest: &Digest, sequence: Sequence, outcome: OutcomeSlice) -> Self {
+        let sequence = sequence.0.to_le_bytes();
+        let parts = [b"selex receipt", &block_digest.0[..], &sequence, outcome.get_bytes()];
+        let digest = Digest::compute_sha256(&parts);
         Self(std::array::from_fn(|index| digest.0[index]))
     }
 }
@@ -89,87 +104,72 @@ impl ReceiptBatch {
 
     /// Iterates over the receipts, and ends after the first error.
     pub fn iter(&self) -> impl Iterator<Item = Result<Receipt, DecodeError>> {
-        self.iter_as()
+        self.iter_encoded().map(|receipt| Ok(receipt?.map_outcome(EncodedOutcome::decode)))
     }
 
-    /// Like [`Self::iter`], with each outcome converted to `O`.
-    pub fn iter_as<O: From<Outcome>>(
+    /// Like [`Self::iter`], without an allocation for a success.
+    pub fn iter_encoded(
         &self,
-    ) -> impl Iterator<Item = Result<Receipt<O>, DecodeError>> {
-        self.read_receipts(|reader| Outcome::deserialize(reader).map(O::from))
-    }
-
-    /// Returns the error with which [`Self::iter`] would end. A success needs no allocation.
-    pub fn validate(&self) -> Result<(), DecodeError> {
-        self.read_receipts(skip_outcome).try_for_each(|receipt| receipt.map(drop))
-    }
-
-    fn read_receipts<O>(
-        &self,
-        read_outcome: impl Fn(&mut &[u8]) -> io::Result<O> + Copy,
-    ) -> impl Iterator<Item = Result<Receipt<O>, DecodeError>> {
+    ) -> impl Iterator<Item = Result<Receipt<OutcomeSlice<'_>>, DecodeError>> {
         let (mut reader, mut previous) = (&self.bytes[..], Predecessor::default());
         let mut remaining_count = self.receipt_count;
         std::iter::from_fn(move || {
             remaining_count = remaining_count.checked_sub(1)?;
-            Some(read_receipt(&mut reader, &mut previous, read_outcome).map_err(|error| {
+            Some(read_receipt(&mut reader, &mut previous).map_err(|error| {
                 remaining_count = 0;
                 let (byte_count, cause) = (self.bytes.len(), error.to_string());
                 DecodeError { type_name: "ReceiptBatch", byte_count, cause }
             }))
         })
     }
+
+    /// Returns the error with which [`Self::iter`] would end.
+    pub fn validate(&self) -> Result<(), DecodeError> {
+        self.iter_encoded().try_for_each(|receipt| receipt.map(drop))
+    }
 }
 
 impl FromIterator<Receipt> for ReceiptBatch {
     fn from_iter<I: IntoIterator<Item = Receipt>>(receipts: I) -> Self {
         let mut builder = ReceiptBatchBuilder::default();
-        receipts.into_iter().for_each(|receipt| builder.push(&receipt));
+        receipts
+            .into_iter()
+            .for_each(|receipt| builder.push(&receipt.map_outcome(EncodedOutcome::from)));
         builder.take_batch()
     }
 }
 
-fn skip_outcome(reader: &mut &[u8]) -> io::Result<()> {
-    let skip_list = |reader: &mut &[u8], item_bytes: usize| {
-        let byte_count = (u32::deserialize(reader)? as usize).saturating_mul(item_bytes);
-        reader
-            .split_off(..byte_count)
-            .map(drop)
-            .ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
-    };
-    // `Result` has the tags of `bool`.
-    match bool::deserialize(reader)? {
-        true => skip_list(reader, 1)?,
-        false => drop(Failure::deserialize(reader)?),
-    }
-    skip_list(reader, size_of::<Digest>())?;
-    SizeClasses::deserialize(reader).map(drop)
-}
-
-fn read_receipt<O>(
-    reader: &mut &[u8],
+#[inline]
+fn read_receipt<'a>(
+    reader: &mut &'a [u8],
     previous: &mut Predecessor,
-    read_outcome: impl Fn(&mut &[u8]) -> io::Result<O>,
-) -> io::Result<Receipt<O>> {
-    let flags = u8::deserialize(reader)?;
-    if flags & !(IS_FULL | HAS_ABSOLUTE_SEQUENCE | HAS_WORKER) != 0 {
-        return Err(io::Error::other(format!("receipt flags {flags:#x} are not defined")));
-    }
-    previous.sequence = match flags & HAS_ABSOLUTE_SEQUENCE {
-        0 => Sequence(previous.sequence.0.wrapping_add_signed(i16::deserialize(reader)?.into())),
-        _ => Sequence::deserialize(reader)?,
-    };
-    if flags & HAS_WORKER != 0 {
+) -> io::Result<Receipt<OutcomeSlice<'a>>> {
+    let [header] = read_array(reader)?;
+    previous.sequence = Sequence(match header >> FLAG_BITS {
+        ABSOLUTE_SEQUENCE => u64::deserialize(reader)?,
+        LONG_DIFFERENCE => {
+            previous.sequence.0.wrapping_add_signed(i16::deserialize(reader)?.into())
+        }
+        biased => previous.sequence.0.wrapping_add(biased.into()).wrapping_sub(DIFFERENCE_BIAS),
+    });
+    if header & HAS_WORKER != 0 {
         previous.worker = Option::deserialize(reader)?;
     }
-    let content = match flags & IS_FULL {
-        0 => ReceiptContent::Abbreviated(OutcomeDigest::deserialize(reader)?),
+    let content = match header & IS_FULL {
+        0 => ReceiptContent::Abbreviated(OutcomeDigest(read_array(reader)?)),
         _ => {
-            let request_checksum = RequestChecksum::deserialize(reader)?;
-            ReceiptContent::Full { request_checksum, outcome: read_outcome(reader)? }
+            let request_checksum = RequestChecksum(read_array(reader)?);
+            ReceiptContent::Full { request_checksum, outcome: OutcomeSlice::read(reader)? }
         }
     };
     Ok(Receipt { sequence: previous.sequence, content, worker: previous.worker })
+}
+
+#[inline]
+fn read_array<const LENGTH: usize>(reader: &mut &[u8]) -> io::Result<[u8; LENGTH]> {
+    let array;
+    (array, *reader) = reader.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(*array)
 }
 
 /// Encodes receipts as they arise. It keeps its buffer between batches.
@@ -181,27 +181,28 @@ pub struct ReceiptBatchBuilder {
 }
 
 impl ReceiptBatchBuilder {
-    pub fn push<O: Borrow<Outcome>>(&mut self, receipt: &Receipt<O>) {
+    #[inline]
+    pub fn push<B: AsRef<[u8]>>(&mut self, receipt: &Receipt<EncodedOutcome<B>>) {
         let Receipt { sequence, worker, ref content } = *receipt;
         let previous = std::mem::replace(&mut self.previous, Predecessor { sequence, worker });
-        let difference = i16::try_from(sequence.0.wrapping_sub(previous.sequence.0) as i64).ok();
-        let select_flag = |flag, is_set| if is_set { flag } else { 0 };
-        let bytes = &mut self.bytes;
-        bytes.push(
-            select_flag(IS_FULL, matches!(content, ReceiptContent::Full { .. }))
-                | select_flag(HAS_ABSOLUTE_SEQUENCE, difference.is_none())
-                | select_flag(HAS_WORKER, worker != previous.worker),
-        );
-        match difference {
-            Some(difference) => append_encoded(bytes, &difference),
-            None => append_encoded(bytes, &sequence),
+        let flags = (u8::from(matches!(content, ReceiptContent::Full { .. })) * IS_FULL)
+            | (u8::from(worker != previous.worker) * HAS_WORKER);
+        let create_header = |code: u8| code << FLAG_BITS | flags;
+        let difference = sequence.0.wrapping_sub(previous.sequence.0);
+        let (bytes, biased) = (&mut self.bytes, difference.wrapping_add(DIFFERENCE_BIAS));
+        if biased < LONG_DIFFERENCE.into() {
+            bytes.push(create_header(biased as u8));
+        } else if let Ok(difference) = i16::try_from(difference as i64) {
+            append_encoded(bytes, &(create_header(LONG_DIFFERENCE), difference));
+        } else {
+            append_encoded(bytes, &(create_header(ABSOLUTE_SEQUENCE), sequence));
         }
         if worker != previous.worker {
             append_encoded(bytes, &worker);
         }
         match content {
             ReceiptContent::Full { request_checksum, outcome } => {
-                append_encoded(bytes, &(request_checksum, outcome.borrow()))
+                append_encoded(bytes, &(request_checksum, outcome))
             }
             ReceiptContent::Abbreviated(digest) => append_encoded(bytes, digest),
         }
@@ -228,6 +229,7 @@ impl ReceiptBatchBuilder {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Failure, decode};
 
     fn create_receipt(sequence: u64, worker: Option<u16>, is_full: bool) -> Receipt {
         let outcome =
@@ -241,22 +243,24 @@ mod tests {
 
     #[test]
     fn batch_returns_its_receipts_whatever_their_sequences_and_workers() {
-        let sequences = [5, 32_772, 65_540, 32_772, 3, 3, u64::MAX, 0, 1 << 63];
+        let sequences = [5, 42, 80, 56, 31, 32_798, 65_566, 32_798, 3, 3, u64::MAX, 0, 1 << 63];
         let workers = [None, Some(0), Some(0), Some(u16::MAX), None].into_iter().cycle();
         let receipts: Vec<_> = (sequences.into_iter().zip(workers).enumerate())
             .map(|(index, (sequence, worker))| create_receipt(sequence, worker, index % 2 == 0))
             .collect();
         let mut builder = ReceiptBatchBuilder::default();
         for _ in 0..2 {
-            receipts.iter().for_each(|receipt| builder.push(receipt));
+            receipts
+                .iter()
+                .for_each(|receipt| builder.push(&receipt.map_outcome(EncodedOutcome::from)));
             assert_eq!(builder.take_batch().iter().collect::<Result<_, _>>(), Ok(receipts.clone()));
         }
     }
 
     #[test]
-    fn abbreviated_receipt_takes_19_bytes() {
+    fn abbreviated_receipt_takes_17_bytes() {
         let batch = ReceiptBatch::from_iter((1..=10).map(|n| create_receipt(n, None, false)));
-        assert_eq!(batch.bytes.len(), 190);
+        assert_eq!(batch.bytes.len(), 170);
     }
 
     #[test]
@@ -272,27 +276,26 @@ mod tests {
     }
 
     #[test]
-    fn validation_agrees_with_decoding_after_any_changed_byte() {
-        let failure = Outcome::from_result(Err(Failure::Service("no".into())));
-        let content =
-            ReceiptContent::Full { request_checksum: Digest::LOST.into(), outcome: failure };
-        let failed = Receipt { content, ..create_receipt(2, None, true) };
-        let batch = ReceiptBatch::from_iter([create_receipt(1, Some(1), true), failed]);
-        assert_eq!(batch.validate(), Ok(()));
-        for (index, value) in itertools::iproduct!(0..batch.bytes.len(), [0, 1, 2, 3, 255]) {
-            let mut bytes = batch.bytes.to_vec();
-            bytes[index] = value;
-            let changed = ReceiptBatch { bytes: bytes.into(), ..batch };
-            let is_valid = changed.iter().all(|receipt| receipt.is_ok());
-            assert_eq!(changed.validate().is_ok(), is_valid, "byte {index} is {value}");
+    fn reading_an_outcome_agrees_with_decoding_it_after_any_changed_byte() {
+        for result in [Ok("ok".into()), Err(Failure::Service("no".into()))] {
+            let outcome =
+                Outcome { write_digests: vec![Digest::LOST], ..Outcome::from_result(result) };
+            let encoding = crate::encode(&outcome);
+            for (index, value) in itertools::iproduct!(0..encoding.len(), [0, 1, 2, 3, 255]) {
+                let mut bytes = encoding.to_vec();
+                bytes[index] = value;
+                let read = OutcomeSlice::read(&mut &bytes[..]).ok();
+                let read = read.filter(|read| read.get_bytes() == bytes).map(|read| read.decode());
+                assert_eq!(read, decode(&bytes).ok(), "byte {index} is {value}");
+            }
         }
     }
 
     #[test]
     fn digest_depends_on_the_block_the_sequence_and_the_outcome() {
         let compute = |block_digest, sequence, reply: &'static str| {
-            let outcome = Outcome::from_result(Ok(reply.into()));
-            OutcomeDigest::compute(&block_digest, Sequence(sequence), &outcome)
+            let outcome = EncodedOutcome::from(&Outcome::from_result(Ok(reply.into())));
+            OutcomeDigest::compute(&block_digest, Sequence(sequence), outcome.as_slice())
         };
         let changed = [(Digest::LOST, 1, "a"), (Digest::ZERO, 2, "a"), (Digest::ZERO, 1, "b")];
         for (block_digest, sequence, reply) in changed {

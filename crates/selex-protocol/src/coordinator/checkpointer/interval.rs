@@ -7,15 +7,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use selex_types::{
-    ChunkBuilder, ClientId, HistoryChunk, HistoryPosition, HistoryRecord, ObjectEntry, ObjectId,
-    Sequence, SizeClass, Snapshot, encode,
+    ChunkBuilder, ClientId, Digest, EncodedOutcome, EncodedRequest, HistoryChunk, HistoryPosition,
+    HistoryRecord, ObjectEntry, ObjectId, Sequence, SizeClass, Snapshot, encode, prefetch,
 };
 
 use crate::RandomHashMap;
 use crate::coordinator::descriptor::{BlockDescriptors, RequestDescriptor};
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::state::Cut;
-use crate::coordinator::tracker::prefetch_history;
+use crate::coordinator::tracker::RequestLog;
+
+/// Consecutive blocks, and one outcome for each of their requests.
+pub(super) struct CompleteBlocks {
+    blocks: Vec<Arc<BlockDescriptors>>,
+    outcomes: Vec<EncodedOutcome>,
+}
 
 /// The final blocks that no [`Interval`] has yet, oldest first.
 #[derive(Default)]
@@ -24,8 +30,8 @@ pub(super) struct BlockQueue {
     /// How many leading blocks have all their outcomes, and how many requests those have.
     complete_count: usize,
     complete_request_count: usize,
-    /// How many leading requests of the next block have theirs.
-    known_count: usize,
+    /// The outcomes of those, and of the leading requests of the next block.
+    outcomes: Vec<EncodedOutcome>,
 }
 
 impl BlockQueue {
@@ -35,18 +41,19 @@ impl BlockQueue {
         }
     }
 
-    /// Counts the new outcomes up to `last`, which ends a block. Returns whether none is missing.
-    pub fn count_outcomes(&mut self, last: Sequence) -> bool {
+    /// Collects the new outcomes up to `last`, which ends a block. Returns whether none is missing.
+    pub fn collect_outcomes(&mut self, log: &RequestLog, last: Sequence) -> bool {
         while let Some(block) = self.blocks.get(self.complete_count)
             && block.position.sequence <= last
         {
-            let requests = block.requests[self.known_count..].iter();
-            self.known_count += requests.take_while(|it| it.outcome.get().is_some()).count();
-            if self.known_count < block.requests.len() {
-                return false;
+            let known_count = self.outcomes.len() - self.complete_request_count;
+            let first = block.get_first_sequence().0 + known_count as u64;
+            for sequence in (first..=block.position.sequence.0).map(Sequence) {
+                let Some(outcome) = log[sequence].tally.get_trusted() else { return false };
+                self.outcomes.push(outcome.clone());
             }
             self.complete_count += 1;
-            self.complete_request_count += std::mem::take(&mut self.known_count);
+            self.complete_request_count = self.outcomes.len();
         }
         true
     }
@@ -55,9 +62,10 @@ impl BlockQueue {
         self.complete_request_count
     }
 
-    pub fn take_complete_blocks(&mut self) -> Vec<Arc<BlockDescriptors>> {
-        self.complete_request_count = 0;
-        self.blocks.drain(..std::mem::take(&mut self.complete_count)).collect()
+    pub fn take_complete_blocks(&mut self) -> CompleteBlocks {
+        let blocks = self.blocks.drain(..std::mem::take(&mut self.complete_count)).collect();
+        let outcomes = self.outcomes.drain(..std::mem::take(&mut self.complete_request_count));
+        CompleteBlocks { blocks, outcomes: outcomes.collect() }
     }
 }
 
@@ -104,14 +112,16 @@ impl Interval {
         Self { previous, chunks, records, usages, writes, sizes }
     }
 
-    /// Adds the next `blocks`, all of whose outcomes are known.
-    pub fn add_blocks(&mut self, blocks: &[Arc<BlockDescriptors>]) {
+    /// Adds the next blocks, and gives the sessions their results.
+    pub(super) fn add_blocks(&mut self, CompleteBlocks { blocks, outcomes }: CompleteBlocks) {
+        let mut remaining = &outcomes[..];
         for block in blocks {
             let mut sequence = block.get_first_sequence();
             for group in block.requests.chunks(GROUP_LENGTH) {
-                prefetch_history(group);
-                for descriptor in group {
-                    self.add_request(sequence, descriptor);
+                let outcomes = remaining.split_off(..group.len()).expect("each has an outcome");
+                prefetch_records(group, outcomes);
+                for (descriptor, outcome) in group.iter().zip(outcomes) {
+                    self.add_request(sequence, descriptor, outcome);
                     sequence = sequence.next();
                 }
             }
@@ -120,16 +130,25 @@ impl Interval {
         }
     }
 
-    fn add_request(&mut self, sequence: Sequence, descriptor: &RequestDescriptor) {
+    fn add_request(
+        &mut self,
+        sequence: Sequence,
+        descriptor: &RequestDescriptor,
+        outcome: &EncodedOutcome,
+    ) {
         let &RequestDescriptor { block_time: time, running_time, caller, ref request, .. } =
             descriptor;
-        let outcome = &**descriptor.outcome.get().expect("the block's outcomes are known");
-        let writes = request.plan.iter_writes().zip(&outcome.write_digests);
+        // A copy, since a session may retain it for longer than the outcomes beside it.
+        descriptor.result_slot.0.get_or_init(|| outcome.copy_result());
+        let writes = request.plan.iter_writes().zip(outcome.get_write_digests());
         self.writes.extend(
-            writes.map(|(object, &digest)| ObjectEntry::from_digest(object, sequence, digest)),
+            writes.map(|(object, &digest)| {
+                ObjectEntry::from_digest(object, sequence, Digest(digest))
+            }),
         );
-        self.sizes.extend(outcome.iter_sizes(&request.plan));
-        let (full_node, request) = (request.full_node, &request.request);
+        self.sizes.extend(request.plan.iter_sizes(outcome.iter_size_classes()));
+        let (full_node, revision) = (request.full_node, request.request.body.get_revision());
+        let request = EncodedRequest { revision, bytes: &request.encoding };
         let record =
             HistoryRecord { sequence, time, caller, request, outcome, running_time, full_node };
         let usage = self.usages.entry(descriptor.account).or_default();
@@ -160,5 +179,18 @@ impl Interval {
         let snapshot =
             previous.create_successor(cut.position, end.digest, cut.control, rows, tables).into();
         (BuiltSnapshot { previous, snapshot, session_bytes }, IntervalHistory { chunks, usages })
+    }
+}
+
+/// Prefetches what [`Interval::add_request`] reads, one level of pointers at a time.
+fn prefetch_records(descriptors: &[RequestDescriptor], outcomes: &[EncodedOutcome]) {
+    for (descriptor, outcome) in descriptors.iter().zip(outcomes) {
+        prefetch(&*descriptor.request);
+        prefetch(&*descriptor.result_slot.0);
+        prefetch(outcome.get_bytes());
+    }
+    for RequestDescriptor { request, .. } in descriptors {
+        prefetch(&request.plan.accesses[..]);
+        prefetch(&request.encoding[..]);
     }
 }

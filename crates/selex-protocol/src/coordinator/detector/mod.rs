@@ -210,8 +210,9 @@ impl FailureDetector {
         // At most f of the 3f peers are faulty, so the median lies between correct ones.
         let peers = context.get_peer_ids().difference(demoted).iter();
         let limits = [self.update_min_hedge_delay(context), context.config.tuning.max_hedge_delay];
-        let mut delays: Vec<_> =
-            peers.map(|peer| self.lateness[peer.index()].lags.compute_hedge_delay(limits)).collect();
+        let mut delays: Vec<_> = peers
+            .map(|peer| self.lateness[peer.index()].lags.compute_hedge_delay(limits))
+            .collect();
         delays.sort_unstable();
         let hedge_delay = *delays.get(delays.len().saturating_sub(1) / 2).unwrap_or(&limits[0]);
         Suspicion {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    ClientId, ClusterId, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation,
-    HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId,
-    Sequence, decode, verify_trust,
+    ClientId, ClusterId, Command, EncodedOutcome, HistoryChunk, HistoryEntry, HistoryItem,
+    HistoryLocation, HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt,
+    ReceiptContent, ReplicaId, Sequence, decode, verify_trust,
 };
 
 use super::certificates::FetchedCheckpoint;
@@ -42,7 +42,7 @@ pub(super) enum Response {
     Client(Requester, QueryResponse),
     Peer(ReplicaId, Vec<PeerMessage>),
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
-    Receipts(ReplicaId, Vec<Receipt>),
+    Receipts(ReplicaId, Vec<Receipt<EncodedOutcome>>),
     Changes(Vec<ChunkChanges>),
     Proof(ProofProgress),
     Retried { entry: HistoryEntry, is_lost: bool },
@@ -149,13 +149,16 @@ fn list_calls(chunks: &[HistoryChunk]) -> Vec<(ClientId, Sequence)> {
     calls.map(|record| (record.caller.client, record.sequence)).collect()
 }
 
-fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> Vec<Receipt> {
+fn create_receipts(
+    chunks: &[HistoryChunk],
+    sequences: &BTreeSet<Sequence>,
+) -> Vec<Receipt<EncodedOutcome>> {
     let records = chunks.iter().flat_map(HistoryChunk::iter_encoded);
     let requested = records.filter(|(sequence, _)| sequences.contains(sequence));
     let receipts = requested.filter_map(|(sequence, bytes)| {
         let HistoryRecord { request, outcome, .. }: HistoryRecord = decode(bytes).ok()?;
         let request_checksum = request.compute_digest().into();
-        let content = ReceiptContent::Full { request_checksum, outcome };
+        let content = ReceiptContent::Full { request_checksum, outcome: (&outcome).into() };
         Some(Receipt { sequence, content, worker: None })
     });
     receipts.collect()

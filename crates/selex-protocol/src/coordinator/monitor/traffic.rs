@@ -1,16 +1,16 @@
 //! Which clients send the most, and when shared data was last updated.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::{Service, call_service};
-use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
-use std::sync::Arc;
+use selex_types::{ClientId, Command, LocalTime, Sequence, Timestamp};
 
 use super::STATUS_PERIOD;
 use crate::RandomHashMap;
-use crate::coordinator::descriptor::RequestDescriptor;
-use crate::coordinator::{Context, SharedRequest};
+use crate::coordinator::descriptor::{BlockDescriptors, SharedDescriptor};
+use crate::coordinator::{Context, RequestLog};
 
 /// Bounds the labels of a metric.
 const LISTED_CLIENT_COUNT: usize = 20;
@@ -32,7 +32,7 @@ pub(crate) struct TrafficMonitor {
     period_start: LocalTime,
     request_counts: RandomHashMap<ClientId, u64>,
     client_rates: Vec<(ClientId, f64)>,
-    pending_writes: VecDeque<(Timestamp, SharedRequest, ResultSlot)>,
+    pending_writes: VecDeque<(Sequence, SharedDescriptor)>,
     update_times: BTreeMap<&'static str, Timestamp>,
 }
 
@@ -48,19 +48,20 @@ impl TrafficMonitor {
         }
     }
 
-    /// Records a request that has just been ordered.
-    pub fn record_request(&mut self, descriptor: &RequestDescriptor) {
-        *self.request_counts.entry(descriptor.caller.client).or_default() += 1;
-        if descriptor.assignment.is_shared_write {
-            if self.pending_writes.len() == MAX_PENDING_WRITE_COUNT {
-                self.pending_writes.pop_front();
+    /// Records the requests of a block that has just been ordered.
+    pub fn record_block(&mut self, block: &Arc<BlockDescriptors>) {
+        for (index, descriptor) in block.requests.iter().enumerate() {
+            *self.request_counts.entry(descriptor.caller.client).or_default() += 1;
+            if descriptor.assignment.is_shared_write {
+                if self.pending_writes.len() == MAX_PENDING_WRITE_COUNT {
+                    self.pending_writes.pop_front();
+                }
+                self.pending_writes.push_back(block.share_descriptor(index));
             }
-            let RequestDescriptor { block_time, request, result_slot, .. } = descriptor;
-            self.pending_writes.push_back((*block_time, request.clone(), result_slot.clone()));
         }
     }
 
-    pub fn handle_tick(&mut self, context: &Context) {
+    pub fn handle_tick(&mut self, context: &Context, log: &RequestLog) {
         // The initial state has no time, and a replica that starts from it may skip to a checkpoint.
         let mut positions = [context.state.base.position(), context.state.position].into_iter();
         if let Some(start) = positions.find(|position| position.height.0 > 0) {
@@ -68,15 +69,17 @@ impl TrafficMonitor {
                 self.update_times.entry(name).or_insert(start.time);
             }
         }
-        self.pending_writes.retain(|(time, request, result)| {
+        self.pending_writes.retain(|(sequence, descriptor)| {
+            let find_result = || Some(log.get(*sequence)?.tally.get_trusted()?.share_result());
+            let result = descriptor.result_slot.0.get().cloned().or_else(find_result);
             if let (Command::Service(payload), Some(Ok(reply))) =
-                (&request.request.body.command, result.0.get())
+                (&descriptor.request.request.body.command, &result)
                 && let Ok(Some(name)) =
                     call_service(|| Ok(self.service.name_shared_update(payload, reply)))
             {
-                self.update_times.insert(name, *time);
+                self.update_times.insert(name, descriptor.block_time);
             }
-            result.0.get().is_none()
+            result.is_none()
         });
         let elapsed = context.now.duration_since(self.period_start);
         if elapsed >= STATUS_PERIOD {

@@ -95,7 +95,7 @@ impl TrackingHalf {
         self.handle_demotion_changes(demoted);
         let Self { context, outbox, tracker, traffic, .. } = self;
         tracker.store_block(context, outbox, &block.descriptors, block.calls, block.is_late);
-        block.descriptors.requests.iter().for_each(|request| traffic.record_request(request));
+        traffic.record_block(&block.descriptors);
         tracker.apply_abort_votes(context, outbox, &block.abort_votes);
         block.cut.iter().for_each(|cut| self.replicator.record_cut(cut.position));
         self.checkpointer.push_block(block.descriptors, block.cut);

@@ -10,8 +10,8 @@ use crate::coordinator::{Action, Job, JobOutput, TrackedState, TrackingHalf};
 impl TrackingHalf {
     pub(crate) fn advance_checkpoints(&mut self) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
-        checkpointer.build_next_snapshot(outbox);
         let log = tracker.get_log();
+        checkpointer.build_next_snapshot(outbox, log);
         for (height, claims) in
             replicator.advance_flushes(context, outbox, log, checkpointer.get_pending())
         {
@@ -42,7 +42,7 @@ impl TrackingHalf {
         match output.0 {
             Output::Extended(interval) => {
                 checkpointer.return_interval(interval);
-                checkpointer.build_next_snapshot(outbox);
+                checkpointer.build_next_snapshot(outbox, self.tracker.get_log());
             }
             Output::Built(built, history) => {
                 if let Some(checkpoint) = checkpointer.add_snapshot(context, outbox, built) {

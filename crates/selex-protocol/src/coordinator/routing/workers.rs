@@ -54,13 +54,13 @@ impl TrackingHalf {
             self,
             events,
             |this, group| {
-                this.tracker.prefetch_tallies(group.iter().filter_map(|(_, event)| match event {
-                    WorkerEvent::Executed { sequence, outcome, .. }
-                    | WorkerEvent::Speculated { sequence, outcome, .. } => {
-                        Some((*sequence, Some(outcome)))
-                    }
+                let sequences = group.iter().filter_map(|(_, event)| match event {
+                    WorkerEvent::Executed { sequence, .. }
+                    | WorkerEvent::Speculated { sequence, .. } => Some(*sequence),
                     _ => None,
-                }))
+                });
+                sequences.clone().for_each(|sequence| this.tracker.prefetch_request(sequence));
+                sequences.for_each(|sequence| this.tracker.prefetch_descriptor(sequence));
             },
             |this, (worker, event)| this.handle_worker_event(worker, event),
         );
@@ -105,12 +105,16 @@ impl TrackingHalf {
             WorkerEvent::Declined { id, sequence } => {
                 tracker.handle_declined(context, outbox, id, sequence)
             }
-            WorkerEvent::Unavailable(key) => {
+            WorkerEvent::Unavailable(key) | WorkerEvent::UnavailableForJobs(key) => {
                 if tracker.get_log().get(key.version).is_none() {
                     tracker.record_blocking_object(key.object);
                 }
                 self.loss_detector.handle_unavailable(context, tracker.get_log(), key);
-                tracker.rebuild_version(context, outbox, worker, key.version)
+                if matches!(event, WorkerEvent::Unavailable(_))
+                    || tracker.is_rebuild_due(context, key.version)
+                {
+                    tracker.rebuild_version(context, outbox, worker, key.version)
+                }
             }
             WorkerEvent::Refused { sequence, history } => {
                 tracker.handle_refusal(context, outbox, worker, sequence, history)

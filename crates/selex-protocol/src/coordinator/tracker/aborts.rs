@@ -286,7 +286,7 @@ impl RequestTracker {
         tracing::error!(%sequence, client = %stored.caller.client, "a request is aborted");
         match stored.tally.get_trusted() {
             // An administrator has overruled this replica.
-            Some(outcome) if outcome.result.is_ok() && !stored.tally.is_certified() => {
+            Some(outcome) if outcome.get_result_bytes().is_ok() && !stored.tally.is_certified() => {
                 halt_for_abort(outbox, sequence)
             }
             Some(_) => {}

@@ -1,19 +1,16 @@
 //! Receipts: trusting an outcome and certifying it.
 
-use std::sync::Arc;
-
-use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
-    Answer, Failure, Outcome, OutcomeDigest, Plan, ReceiptBatch, ReceiptContent, ReplicaId,
-    ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId, WrongReceipt,
+    Answer, EncodedOutcome, Failure, Outcome, OutcomeDigest, OutcomeSlice, Receipt, ReceiptBatch,
+    ReceiptContent, ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
+    WrongReceipt, append_encoded,
 };
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
-use super::receipts::SharedReceipt;
-use super::tally::Tally;
+use super::tally::{Statement, Tally};
 use crate::PeerError;
-use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
+use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::{Action, Context, Event, Observation, Outbox};
 
 impl RequestTracker {
@@ -26,145 +23,132 @@ impl RequestTracker {
         batch: &ReceiptBatch,
     ) -> Result<(), PeerError> {
         let mut result = Ok(());
-        let receipts = batch.iter_as().map_while(|receipt| {
+        let receipts = batch.iter_encoded().map_while(|receipt| {
             receipt.map_err(|error| result = Err(PeerError::Malformed(error))).ok()
         });
         self.handle_receipts(context, outbox, sender, receipts);
         result
     }
 
-    fn handle_receipts(
+    fn handle_receipts<'a>(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        mut receipts: impl Iterator<Item = SharedReceipt>,
+        mut receipts: impl Iterator<Item = Receipt<OutcomeSlice<'a>>>,
     ) {
-        let mut group = Group::new();
+        let mut group = Vec::with_capacity(GROUP_LENGTH);
         loop {
-            group.extend(receipts.by_ref().take(GROUP_LENGTH));
-            if group.is_empty() {
-                return;
+            group.clear();
+            for receipt in receipts.by_ref().take(GROUP_LENGTH) {
+                self.prefetch_request(receipt.sequence);
+                group.push(receipt);
             }
-            self.prefetch_tallies(group.iter().map(|receipt| match &receipt.content {
-                ReceiptContent::Full { outcome, .. } => (receipt.sequence, Some(&**outcome)),
-                ReceiptContent::Abbreviated(_) => (receipt.sequence, None),
-            }));
-            for receipt in group.drain(..) {
-                self.handle_receipt(context, outbox, sender, receipt);
+            group.iter().for_each(|receipt| self.prefetch_summary(receipt.sequence));
+            group.iter().for_each(|receipt| self.handle_receipt(context, outbox, sender, receipt));
+            if group.len() < GROUP_LENGTH {
+                return;
             }
         }
     }
 
+    #[inline]
     pub(super) fn handle_receipt(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: SharedReceipt,
+        receipt: &Receipt<OutcomeSlice>,
     ) {
-        if receipt.sequence > context.state.position.sequence {
-            return self.early_receipts.insert(sender, receipt);
+        let &Receipt { sequence, worker, ref content } = receipt;
+        if sequence > context.state.position.sequence {
+            return self.early_receipts.insert(sender, receipt.map_outcome(|it| it.copy()));
         }
-        let Some(stored) = self.log.get(receipt.sequence) else { return };
-        if stored.executors.is_empty() {
+        let Some(stored) = self.log.get(sequence).filter(|it| !it.executors.is_empty()) else {
             return;
-        }
-        let is_possible = match &receipt.content {
-            ReceiptContent::Full { request_checksum, outcome } => {
-                *request_checksum == stored.request.digest.into()
-                    && is_outcome_possible(&stored.request.plan, outcome)
+        };
+        let (digest, outcome, is_possible) = match *content {
+            ReceiptContent::Full { request_checksum, outcome } => (
+                OutcomeDigest::compute(stored.descriptor.get_block_digest(), sequence, outcome),
+                Some(outcome),
+                request_checksum == stored.summary.digest.into()
+                    && stored.summary.is_outcome_possible(outcome),
+            ),
+            ReceiptContent::Abbreviated(digest) => {
+                let recipients = stored.find_abbreviation_recipients(context, sender);
+                (digest, None, recipients.contains(context.config.replica))
             }
-            ReceiptContent::Abbreviated(_) => stored
-                .find_abbreviation_recipients(context, sender)
-                .contains(context.config.replica),
         };
         if !is_possible {
-            outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
-            let digest = match &receipt.content {
-                ReceiptContent::Abbreviated(digest) => *digest,
-                ReceiptContent::Full { outcome, .. } => OutcomeDigest::compute(
-                    stored.descriptor.get_block_digest(),
-                    receipt.sequence,
-                    outcome,
-                ),
-            };
-            return self.report_wrong_receipt(outbox, receipt.sequence, sender, digest);
+            outbox.reject_input(sender, PeerError::ImpossibleReceipt(sequence));
+            self.report_wrong_receipt(outbox, sequence, sender, digest);
+        } else if self.admit_receipt(context, outbox, sender, receipt) {
+            let statement = Statement { sender, worker, digest, outcome, is_own: false };
+            self.count_statement(context, outbox, sequence, &statement);
         }
-        let Some(receipt) = self.admit_receipt(context, outbox, sender, receipt) else { return };
-        self.count_receipt(
-            context,
-            outbox,
-            receipt.sequence,
-            sender,
-            receipt.worker,
-            receipt.content,
-        );
     }
 
     /// Counts the receipts that arrived before their requests' blocks.
     pub fn apply_early_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
         for peer in context.get_peer_ids().iter() {
             let receipts = self.early_receipts.take_through(peer, context.state.position.sequence);
-            self.handle_receipts(context, outbox, peer, receipts.into_iter());
+            let receipts = receipts.iter().map(|it| it.map_outcome(EncodedOutcome::as_slice));
+            self.handle_receipts(context, outbox, peer, receipts);
         }
     }
 
-    /// Counts a peer's receipt or this replica's own execution.
-    pub(super) fn count_receipt(
+    pub(super) fn count_own_outcome(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sequence: Sequence,
-        sender: ReplicaId,
-        worker: Option<WorkerId>,
-        content: ReceiptContent<Arc<Outcome>>,
+        worker: WorkerId,
+        outcome: &Outcome,
+    ) {
+        let mut bytes = std::mem::take(&mut self.encoding_buffer);
+        bytes.clear();
+        append_encoded(&mut bytes, outcome);
+        let outcome = OutcomeSlice::read(&mut &bytes[..]).expect("the encoding is valid");
+        let block_digest = self.log[sequence].descriptor.get_block_digest();
+        let statement = Statement {
+            sender: context.config.replica,
+            worker: Some(worker),
+            digest: OutcomeDigest::compute(block_digest, sequence, outcome),
+            outcome: Some(outcome),
+            is_own: true,
+        };
+        self.count_statement(context, outbox, sequence, &statement);
+        self.encoding_buffer = bytes;
+    }
+
+    #[inline]
+    fn count_statement(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        statement: &Statement,
     ) {
         let stored = &mut self.log[sequence];
-        let claim = match content {
-            ReceiptContent::Abbreviated(digest) => (digest, None),
-            ReceiptContent::Full { outcome, .. } => (
-                OutcomeDigest::compute(stored.descriptor.get_block_digest(), sequence, &outcome),
-                Some(outcome),
-            ),
-        };
         let tally = &mut stored.tally;
-        let (was_trusted, was_certified) = (tally.get_trusted().is_some(), tally.is_certified());
+        let (was_trusted, was_certified) = (tally.is_trusted(), tally.is_certified());
         let known_wrong_senders = tally.find_wrong_senders();
-        let is_own = sender == context.config.replica;
-        if tally.add_receipt(sender, worker, claim, is_own, context.quorums.weak()).is_err() {
-            // A forced abort has overruled this replica: in this request, whose aborting block it may
-            // not have applied yet, or in an earlier one whose outputs it has used.
-            let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
-            if aborters.len() >= context.quorums.weak()
-                || self.aborts.is_any_aborted_through(sequence)
-            {
-                return super::vote_state::halt_for_abort(outbox, sequence);
-            }
-            return outbox.push(Action::Halt(format!(
-                "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
-                 the service is not deterministic, this machine is faulty, or the others have lost an \
-                 input. A restart discards the outcome"
-            )));
+        if tally.add_receipt(statement, context.quorums.weak(), &mut self.outcomes).is_err() {
+            return self.halt_for_contradiction(context, outbox, sequence);
         }
-        let (is_trusted, is_certified) = (tally.get_trusted().is_some(), tally.is_certified());
+        let (is_trusted, is_certified) = (tally.is_trusted(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
-        let has_mismatch = tally.has_mismatch();
+        let needs_substitutes = !is_certified && tally.has_mismatch() && !stored.timing.is_late;
         if stored.timing.first_receipt_at.is_none() {
             self.start_hedge_timer(context, sequence);
         }
-        if let Some(worker) = worker
-            && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
-            && !is_own
+        let replica = statement.sender;
+        if let Some(worker) = statement.worker
+            && !self.log.remove_expected(sequence, ReplicaSet::single(replica)).is_empty()
+            && !statement.is_own
         {
-            self.report_receipt(
-                context,
-                outbox,
-                sequence,
-                WorkerAddress { replica: sender, worker },
-            );
+            self.report_receipt(context, outbox, sequence, WorkerAddress { replica, worker });
         }
-
         for sender in wrong_senders.iter() {
             let digest = self.log[sequence].tally.find_digest(sender).unwrap_or_default();
             self.report_wrong_receipt(outbox, sequence, sender, digest);
@@ -175,11 +159,30 @@ impl RequestTracker {
         if is_certified && !was_certified {
             self.handle_certification(context, outbox, sequence);
         }
-        let stored = &self.log[sequence];
-        if !is_certified && has_mismatch && !stored.timing.is_late {
+        if needs_substitutes {
             self.escalate_request(context, outbox, sequence, 0);
         }
-        self.log.close_if_complete(sequence);
+        if is_certified {
+            self.log.close_if_complete(sequence);
+        }
+    }
+
+    #[cold]
+    fn halt_for_contradiction(&self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
+        // A forced abort has overruled this replica: in this request, whose aborting block it may
+        // not have applied yet, or in an earlier one whose outputs it has used.
+        let is_abort =
+            |outcome: &EncodedOutcome| outcome.decode_failure() == Some(Failure::Aborted);
+        if self.log[sequence].tally.find_senders(is_abort).len() >= context.quorums.weak()
+            || self.aborts.is_any_aborted_through(sequence)
+        {
+            return super::vote_state::halt_for_abort(outbox, sequence);
+        }
+        outbox.push(Action::Halt(format!(
+            "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
+             the service is not deterministic, this machine is faulty, or the others have lost an \
+             input. A restart discards the outcome"
+        )))
     }
 
     /// Certifies a request with its `tally` from before a state sync.
@@ -222,59 +225,68 @@ impl RequestTracker {
         }
     }
 
-    /// Completes the session's result and replies, once the outcome is first trusted.
+    /// Replies, once the outcome is first trusted.
     pub(super) fn handle_trusted_outcome(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sequence: Sequence,
     ) {
+        if self.fingerprints.is_recorded(sequence) && !self.check_fingerprint(outbox, sequence) {
+            return;
+        }
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
-        // The replicas decide these together, so they say nothing of the service's logic. A repeat's
-        // key becomes unresolved if a block replaces the outcome of its first use.
-        let is_imposed = outcome.result.as_ref().is_err_and(|failure| {
-            failure.is_imposed() || matches!(failure, Failure::IdempotencyKeyUnresolved { .. })
-        });
-        let has_changed = self.fingerprints.is_recorded(sequence)
-            && !self.fingerprints.is_equal(sequence, &stored.request.plan, outcome);
-        if has_changed && outcome.result == Err(Failure::Aborted) {
-            tracing::error!(%sequence, "an abort has replaced a certified outcome");
-            self.fingerprints.discard_from(sequence);
-        } else if has_changed && !is_imposed && !outcome.has_lost_output() {
-            return outbox.push(Action::Halt(format!(
-                "request {sequence} has another outcome than before the restart, so the service's \
-                 logic has changed without a new logic version; start the previous binary"
-            )));
-        }
-        let result = stored.descriptor.result_slot.0.get_or_init(|| outcome.result.clone());
-        let shared = stored.tally.get_first_outcome().expect("the outcome is trusted");
-        // Last, since a job that finds it reads the result slot too.
-        stored.descriptor.outcome.get_or_init(|| shared.clone());
         let executors = stored.executors;
         let is_replier = executors.is_empty()
             || executors.contains(context.config.replica)
             || stored.execution != Execution::NotStarted
             || !executors.difference(stored.tally.get_senders()).is_empty();
-        for (connection, has_polled) in std::mem::take(&mut stored.subscribers.0) {
-            if is_replier || has_polled {
-                let answer = Answer::Ordered { sequence, result: result.clone() };
-                let reply = ServerMessage::Reply {
-                    request_digest: stored.descriptor.request.digest,
-                    answer,
-                };
-                outbox.send_to_client(connection, reply);
+        for &(connection, _) in stored.subscribers.0.iter().filter(|it| is_replier || it.1) {
+            let answer = Answer::Ordered { sequence, result: outcome.share_result() };
+            let request_digest = stored.descriptor.summary.digest;
+            outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
+        }
+        stored.subscribers.0.clear();
+        self.resolve_waiting_workers(context, outbox, sequence);
+    }
+
+    /// Compares the trusted outcome with the one from before this start. Returns false after a halt.
+    #[cold]
+    fn check_fingerprint(&mut self, outbox: &mut Outbox, sequence: Sequence) -> bool {
+        let stored = &self.log[sequence];
+        let outcome = stored.tally.get_trusted().expect("the outcome is trusted").as_slice();
+        if self.fingerprints.is_equal(sequence, &stored.summary.omitted_writes, outcome) {
+            return true;
+        }
+        match outcome.decode_failure() {
+            Some(Failure::Aborted) => {
+                tracing::error!(%sequence, "an abort has replaced a certified outcome");
+                self.fingerprints.discard_from(sequence);
+            }
+            // The replicas decide these together, so they say nothing of the service's logic. A
+            // repeat's key becomes unresolved if a block replaces the outcome of its first use.
+            Some(Failure::IdempotencyKeyUnresolved { .. }) => {}
+            Some(failure) if failure.is_imposed() => {}
+            _ if outcome.has_lost_output() => {}
+            _ => {
+                outbox.push(Action::Halt(format!(
+                    "request {sequence} has another outcome than before the restart, so the service's \
+                     logic has changed without a new logic version; start the previous binary"
+                )));
+                return false;
             }
         }
-        self.resolve_waiting_workers(context, outbox, sequence);
+        true
     }
 
     fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
+        let summary = &stored.summary;
         let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
-        self.fingerprints.record_certified(sequence, &stored.request.plan, outcome);
-        if let Err(Failure::ObjectLost(object)) = outcome.result
+        self.fingerprints.record_certified(sequence, &summary.omitted_writes, outcome.as_slice());
+        if let Some(Failure::ObjectLost(object)) = outcome.decode_failure()
             && let Some(input) = stored.iter_inputs().find(|input| input.object == object)
         {
             outbox.emit(Event::LossCertified(input));
@@ -290,12 +302,8 @@ impl RequestTracker {
             outbox.counters.timed_call_count += 1;
             outbox.counters.call_wait_us += u64::from(ordering_wait_us) + wait.as_micros() as u64;
         }
-        if let Some(received_at) = stored.request.received_at {
-            match stored
-                .request
-                .call_progress
-                .has_timed_out(context.now.duration_since(received_at))
-            {
+        if let Some(received_at) = summary.received_at {
+            match summary.call_progress.has_timed_out(context.now.duration_since(received_at)) {
                 true => outbox.counters.late_reply_count += 1,
                 false => outbox.counters.timely_reply_count += 1,
             }
@@ -318,21 +326,4 @@ impl RequestTracker {
         outbox.counters.wrong_receipt_count += 1;
         outbox.observe(sender, Observation::WrongReceipt(receipt));
     }
-}
-
-/// Returns whether an execution of `plan` can have `outcome`. This bounds what a peer can store.
-fn is_outcome_possible(plan: &Plan, outcome: &Outcome) -> bool {
-    let has_key = || plan.iter_writes().any(|object| object.is_key_table());
-    outcome.write_digests.len() == plan.iter_writes().count()
-        && outcome.size_classes.0.len() <= plan.accesses.len()
-        && match &outcome.result {
-            Ok(reply) => reply.len() <= plan.max_reply_bytes as usize,
-            // The key's first use may have had another encoding, and so another plan.
-            Err(Failure::Repeated { reply, .. }) if has_key() => {
-                reply.len() <= MAX_KEYED_REPLY_BYTES
-            }
-            Err(Failure::Repeated { .. } | Failure::Admin(_)) => false,
-            Err(Failure::Service(message)) => message.len() <= MAX_TEXT_BYTES,
-            Err(failure) => failure.is_from_execution() || has_key(),
-        }
 }

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Outcome, ReceiptContent, ReplicaId, Sequence, get_encoded_length};
-
-use super::receipts::SharedReceipt;
+use selex_types::{EncodedOutcome, Receipt, ReceiptContent, ReplicaId, Sequence};
 
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
 const GROUP_LENGTH: u64 = 256;
@@ -12,7 +10,7 @@ const GROUP_LENGTH: u64 = 256;
 #[derive(Clone, Default)]
 struct Buffer {
     /// By sequence divided by [`GROUP_LENGTH`].
-    groups: BTreeMap<u64, Vec<SharedReceipt>>,
+    groups: BTreeMap<u64, Vec<Receipt<EncodedOutcome>>>,
     byte_count: usize,
 }
 
@@ -29,7 +27,7 @@ impl EarlyReceipts {
     }
 
     /// Keeps a receipt until its block is applied. A dropped one is asked for later.
-    pub fn insert(&mut self, sender: ReplicaId, receipt: SharedReceipt) {
+    pub fn insert(&mut self, sender: ReplicaId, receipt: Receipt<EncodedOutcome>) {
         let buffer = &mut self.0[sender.index()];
         let byte_count = get_buffered_bytes(&receipt);
         if buffer.byte_count + byte_count <= MAX_BYTES_PER_PEER {
@@ -43,9 +41,13 @@ impl EarlyReceipts {
     }
 
     /// Removes and returns the sender's receipts for the requests through `last`.
-    pub fn take_through(&mut self, sender: ReplicaId, last: Sequence) -> Vec<SharedReceipt> {
+    pub fn take_through(
+        &mut self,
+        sender: ReplicaId,
+        last: Sequence,
+    ) -> Vec<Receipt<EncodedOutcome>> {
         let (buffer, mut taken) = (&mut self.0[sender.index()], Vec::new());
-        let take_from_group = |_: &u64, group: &mut Vec<SharedReceipt>| {
+        let take_from_group = |_: &u64, group: &mut Vec<Receipt<EncodedOutcome>>| {
             taken.extend(group.extract_if(.., |receipt| receipt.sequence <= last));
             group.is_empty()
         };
@@ -55,11 +57,10 @@ impl EarlyReceipts {
     }
 }
 
-fn get_buffered_bytes(receipt: &SharedReceipt) -> usize {
-    match &receipt.content {
-        ReceiptContent::Full { outcome, .. } => {
-            size_of::<(SharedReceipt, Outcome)>() + get_encoded_length(&**outcome)
+fn get_buffered_bytes(receipt: &Receipt<EncodedOutcome>) -> usize {
+    size_of_val(receipt)
+        + match &receipt.content {
+            ReceiptContent::Full { outcome, .. } => outcome.get_bytes().len(),
+            ReceiptContent::Abbreviated(_) => 0,
         }
-        ReceiptContent::Abbreviated(_) => size_of::<SharedReceipt>(),
-    }
 }

@@ -21,6 +21,8 @@ pub(super) struct Exceptions {
     pub preserved_objects: PreservedObjects,
     /// How many requests are executed again if an output of this one is unavailable.
     pub rebuild_count: u32,
+    /// When a persist job first failed to fetch an output.
+    pub unavailable_since: Option<LocalTime>,
     /// When this replica asked its peers for their receipts.
     pub first_queried_at: Option<LocalTime>,
     pub last_queried_at: LocalTime,
@@ -33,6 +35,7 @@ impl Exceptions {
         rejection_mode: None,
         preserved_objects: PreservedObjects::Undecided,
         rebuild_count: 1,
+        unavailable_since: None,
         first_queried_at: None,
         last_queried_at: LocalTime(0),
     };

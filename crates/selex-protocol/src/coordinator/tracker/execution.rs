@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::{
-    ExecutionMode, ExecutionUsage, LocalTime, Location, ObjectVersion, Outcome, ReceiptContent,
-    Sequence, Stage, Task, TaskInput, TaskMode, WorkerCommand, WorkerId,
+    EncodedOutcome, ExecutionMode, ExecutionUsage, LocalTime, Location, ObjectVersion, Outcome,
+    PROGRESS_TIMEOUT, Sequence, Stage, Task, TaskMode, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
 use super::log::{Execution, Purpose};
+use super::task_batch::{Sources, TaskEntry, locate_stable_version, set_locations};
 use super::{RequestTracker, StoredRequest};
-use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::exchange::{ExecutionCost, NodeSize};
 use crate::coordinator::{Context, Outbox};
 
@@ -22,20 +22,21 @@ impl StoredRequest {
         let is_full = context.config.parameters.execution == ExecutionMode::Full;
         if self.tally.is_certified() && !(is_full && self.is_running()) {
             outbox.progress.finished.push(self.sequence);
-            outbox.progress.full_node_sizes.extend(self.iter_full_node_sizes());
+            let outcome = self.tally.get_trusted().expect("a certified outcome is trusted");
+            if self.summary.may_fill_node(outcome.as_slice()) {
+                outbox.progress.full_node_sizes.extend(self.iter_full_node_sizes(outcome));
+            }
         }
     }
 
-    fn iter_full_node_sizes(&self) -> impl Iterator<Item = NodeSize> {
-        let outcome = self.tally.get_trusted().expect("a certified outcome is trusted");
-        outcome.iter_sizes(&self.request.plan).filter_map(|(node, size_class)| {
-            let byte_count = size_class.get_byte_count() as usize;
-            (node.is_table_node() && byte_count >= node.get_full_node_bytes()).then_some(NodeSize {
-                node,
-                sequence: self.sequence,
-                byte_count,
-            })
-        })
+    fn iter_full_node_sizes(&self, outcome: &EncodedOutcome) -> impl Iterator<Item = NodeSize> {
+        self.request.plan.iter_sizes(outcome.iter_size_classes()).filter_map(
+            |(node, size_class)| {
+                let byte_count = size_class.get_byte_count() as usize;
+                (node.is_table_node() && byte_count >= node.get_full_node_bytes())
+                    .then_some(NodeSize { node, sequence: self.sequence, byte_count })
+            },
+        )
     }
 }
 
@@ -188,16 +189,7 @@ impl RequestTracker {
         self.end_backup(sequence, worker);
         self.cancel_backup(outbox, sequence);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
-        let request_checksum = self.log[sequence].request.digest.into();
-        let content = ReceiptContent::Full { request_checksum, outcome: outcome.into() };
-        self.count_receipt(
-            context,
-            outbox,
-            sequence,
-            context.config.replica,
-            Some(worker),
-            content,
-        );
+        self.count_own_outcome(context, outbox, sequence, worker, &outcome);
         self.end_execution(context, outbox, sequence, Execution::Finished(worker));
         if is_first {
             self.log[sequence].broadcast_receipt(context, outbox);
@@ -245,18 +237,22 @@ impl RequestTracker {
         mode: TaskMode,
         worker: WorkerId,
     ) {
-        let stored = &self.log[sequence];
-        let task = stored.define_task().create_task(mode);
-        let task = task.expect("a request with executors is for the service");
-        let yield_count = self.compute_yield_count(&stored.request);
-        let task = self.locate_inputs(context, Task { yield_count, ..task }, worker);
-        outbox.send_to_worker(worker, WorkerCommand::Execute(task));
+        let (stored, sources) = (&self.log[sequence], self.list_executors_so_far(sequence));
+        let (descriptor, stable) =
+            (stored.descriptor.clone(), context.state.base.position().sequence);
+        let yield_count = self.compute_yield_count(stored.timing.has_low_priority);
+        let batch = outbox.get_task_batch(worker, &context.state.base);
+        for key in descriptor.iter_inputs().filter(|key| key.version > stable) {
+            batch.locations.push(self.locate_input(context, key, worker, &sources));
+        }
+        let sources = self.remove_silent_workers(context, sources);
+        batch.entries.push(TaskEntry { sequence, descriptor, mode, yield_count, sources });
     }
 
     /// Returns [`Task::yield_count`]. With as many requests as are in flight, a low priority about
     /// doubles a task's wait at most, whatever the rate and the costs. So it never starves.
-    pub(super) fn compute_yield_count(&self, request: &PlannedRequest) -> u32 {
-        if request.request.body.has_low_priority() { self.log.uncertified_count as u32 } else { 0 }
+    pub(super) fn compute_yield_count(&self, has_low_priority: bool) -> u32 {
+        if has_low_priority { self.log.uncertified_count as u32 } else { 0 }
     }
 
     /// Adds the locations of the inputs that final requests have written, as far as they are known.
@@ -266,27 +262,36 @@ impl RequestTracker {
         mut task: Task,
         worker: WorkerId,
     ) -> Task {
-        // Whoever has executed the request is not stalled, and has its inputs in memory.
-        let executed: SmallVec<_> = self
-            .log
-            .get(task.sequence)
-            .iter()
-            .flat_map(|stored| stored.tally.iter_workers())
-            .collect();
-        for (access, input) in task.plan.accesses.iter().zip(&mut task.inputs) {
-            if let TaskInput::Version { version, location } = input
-                && *version <= context.state.position.sequence
-            {
-                let key = ObjectVersion { object: access.object, version: *version };
-                *location = self.locate_or_wait(context, key, worker);
-                let Some(Location { producers, .. }) = location else { continue };
-                if !executed.is_empty() {
-                    producers.clone_from(&executed);
-                }
-                producers.retain(|source| !self.silent_workers.contains(context, *source));
-            }
-        }
+        let sources = self.list_executors_so_far(task.sequence);
+        set_locations(&mut task, |key| {
+            let is_final = key.version <= context.state.position.sequence;
+            is_final.then(|| self.locate_input(context, key, worker, &sources))?
+        });
         task
+    }
+
+    /// Whoever has executed a request is not stalled, and has its inputs in memory.
+    fn list_executors_so_far(&self, sequence: Sequence) -> Sources {
+        let stored = self.log.get(sequence).filter(|stored| !stored.tally.get_senders().is_empty());
+        stored.map(|stored| stored.tally.iter_workers().collect()).unwrap_or_default()
+    }
+
+    /// Like [`Self::locate_or_wait`]. Any `sources` replace the version's producers.
+    fn locate_input(
+        &mut self,
+        context: &Context,
+        key: ObjectVersion,
+        worker: WorkerId,
+        sources: &Sources,
+    ) -> Option<Location> {
+        let Location { digest, producers } = self.locate_or_wait(context, key, worker)?;
+        let producers = if sources.is_empty() { producers } else { sources.clone() };
+        Some(Location { digest, producers: self.remove_silent_workers(context, producers) })
+    }
+
+    fn remove_silent_workers(&self, context: &Context, mut sources: Sources) -> Sources {
+        sources.retain(|source| !self.silent_workers.contains(context, *source));
+        sources
     }
 
     /// Every worker reads the shared objects, so each executes their writes.
@@ -310,9 +315,7 @@ impl RequestTracker {
         worker: WorkerId,
     ) -> Option<Location> {
         let Some(producer) = self.log.get_mut(key.version) else {
-            let entry = self.log.find_entry(context, key);
-            let entry = entry.expect("an input that precedes the log is in the stable checkpoint");
-            return Some(Location { digest: entry.digest, producers: SmallVec::new() });
+            return Some(locate_stable_version(&context.state.base, key, Sources::new()));
         };
         let is_computed_there = matches!(producer.execution, Execution::Running(running, _)
             if running == worker || producer.assignment.is_shared_write);
@@ -321,6 +324,19 @@ impl RequestTracker {
             producer.waiting_workers.push((worker, key.object));
         }
         location
+    }
+
+    /// Records that a persist job cannot fetch an output of `version`, and returns whether to rebuild it.
+    ///
+    /// No caller waits for a job. A producer that is only busy delivers later, and a replay would add
+    /// to the load that delays it.
+    pub fn is_rebuild_due(&mut self, context: &Context, version: Sequence) -> bool {
+        let Some(stored) = self.log.get_mut(version) else { return false };
+        let peers = context.get_peer_ids().difference(context.suspicion.faulty);
+        let has_source = stored.tally.get_producers().iter().any(|it| peers.contains(it.replica));
+        let first_reported_at =
+            stored.exceptions.get_mut().unavailable_since.get_or_insert(context.now);
+        !has_source || context.now >= *first_reported_at + PROGRESS_TIMEOUT
     }
 
     /// Executes the request that wrote `version` again, for a worker that cannot fetch its output.

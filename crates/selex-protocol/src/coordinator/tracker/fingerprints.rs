@@ -7,9 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{CertifiedResult, Failure, Outcome, OutcomeFingerprint, Plan, Sequence};
+use selex_types::{CertifiedResult, Failure, OutcomeFingerprint, OutcomeSlice, Sequence};
 
-use crate::outcome_checksum::compute_checksum;
+use crate::outcome_checksum::{OmittedWrites, compute_checksum};
 
 #[derive(Default)]
 pub(super) struct Fingerprints {
@@ -30,10 +30,15 @@ impl Fingerprints {
     }
 
     /// Returns whether `outcome` is the one that was certified before this start.
-    pub fn is_equal(&self, sequence: Sequence, plan: &Plan, outcome: &Outcome) -> bool {
+    pub fn is_equal(
+        &self,
+        sequence: Sequence,
+        omitted: &OmittedWrites,
+        outcome: OutcomeSlice,
+    ) -> bool {
         self.recorded
             .get(&sequence)
-            .is_some_and(|entry| entry.checksum == compute_checksum(plan, outcome))
+            .is_some_and(|entry| entry.checksum == compute_checksum(omitted, outcome))
     }
 
     /// Returns the result that was certified before this start, if its fingerprint shows its kind.
@@ -46,10 +51,17 @@ impl Fingerprints {
         })
     }
 
-    pub fn record_certified(&mut self, sequence: Sequence, plan: &Plan, outcome: &Outcome) {
-        let checksum = compute_checksum(plan, outcome);
-        let is_lost = matches!(outcome.result, Err(Failure::OutcomeLost));
-        let is_success = (!is_lost).then_some(outcome.result.is_ok());
+    pub fn record_certified(
+        &mut self,
+        sequence: Sequence,
+        omitted: &OmittedWrites,
+        outcome: OutcomeSlice,
+    ) {
+        let checksum = compute_checksum(omitted, outcome);
+        let is_success = match outcome.decode_failure() {
+            Some(Failure::OutcomeLost) => None,
+            failure => Some(failure.is_none()),
+        };
         let fingerprint = OutcomeFingerprint { sequence, checksum, is_success };
         if self.recorded.remove(&sequence) != Some(fingerprint) {
             self.unwritten.push(fingerprint);

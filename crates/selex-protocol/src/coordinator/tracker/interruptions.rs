@@ -154,7 +154,8 @@ impl RequestTracker {
             return Some(mode);
         }
         let stored = &self.log[sequence];
-        let trusted = stored.tally.get_trusted();
+        let decoded = stored.tally.decode_trusted();
+        let trusted = decoded.as_ref();
         let imposed_mode = match trusted.map(|outcome| &outcome.result) {
             // Under an idempotency key, an abort yields to the key's earlier outcome.
             Some(Err(failure))

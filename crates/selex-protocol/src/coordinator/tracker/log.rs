@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    LocalTime, Location, ObjectEntry, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence,
-    WorkerId,
+    Digest, LocalTime, Location, ObjectEntry, ObjectId, ObjectVersion, ReplicaId, ReplicaSet,
+    Sequence, WorkerId, prefetch,
 };
 use smallvec::SmallVec;
 
@@ -20,6 +20,8 @@ use crate::coordinator::admission::{Charge, Subscribers};
 use crate::coordinator::descriptor::{RequestDescriptor, SharedDescriptor};
 
 const CHUNK_LENGTH: usize = 256;
+/// A chunk's memory is not in the CPU's cache, so it is loaded this many requests before it is written.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// Why this replica executes a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,18 +112,10 @@ impl StoredRequest {
         self.charge.cost_us.into()
     }
 
-    /// Iterates over the versions that the request reads or overwrites.
-    pub fn iter_inputs(&self) -> impl Iterator<Item = ObjectVersion> + '_ {
-        let pairs = self.request.plan.accesses.iter().zip(&self.assignment.inputs);
-        pairs.filter_map(|(access, &input)| {
-            Some(ObjectVersion { object: access.object, version: input? })
-        })
-    }
-
     /// Returns the trusted location of this request's version of `object`.
     pub fn find_output(&self, object: ObjectId) -> Option<Location> {
         let index = self.request.plan.iter_writes().position(|written| written == object)?;
-        let digest = *self.tally.get_trusted()?.write_digests.get(index)?;
+        let digest = Digest(*self.tally.get_trusted()?.get_write_digests().get(index)?);
         // Every worker produces a shared object, and most tasks read one.
         let producers = if object.is_shared() { &[] } else { self.tally.get_producers() };
         Some(Location { digest, producers: SmallVec::from_slice(producers) })
@@ -219,7 +213,9 @@ impl RequestLog {
         if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
             self.chunks.push_back(Vec::with_capacity(CHUNK_LENGTH));
         }
-        self.chunks.back_mut().expect("a chunk has capacity").push(stored);
+        let chunk = self.chunks.back_mut().expect("a chunk has capacity");
+        chunk.push(stored);
+        chunk.spare_capacity_mut().get(PREFETCH_DISTANCE).inspect(|&unused| prefetch(unused));
     }
 
     pub fn get_expected_cost_us(&self, executor: ReplicaId) -> u64 {

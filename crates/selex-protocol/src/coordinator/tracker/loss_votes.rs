@@ -41,18 +41,16 @@
 //! unresolved, so that no repeat applies.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use selex_types::LossEvidence::{Answered, Certified, Suspended, Unanswered, Unexecuted};
 use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
-    AbortVote, CertifiedResult, Failure, IndexChange, LocalTime, LossEvidence, NoResultCause,
-    ObjectId, Outcome, ReceiptContent, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode,
-    Timestamp,
+    AbortVote, CertifiedResult, EncodedOutcome, Failure, IndexChange, LocalTime, LossEvidence,
+    NoResultCause, ObjectId, Outcome, OutcomeSlice, Receipt, ReceiptContent, ReplicaId, ReplicaSet,
+    Sequence, Signed, TaskMode, Timestamp,
 };
 
 use super::aborts::{Decision, compute_vote_deadline, group_statements};
-use super::receipts::SharedReceipt;
 use super::tally::Tally;
 use super::{PreservedObjects, RequestTracker, StoredRequest};
 use crate::coordinator::{Action, Context, Outbox};
@@ -87,10 +85,10 @@ impl LossDecision {
     }
 
     /// Returns whether a correct replica may have sent `content` for a result that this replaces.
-    fn may_replace(self, content: &ReceiptContent<Arc<Outcome>>) -> bool {
+    fn may_replace(self, content: &ReceiptContent<OutcomeSlice>) -> bool {
         match content {
             _ if self == Self::Skip(IndexChange::Keep) => false,
-            ReceiptContent::Full { outcome, .. } => self.replaces_outcome(outcome),
+            ReceiptContent::Full { outcome, .. } => self.replaces_outcome(&outcome.decode()),
             ReceiptContent::Abbreviated(_) => true,
         }
     }
@@ -173,7 +171,7 @@ pub(super) struct LossVotes {
     sent_statements: Vec<(Sequence, NoResultCause)>,
     next_repeat_at: LocalTime,
     /// Each peer's first receipt that has arrived during a promise.
-    deferred_receipts: BTreeMap<(Sequence, ReplicaId), SharedReceipt>,
+    deferred_receipts: BTreeMap<(Sequence, ReplicaId), Receipt<EncodedOutcome>>,
     /// See [`RequestTracker::count_lost_outcome`].
     lost_outcome_senders: BTreeMap<Sequence, ReplicaSet>,
 }
@@ -231,7 +229,7 @@ impl RequestTracker {
     pub fn list_voted_inputs(&self) -> Option<BTreeSet<ObjectId>> {
         let inputs = (self.aborts.iter_loss_decisions().chain(self.vote_state.iter_loss_votes()))
             .filter_map(|sequence| self.log.get(sequence))
-            .flat_map(StoredRequest::iter_inputs);
+            .flat_map(|stored| stored.iter_inputs());
         self.is_start_ordered().then(|| inputs.map(|input| input.object).collect())
     }
 
@@ -306,8 +304,8 @@ impl RequestTracker {
             LossDecision::Skip(IndexChange::Keep) => PreservedObjects::All,
             _ => PreservedObjects::AllButKeyTables.min(*preserved),
         };
-        match (tally.get_trusted(), decision) {
-            (Some(outcome), _) if decision.replaces_outcome(outcome) => {
+        match (tally.decode_trusted(), decision) {
+            (Some(outcome), _) if decision.replaces_outcome(&outcome) => {
                 return discard_outcome(outbox, sequence);
             }
             (Some(_), _) => return,
@@ -318,27 +316,30 @@ impl RequestTracker {
         self.execute_decision(context, outbox, sequence);
     }
 
-    /// Returns a peer's `receipt`, unless a block has replaced its outcome or still may.
+    /// Returns false if a block has replaced the outcome of a peer's `receipt`, or still may.
     pub(super) fn admit_receipt(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: SharedReceipt,
-    ) -> Option<SharedReceipt> {
+        receipt: &Receipt<OutcomeSlice>,
+    ) -> bool {
         match self.aborts.find_decision(receipt.sequence) {
-            Some(Decision::Loss(decision)) if decision.may_replace(&receipt.content) => None,
+            Some(Decision::Loss(decision)) if decision.may_replace(&receipt.content) => false,
             Some(Decision::Loss(_)) => self.count_lost_outcome(context, outbox, sender, receipt),
             None if self.vote_state.has_loss_vote(receipt.sequence) => {
                 let key = (receipt.sequence, sender);
-                self.loss_votes.deferred_receipts.entry(key).or_insert(receipt);
-                None
+                self.loss_votes
+                    .deferred_receipts
+                    .entry(key)
+                    .or_insert_with(|| receipt.map_outcome(|it| it.copy()));
+                false
             }
-            _ => Some(receipt),
+            _ => true,
         }
     }
 
-    /// Returns `receipt`, unless it is for [`Failure::OutcomeLost`] and this replica trusts another
+    /// Returns false if `receipt` is for [`Failure::OutcomeLost`] and this replica trusts another
     /// outcome of the decision. After a further loss, peers that have restarted can reach only the
     /// former, and the tally counts just their first receipts.
     fn count_lost_outcome(
@@ -346,19 +347,23 @@ impl RequestTracker {
         context: &Context,
         outbox: &mut Outbox,
         sender: ReplicaId,
-        receipt: SharedReceipt,
-    ) -> Option<SharedReceipt> {
-        let is_lost = |outcome: &Outcome| outcome.result == Err(Failure::OutcomeLost);
-        if !matches!(&receipt.content, ReceiptContent::Full { outcome, .. } if is_lost(outcome))
-            || self.log[receipt.sequence].tally.get_trusted().is_none_or(is_lost)
+        receipt: &Receipt<OutcomeSlice>,
+    ) -> bool {
+        let is_lost =
+            |outcome: OutcomeSlice| outcome.decode_failure() == Some(Failure::OutcomeLost);
+        if !matches!(receipt.content, ReceiptContent::Full { outcome, .. } if is_lost(outcome))
+            || self.log[receipt.sequence]
+                .tally
+                .get_trusted()
+                .is_none_or(|it| is_lost(it.as_slice()))
         {
-            return Some(receipt);
+            return true;
         }
         let senders = self.loss_votes.lost_outcome_senders.entry(receipt.sequence).or_default();
         if senders.insert(sender) && senders.len() == context.quorums.weak() {
             discard_outcome(outbox, receipt.sequence);
         }
-        None
+        false
     }
 
     /// Counts the receipts whose promises the last block has ended, before any vote renews them.
@@ -366,7 +371,12 @@ impl RequestTracker {
         (self.loss_votes.lost_outcome_senders)
             .retain(|&sequence, _| self.aborts.is_ordered(sequence));
         for ((_, sender), receipt) in std::mem::take(&mut self.loss_votes.deferred_receipts) {
-            self.handle_receipt(context, outbox, sender, receipt);
+            self.handle_receipt(
+                context,
+                outbox,
+                sender,
+                &receipt.map_outcome(EncodedOutcome::as_slice),
+            );
         }
     }
 }

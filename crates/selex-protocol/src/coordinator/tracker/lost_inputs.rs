@@ -24,7 +24,7 @@ impl StoredRequest {
     /// Returns the mode that gives each output of the trusted outcome whose previous version exists,
     /// although inputs are lost. There is none if only an execution gives an output.
     pub fn find_rebuild_mode(&self, lacks_service_input: bool) -> Option<TaskMode> {
-        let outcome = self.tally.get_trusted()?;
+        let outcome = self.tally.decode_trusted()?;
         let body = &self.request.request.body;
         // Before this revision, only an execution inserts a rejection into a key table.
         let needs_execution =
@@ -32,8 +32,8 @@ impl StoredRequest {
         match outcome.result {
             Ok(_) if lacks_service_input => None,
             Err(Failure::Service(_)) if lacks_service_input && needs_execution => None,
-            Ok(_) => Some(TaskMode::RebuildSuccess(Box::new(outcome.clone()))),
-            Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome.clone()))),
+            Ok(_) => Some(TaskMode::RebuildSuccess(Box::new(outcome))),
+            Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome))),
         }
     }
 }
@@ -173,7 +173,7 @@ impl RequestTracker {
             && stored.tally.is_certified()
         {
             *checked = stored.sequence;
-            if stored.tally.get_trusted().is_some_and(|outcome| outcome.result.is_ok())
+            if stored.tally.get_trusted().is_some_and(|outcome| outcome.get_result_bytes().is_ok())
                 && let Some((object, last_applied)) = lost.find_lost_input(stored)
                 && last_applied < stored.sequence
             {

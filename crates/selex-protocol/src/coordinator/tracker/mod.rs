@@ -29,13 +29,15 @@ mod stored_blocks;
 mod substitution;
 mod tally;
 mod task;
+mod task_batch;
 mod tracking;
 mod vote_state;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use selex_types::{
-    Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage, WorkerId,
+    Answer, LocalTime, OutcomeBuffer, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence,
+    ServerMessage, WorkerId,
 };
 
 use super::exchange::Subscription;
@@ -44,8 +46,8 @@ use early_receipts::EarlyReceipts;
 pub(super) use exceptions::PreservedObjects;
 use fingerprints::Fingerprints;
 pub(super) use log::{RequestLog, StoredRequest};
-pub(super) use prefetching::prefetch_history;
 pub use stored_blocks::list_block_tasks;
+pub use task_batch::TaskBatch;
 
 /// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
 /// would take the time that is needed to drain it.
@@ -53,6 +55,9 @@ const SCANNED_REQUESTS_PER_TICK: usize = 1024;
 
 pub(super) struct RequestTracker {
     log: RequestLog,
+    outcomes: OutcomeBuffer,
+    /// For the encoding of a worker's outcome.
+    encoding_buffer: Vec<u8>,
     early_receipts: EarlyReceipts,
     receipt_queries: receipt_queries::ReceiptQueries,
     /// The certified tallies of the requests that are applied again after a state sync, in order.
@@ -89,6 +94,8 @@ impl RequestTracker {
         let replica_count = context.quorums.replica_count;
         Self {
             log: RequestLog::new(context.state.position.sequence, replica_count),
+            outcomes: OutcomeBuffer::default(),
+            encoding_buffer: Vec::new(),
             early_receipts: EarlyReceipts::new(replica_count),
             receipt_queries: receipt_queries::ReceiptQueries::default(),
             retained_tallies: VecDeque::new(),
@@ -153,11 +160,12 @@ impl RequestTracker {
         self.statements.send_announcement(context, outbox, &self.log);
     }
 
-    /// Replies once the request has a result. One that has left the log has it.
+    /// Replies once the request has a result. One that has left the log has it in its slot.
     pub fn add_subscriber(&mut self, outbox: &mut Outbox, subscription: Subscription) {
         let Subscription { connection, has_polled, request_digest, sequence, result_slot } =
             subscription;
-        let Some(result) = result_slot.0.get().cloned() else {
+        let find_result = || Some(self.log[sequence].tally.get_trusted()?.share_result());
+        let Some(result) = result_slot.0.get().cloned().or_else(find_result) else {
             return self.log[sequence].subscribers.add(connection, has_polled);
         };
         let answer = Answer::Ordered { sequence, result };

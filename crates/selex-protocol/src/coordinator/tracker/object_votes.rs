@@ -49,7 +49,7 @@ impl RequestTracker {
         self.next_object_vote_at = context.now + REPEAT_INTERVAL;
         let select = |objects| {
             let open = self.log.iter_open().filter(|stored| stored.tally.get_trusted().is_none());
-            let inputs = open.chain(self.log.iter()).flat_map(StoredRequest::iter_inputs);
+            let inputs = open.chain(self.log.iter()).flat_map(|stored| stored.iter_inputs());
             select_objects(objects, inputs.map(|input| input.object), context.state.position.time)
         };
         let returns = select(returned.clone()).into_iter().filter_map(|object| {

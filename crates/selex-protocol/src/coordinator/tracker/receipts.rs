@@ -1,22 +1,18 @@
 //! Creates this replica's receipts, and decides which receipts may be abbreviated.
 
-use std::sync::Arc;
-
 use selex_types::{
-    Outcome, Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, WorkerId,
+    OutcomeSlice, Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, WorkerId,
 };
 
 use super::StoredRequest;
 use super::log::Execution;
 use crate::coordinator::{Context, Outbox};
 
-/// A receipt whose outcome moves into a tally without a copy.
-pub(super) type SharedReceipt = Receipt<Arc<Outcome>>;
-
 impl StoredRequest {
     /// Returns this replica's full receipt, if it trusts the outcome.
-    pub fn create_receipt(&self) -> Option<Receipt<&Outcome>> {
-        let (request_checksum, outcome) = (self.request.digest.into(), self.tally.get_trusted()?);
+    pub fn create_receipt(&self) -> Option<Receipt<OutcomeSlice<'_>>> {
+        let (request_checksum, outcome) =
+            (self.summary.digest.into(), self.tally.get_trusted()?.as_slice());
         let content = ReceiptContent::Full { request_checksum, outcome };
         Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
     }
@@ -31,14 +27,13 @@ impl StoredRequest {
             return;
         };
         let abbreviated = Receipt { content: ReceiptContent::Abbreviated(digest), ..full };
-        let informed_peers = match outcome.result.is_err() || outcome.has_lost_output() {
+        let informed_peers = match outcome.get_result_bytes().is_err() || outcome.has_lost_output()
+        {
             true => ReplicaSet::EMPTY,
             false => self.find_abbreviation_recipients(context, context.config.replica),
         };
-        for peer in context.get_peer_ids().iter() {
-            let is_informed = informed_peers.contains(peer);
-            outbox.queue_receipt(peer, if is_informed { &abbreviated } else { &full });
-        }
+        outbox.queue_receipt(informed_peers, &abbreviated);
+        outbox.queue_receipt(context.quorums.all().difference(informed_peers), &full);
         outbox.flush_peers(self.waiting_peers);
     }
 
@@ -68,9 +63,10 @@ fn select_recipients(
     executors: ReplicaSet,
     sender: ReplicaId,
 ) -> ReplicaSet {
-    let Some(index) = executors.iter().position(|executor| executor == sender) else {
+    if !executors.contains(sender) {
         return ReplicaSet::EMPTY;
-    };
+    }
+    let index = executors.intersection(ReplicaSet::all(sender.index())).len();
     if (index + sequence.0 as usize) % executors.len() < quorums.max_faults() {
         quorums.all()
     } else if executors.len() == quorums.weak() {

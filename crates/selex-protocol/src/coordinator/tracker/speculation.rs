@@ -125,7 +125,8 @@ impl RequestTracker {
             definition.request.get_charged_cost_us(),
         );
         self.loads.add_load(worker, cost_us);
-        let yield_count = self.compute_yield_count(&definition.request);
+        let yield_count =
+            self.compute_yield_count(definition.request.request.body.has_low_priority());
         let located = self.locate_inputs(context, Task { yield_count, ..task }, worker);
         outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
         outbox.counters.speculated_request_count += 1;

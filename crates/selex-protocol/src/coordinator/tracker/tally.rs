@@ -1,15 +1,16 @@
 //! Counts the receipts for one request, and holds the outcome that this replica trusts.
 
-use std::sync::Arc;
-
-use selex_types::{Outcome, OutcomeDigest, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
+use selex_types::{
+    EncodedOutcome, Outcome, OutcomeBuffer, OutcomeDigest, OutcomeSlice, ReplicaId, ReplicaSet,
+    WorkerAddress, WorkerId,
+};
 use smallvec::{SmallVec, smallvec};
 
 /// The replicas that stated one outcome.
 struct Claim {
     digest: OutcomeDigest,
     /// `None` while all its receipts are abbreviated, which at most f are.
-    outcome: Option<Arc<Outcome>>,
+    outcome: Option<EncodedOutcome>,
     senders: ReplicaSet,
     producers: SmallVec<[WorkerAddress; 4]>,
 }
@@ -32,13 +33,23 @@ pub(crate) struct Tally {
     certainty: Certainty,
 }
 
+/// One replica's statement of an outcome.
+pub(crate) struct Statement<'a> {
+    pub sender: ReplicaId,
+    pub worker: Option<WorkerId>,
+    pub digest: OutcomeDigest,
+    pub outcome: Option<OutcomeSlice<'a>>,
+    /// It is from this replica's own execution.
+    pub is_own: bool,
+}
+
 /// This replica's own execution and f + 1 receipts, or two of its own executions, disagree.
 #[derive(Debug)]
 pub(crate) struct Contradiction;
 
 impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
-    pub fn from_order(outcome: Arc<Outcome>) -> Self {
+    pub fn from_order(outcome: EncodedOutcome) -> Self {
         let (digest, outcome, senders) =
             (OutcomeDigest::default(), Some(outcome), ReplicaSet::EMPTY);
         let claims = smallvec![Claim { digest, outcome, senders, producers: SmallVec::new() }];
@@ -46,14 +57,13 @@ impl Tally {
     }
 
     /// Counts a receipt, and trusts its outcome if it is this replica's own or has `quorum`
-    /// senders. Only a peer's first outcome counts.
+    /// senders. Only a peer's first outcome counts. A new outcome is copied to `buffer`.
+    #[inline]
     pub fn add_receipt(
         &mut self,
-        sender: ReplicaId,
-        worker: Option<WorkerId>,
-        (digest, outcome): (OutcomeDigest, Option<Arc<Outcome>>),
-        is_own: bool,
+        &Statement { sender, worker, digest, outcome, is_own }: &Statement,
         quorum: usize,
+        buffer: &mut OutcomeBuffer,
     ) -> Result<(), Contradiction> {
         let index = self.claims.iter().position(|claim| claim.digest == digest);
         let is_repeated = index.is_some_and(|index| self.claims[index].senders.contains(sender));
@@ -68,7 +78,7 @@ impl Tally {
         let claim = &mut self.claims[index];
         claim.senders.insert(sender);
         if claim.outcome.is_none() {
-            claim.outcome = outcome;
+            claim.outcome = outcome.map(|outcome| buffer.store_outcome(outcome));
         }
         if let Some(worker) = worker {
             if is_repeated {
@@ -81,31 +91,32 @@ impl Tally {
             true => Certainty::Executed,
             false => return Ok(()),
         };
-        if self.is_trusted() && index != 0 {
-            return Err(Contradiction);
+        match index {
+            0 => {}
+            _ if self.is_trusted() => return Err(Contradiction),
+            _ => self.claims.swap(0, index),
         }
-        self.claims.swap(0, index);
         self.certainty = certainty.max(self.certainty);
         Ok(())
     }
 
-    pub fn get_trusted(&self) -> Option<&Outcome> {
-        self.get_first_outcome().filter(|_| self.is_trusted()).map(Arc::as_ref)
+    pub fn get_trusted(&self) -> Option<&EncodedOutcome> {
+        if self.is_trusted() { self.claims[0].outcome.as_ref() } else { None }
+    }
+
+    pub fn decode_trusted(&self) -> Option<Outcome> {
+        self.get_trusted().map(EncodedOutcome::decode)
     }
 
     pub fn get_trusted_digest(&self) -> Option<OutcomeDigest> {
         self.is_trusted().then(|| self.claims[0].digest)
     }
 
-    pub fn get_first_outcome(&self) -> Option<&Arc<Outcome>> {
-        self.claims.first()?.outcome.as_ref()
-    }
-
     pub fn is_certified(&self) -> bool {
         self.certainty == Certainty::Certified
     }
 
-    fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         self.certainty != Certainty::Untrusted
     }
 
@@ -114,9 +125,9 @@ impl Tally {
     }
 
     /// Returns the senders of the outcomes that `is_selected` accepts.
-    pub fn find_senders(&self, is_selected: impl Fn(&Outcome) -> bool) -> ReplicaSet {
+    pub fn find_senders(&self, is_selected: impl Fn(&EncodedOutcome) -> bool) -> ReplicaSet {
         let claims =
-            self.claims.iter().filter(|claim| claim.outcome.as_deref().is_some_and(&is_selected));
+            self.claims.iter().filter(|claim| claim.outcome.as_ref().is_some_and(&is_selected));
         claims.flat_map(|claim| claim.senders.iter()).collect()
     }
 
@@ -166,9 +177,15 @@ mod tests {
         sender: u8,
         reply: &'static str,
     ) -> Result<(), Contradiction> {
-        let outcome = Outcome::from_result(Ok(reply.into()));
-        let digest = OutcomeDigest::compute(&Digest::ZERO, Sequence(1), &outcome);
-        tally.add_receipt(ReplicaId(sender), None, (digest, Some(outcome.into())), sender == 0, 2)
+        let outcome = EncodedOutcome::from(&Outcome::from_result(Ok(reply.into())));
+        let statement = Statement {
+            sender: ReplicaId(sender),
+            worker: None,
+            digest: OutcomeDigest::compute(&Digest::ZERO, Sequence(1), outcome.as_slice()),
+            outcome: Some(outcome.as_slice()),
+            is_own: sender == 0,
+        };
+        tally.add_receipt(&statement, 2, &mut OutcomeBuffer::default())
     }
 
     #[test]

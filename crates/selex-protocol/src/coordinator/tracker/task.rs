@@ -71,9 +71,13 @@ impl TaskDefinition {
 
 impl StoredRequest {
     pub(super) fn define_task(&self) -> TaskDefinition {
-        let RequestDescriptor { block_time: time, running_time, caller, logic_version, .. } =
-            **self;
-        let sequence = self.sequence;
+        self.descriptor.define_task(self.sequence)
+    }
+}
+
+impl RequestDescriptor {
+    pub(super) fn define_task(&self, sequence: Sequence) -> TaskDefinition {
+        let RequestDescriptor { block_time: time, running_time, caller, logic_version, .. } = *self;
         let inputs = Inputs::from_slice(&self.assignment.inputs);
         let parameters =
             TaskParameters { sequence, time, running_time, caller, logic_version, inputs };

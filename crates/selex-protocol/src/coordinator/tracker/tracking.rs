@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_types::{Command, ReplicaSet, Sequence};
+use selex_types::{Command, Outcome, ReplicaSet, Sequence, prefetch};
 
 use super::RequestTracker;
 use super::exceptions::LazyExceptions;
@@ -23,8 +23,11 @@ impl RequestTracker {
         calls: Vec<PendingCall>,
         is_late: bool,
     ) {
-        let mut requests = block.iter_shared().zip(calls);
+        // Each reference is an atomic operation, which would wait for the previous request's stores.
+        let references = (0..block.requests.len()).map(|index| block.share_descriptor(index));
+        let mut requests = Vec::from_iter(references).into_iter().zip(calls);
         for group in block.requests.chunks(GROUP_LENGTH) {
+            group.iter().for_each(prefetch);
             self.prefetch_tasks(context, group.iter().map(|it| (&*it.request, &it.assignment)));
             for ((sequence, descriptor), call) in requests.by_ref().take(group.len()) {
                 self.store_request(context, outbox, sequence, descriptor, call, is_late);
@@ -41,13 +44,15 @@ impl RequestTracker {
         call: PendingCall,
         is_late: bool,
     ) {
-        let (assignment, decided) = (&descriptor.assignment, descriptor.outcome.get());
-        if decided.is_some_and(|outcome| outcome.result.is_ok())
+        let (assignment, decided) = (&descriptor.assignment, descriptor.decided_result.as_deref());
+        if decided.is_some_and(Result::is_ok)
             && let Command::Admin(command) = &descriptor.request.request.body.command
         {
             self.apply_abort_command(command);
         }
-        let tally = decided.cloned().map_or_else(Tally::default, Tally::from_order);
+        let tally = decided.map_or_else(Tally::default, |result| {
+            Tally::from_order((&Outcome::from_result(result.clone())).into())
+        });
         outbox.counters.ordered_request_count += 1;
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
         outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);

@@ -18,8 +18,9 @@ fn create_chunk(base: HistoryPosition, record_count: u64, reply: impl Into<Bytes
     let id = RequestId { client: ClientId(1), session: SessionId(1), number: RequestNumber(1) };
     let (acknowledged, command) = (RequestNumber(0), Command::Service(Bytes::new()));
     let body = RequestBody { id, key: key.public_key(), acknowledged, command, terms: None };
-    let request = &key.sign(ClusterId([0; 16]), body);
-    let outcome = &Outcome::from_result(Ok(reply.into()));
+    let (revision, bytes) = (body.get_revision(), &encode(&key.sign(ClusterId([0; 16]), body)));
+    let request = EncodedRequest { revision, bytes };
+    let outcome = &(&Outcome::from_result(Ok(reply.into()))).into();
     let (caller, mut builder) = (Caller { client: id.client, roles: 0 }, ChunkBuilder::default());
     for sequence in (1..=record_count).map(|offset| Sequence(base.sequence.0 + offset)) {
         builder.push_record(HistoryRecord {

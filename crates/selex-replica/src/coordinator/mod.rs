@@ -201,6 +201,10 @@ async fn start_drivers(
         agreement: slot,
         workers: Default::default(),
         tasks,
+        job_runtime: match settings.embedded_worker {
+            Some(_) => outputs::start_background_runtime()?,
+            None => tokio::runtime::Handle::current(),
+        },
         ordering: ordering_sender,
         process,
         endpoint,

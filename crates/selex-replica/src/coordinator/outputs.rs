@@ -9,6 +9,7 @@ use selex_types::{
     AbortVoteState, ActivityRecorder, QueryResponse, ReplicaStatus, ServerMessage,
     StableCheckpoint, WallTime,
 };
+use tokio::runtime::{Builder, Handle};
 
 use super::agreement::HandleSlot;
 use super::client_table::ClientTable;
@@ -26,6 +27,8 @@ pub(super) struct Outputs {
     pub workers: WorkerTable,
     /// A task that succeeds yields an event for the driver.
     pub tasks: CriticalTasks<ControlEvent>,
+    /// Its blocking threads build and save checkpoints.
+    pub job_runtime: Handle,
     pub ordering: std::sync::mpsc::Sender<TrackingEvents>,
     pub process: Process,
     pub endpoint: Endpoint,
@@ -36,6 +39,20 @@ pub(super) struct Outputs {
     pub data_directory: std::path::PathBuf,
     /// One for each half, so that their threads do not contend for a lock.
     pub step_recorders: [ActivityRecorder; 2],
+}
+
+/// Returns a runtime whose blocking threads have the priority of a worker's executions. All replicas
+/// build a checkpoint at the same moment, and no request waits for it.
+pub(super) fn start_background_runtime() -> std::io::Result<Handle> {
+    let lower_priority = || {
+        if let Err(error) = crate::worker::priority::lower_thread_priority() {
+            tracing::debug!(%error, "cannot lower the priority of a job's thread");
+        }
+    };
+    let mut builder = Builder::new_current_thread();
+    let runtime =
+        builder.thread_name(crate::threads::JOB).on_thread_start(lower_priority).build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 impl Outputs {
@@ -83,7 +100,7 @@ impl Outputs {
             }
             Action::RunJob(job) => {
                 let run_job = || Ok(ControlEvent::Input(Input::JobFinished(job.run())));
-                self.tasks.spawn_blocking(run_job);
+                self.tasks.spawn_blocking_on(run_job, &self.job_runtime);
             }
             Action::SaveCheckpoint(checkpoint) => self.save_checkpoint(checkpoint),
             Action::SaveAbortVotes(state) => {
@@ -122,11 +139,12 @@ impl Outputs {
 
     fn save_checkpoint(&mut self, checkpoint: StableCheckpoint) {
         let (store, data_directory) = (self.store.clone(), self.data_directory.clone());
-        self.tasks.spawn_blocking(move || {
+        let save = move || {
             record_revision(&data_directory, checkpoint.snapshot.control().rules.revision)?;
             store.save(&checkpoint)?;
             Ok(ControlEvent::Input(Input::CheckpointSaved(checkpoint.snapshot.position().height)))
-        });
+        };
+        self.tasks.spawn_blocking_on(save, &self.job_runtime);
     }
 
     fn use_history_store(

@@ -1,6 +1,5 @@
 //! Completes the history from the peers, and tells whether it is complete.
 
-use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     CheckpointHeader, HistoryChunk, HistoryInventory, HistoryItem, HistoryPosition, LocalTime,
     PeerMessage, ReplicaId, Sequence,
@@ -10,6 +9,7 @@ use super::backfill::MAX_RESPONSE_BYTES;
 use super::certificates::FetchedCheckpoint;
 use super::index::Gap;
 use super::proving::measure_checkpoint_distance;
+use super::sources::INVENTORY_INTERVAL;
 use super::{CHECKPOINT_INTERVAL_BYTES, FetchedHistory, History, count_bytes};
 use crate::PeerError;
 use crate::coordinator::Outbox;
@@ -105,7 +105,7 @@ impl History {
         self.update_metadata();
         let Some((base, last)) = self.find_latest_range() else { return };
         if now >= self.next_inventory_at {
-            self.next_inventory_at = now + REPEAT_INTERVAL;
+            self.next_inventory_at = now + INVENTORY_INTERVAL;
             let inventory = HistoryInventory {
                 first_missing: self.index.find_first_missing(base.sequence),
                 first: base.sequence.next(),

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::timing::{PROGRESS_TIMEOUT, REPEAT_INTERVAL};
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{LocalTime, ReplicaId, ReplicaSet};
+
+pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Default)]
 struct Source {
@@ -39,7 +41,8 @@ impl SourceSelector {
         let peer = candidates.iter().min_by_key(|&peer| get_source(peer).turn_at);
         let peer = peer.filter(|&peer| get_source(peer).ready_at <= now)?;
         // The request counts as failed until `record_success`. A retry waits for a new inventory.
-        let (ready_at, turn_at) = (now + REPEAT_INTERVAL, now + PROGRESS_TIMEOUT * self.peer_count);
+        let (ready_at, turn_at) =
+            (now + INVENTORY_INTERVAL, now + PROGRESS_TIMEOUT * self.peer_count);
         self.sources.insert(peer, Source { requested_at: now, ready_at, turn_at });
         self.requested.insert(peer);
         self.awaited = Some(peer);

@@ -38,3 +38,5 @@ A restore that omits a portfolio or an index object drops the whole index, and s
 | 2,000,000 | 100,000 | 0.78 | 2.0 | 1.9 | 14 | 17 | |
 
 Python first read 64 margins at a time, on threads, and took 8.9 s for 10,000. It now keeps 1,000 in flight on one event loop.
+
+`selex index-portfolios` took 67 s for 2,000,000 such portfolios that release 0.4 had written, in one run. It reads every portfolio, so its time grows with the book's bytes.

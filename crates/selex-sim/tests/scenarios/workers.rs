@@ -206,7 +206,8 @@ fn bucket_without_a_holder_stops_only_its_own_requests() {
 
 #[test]
 fn outputs_do_not_close_admission_while_a_bucket_has_no_holder() {
-    let mut options = Options { worker_count: 2, object_count: 3000, ..Options::new(1) };
+    let mut options =
+        Options { worker_count: 2, object_count: 3000, max_standby_count: 0, ..Options::new(1) };
     (options.mean_object_bytes, options.tuning.max_replay_time) = (Some(2_000_000), 4 * SECOND);
     let mut cluster = Cluster::start(options);
     cluster.wait_until_healthy();
@@ -225,6 +226,7 @@ fn outputs_do_not_close_admission_while_a_bucket_has_no_holder() {
         .filter(|&object| !buckets.contains(&selex_types::get_bucket(object, bucket_count)));
     for step in 0..4000 {
         if step == 3500 {
+            assert!(cluster.get_status(ReplicaId(0)).stored_request_count > 3500);
             cluster.resume_replica(maintainers.iter().next().unwrap());
         }
         let operation = Operation { cost_us: 8000, ..Operation::write(objects.next().unwrap()) };

@@ -173,6 +173,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [incremental-backups](incremental-backups.md) | Backups that fetch only changed pages, and loads of one share |
 | [parallel-start](parallel-start.md) | Opening the stores on all cores |
 | [workers-and-sites](workers-and-sites.md) | Durability by bucket, drains, and the loss of a site |
+| [operations-on-real-processes](operations-on-real-processes.md) | Writing ahead of blocked checkpoints, leases that move, a distant replica, and the figures of upgrades, sites and restarts |
 | [lost-votes](lost-votes.md) | Lost votes stopped ordering for seconds |
 | [several-keys](several-keys.md) | Keys with their own roles, read-only keys without sessions, and the gateway's reload |
 | [owner-index](owner-index.md) | Listing a firm's portfolios without reading the book |

@@ -104,7 +104,8 @@ pub(crate) fn run_on_threads(
         _ => Builder::new_multi_thread(),
     };
     // The runtime starts its own threads first, and then those for blocking work.
-    let pool_size = if thread_count == 1 { 0 } else { threads::divide_threads(thread_count).0 };
+    let pool_size =
+        if thread_count == 1 { 0 } else { threads::count_connection_threads(thread_count) };
     let started_count = AtomicUsize::new(0);
     builder.worker_threads(pool_size.max(1)).on_thread_start(threads::pin_thread);
     builder.thread_name_fn(move || match started_count.fetch_add(1, Ordering::Relaxed) {

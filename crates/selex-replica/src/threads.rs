@@ -1,7 +1,8 @@
 //! The threads of a coordinator that has several, and their cores.
 //!
 //! A virtual machine's scheduler often wakes a thread on a busy core beside idle ones. A coordinator
-//! that has its cores to itself therefore pins each thread (journal/two-halves.md).
+//! that has its cores to itself therefore pins its serial threads and those of its connections
+//! (journal/two-halves.md). Signature checks and jobs come in bursts, so they share all cores but the serial ones.
 
 use std::sync::OnceLock;
 
@@ -15,16 +16,20 @@ pub(crate) const ACCEPTOR: &str = "acceptor";
 pub(crate) const VERIFIER_PREFIX: &str = "verify-";
 /// The name of the threads for blocking work.
 pub(crate) const JOB: &str = "job";
-/// [`TRACKING`], [`ORDERING`], [`AGREEMENT`] and [`JOB`] have a core each.
-const FIXED_CORE_COUNT: u16 = 4;
+/// Each has a core to itself.
+const SERIAL_THREADS: [&str; 3] = [TRACKING, ORDERING, AGREEMENT];
+/// With fewer cores, no thread is pinned.
+const MIN_PINNED_CORE_COUNT: u16 = 6;
 
-/// The core of each thread name.
-static CORES: OnceLock<Vec<(String, usize)>> = OnceLock::new();
+static CORES: OnceLock<Vec<usize>> = OnceLock::new();
 
-/// Returns how many of `thread_count` threads serve connections, and how many check signatures.
-pub(crate) fn divide_threads(thread_count: u16) -> (usize, usize) {
-    let count = usize::from(thread_count.saturating_sub(FIXED_CORE_COUNT)).max(2);
-    (count.div_ceil(2), count / 2)
+/// Returns how many of `thread_count` cores remain beside the serial threads', and at least 1.
+pub(crate) fn count_shared_cores(thread_count: u16) -> usize {
+    usize::from(thread_count).saturating_sub(SERIAL_THREADS.len()).max(1)
+}
+
+pub(crate) fn count_connection_threads(thread_count: u16) -> usize {
+    (count_shared_cores(thread_count) / 2).max(1)
 }
 
 pub(crate) fn name_connection_thread(index: usize) -> String {
@@ -36,44 +41,51 @@ pub(crate) fn name_shard_thread(index: usize) -> String {
     format!("clients-{index}")
 }
 
-/// Makes [`pin_thread`] effective if the process may run on exactly `thread_count` cores, and those
-/// give each kind of thread at least one.
+/// Makes [`pin_thread`] effective if the process may run on exactly `thread_count` cores.
 pub(crate) fn assign_cores(thread_count: u16) -> std::io::Result<()> {
     let cores = list_allowed_cores()?;
-    let names = list_thread_names(thread_count);
-    if names.len() == usize::from(thread_count) && cores.len() == names.len() {
-        CORES.get_or_init(|| names.into_iter().zip(cores).collect());
+    if thread_count >= MIN_PINNED_CORE_COUNT && cores.len() == usize::from(thread_count) {
+        CORES.get_or_init(|| cores);
     }
     Ok(())
 }
 
-fn list_thread_names(thread_count: u16) -> Vec<String> {
-    let (connection_count, verifier_count) = divide_threads(thread_count);
-    ([TRACKING, ORDERING, AGREEMENT].into_iter().map(String::from))
-        .chain((0..connection_count).map(name_connection_thread))
-        .chain((0..verifier_count).map(|index| format!("{VERIFIER_PREFIX}{index}")))
-        .chain([JOB.into()])
-        .collect()
+/// Returns those of `cores` on which the thread `name` may run.
+fn select_cores<'a>(cores: &'a [usize], name: &str) -> &'a [usize] {
+    let connection_names =
+        (0..count_connection_threads(cores.len() as u16)).map(name_connection_thread);
+    match SERIAL_THREADS
+        .map(String::from)
+        .into_iter()
+        .chain(connection_names)
+        .position(|pinned| pinned == name)
+    {
+        Some(index) => &cores[index..=index],
+        None => &cores[SERIAL_THREADS.len()..],
+    }
 }
 
-/// Moves the calling thread, and those that it then starts, to the core for its name.
+/// Moves the calling thread, and those that it then starts, to the cores for its name.
 pub(crate) fn pin_thread() {
     pin_thread_as(std::thread::current().name().unwrap_or(JOB));
 }
 
-/// Does the same for a thread with `name`. A name without a core of its own gets that of [`JOB`].
+/// Does the same for a thread with `name`.
 pub(crate) fn pin_thread_as(name: &str) {
-    let Some(cores) = CORES.get() else { return };
-    if let Some(&(_, core)) = cores.iter().find(|(known, _)| known == name || known == JOB) {
-        pin_thread_to_core(core);
+    if let Some(cores) = CORES.get() {
+        pin_thread_to_cores(select_cores(cores, name));
     }
 }
 
 pub(crate) fn pin_thread_to_core(core: usize) {
+    pin_thread_to_cores(&[core]);
+}
+
+fn pin_thread_to_cores(cores: &[usize]) {
     let mut set = CpuSet::new();
-    set.set(core);
+    cores.iter().for_each(|&core| set.set(core));
     if let Err(error) = sched_setaffinity(None, &set) {
-        tracing::warn!(%error, core, "cannot pin a thread");
+        tracing::warn!(%error, ?cores, "cannot pin a thread");
     }
 }
 
@@ -88,9 +100,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_core_has_one_thread_from_six_cores_on() {
-        for thread_count in 2..40 {
-            assert_eq!(list_thread_names(thread_count).len(), usize::from(thread_count.max(6)));
+    fn signature_checks_and_jobs_share_all_cores_but_the_serial_ones() {
+        let cores = Vec::from_iter(10..18);
+        let names = [TRACKING, ORDERING, AGREEMENT, "connection-0", "connection-1"];
+        assert_eq!(names.map(|name| select_cores(&cores, name)).concat(), [10, 11, 12, 13, 14]);
+        for name in ["verify-0", "verify-4", JOB] {
+            assert_eq!(select_cores(&cores, name), [13, 14, 15, 16, 17]);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Checks many Ed25519 signatures with the batch equation of ZIP 215.
 //!
-//! It accepts the same signatures as [`Signed::is_signed_by`]. Unlike the batch verifier of
+//! It accepts the same signatures as [`Signed::is_signed_by`], except that a wrong batch passes with a probability
+//! of at most 2^-64. Each check draws new, secret weights, so no computation improves that chance. Unlike the batch verifier of
 //! `ed25519-zebra`, it keeps decompressed keys (journal/high-request-rates.md). It uses AVX2 if available.
 
 use std::cell::RefCell;
@@ -38,10 +39,10 @@ pub fn verify_messages(items: &[(PublicKey, Signature, SignedMessage)]) -> bool 
     sum_equations(items).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 
-/// Returns the sum of `z * (R + k * A - s * B)` over all signatures, each with a random 128-bit
+/// Returns the sum of `z * (R + k * A - s * B)` over all signatures, each with a random 64-bit
 /// weight `z`. Returns `None` if a point or a scalar is malformed.
 fn sum_equations(items: &[(PublicKey, Signature, SignedMessage)]) -> Option<EdwardsPoint> {
-    let mut weights = vec![[0; 16]; items.len()];
+    let mut weights = vec![[0; 8]; items.len()];
     OsRng.fill_bytes(weights.as_flattened_mut());
     let mut terms = Vec::with_capacity(2 * items.len() + 1);
     let mut key_coefficients = HashMap::with_capacity(items.len());
@@ -52,7 +53,7 @@ fn sum_equations(items: &[(PublicKey, Signature, SignedMessage)]) -> Option<Edwa
             .chain_update(&message.0)
             .finalize();
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
-        let weight = Scalar::from(u128::from_le_bytes(weight));
+        let weight = Scalar::from(u64::from_le_bytes(weight));
         base_coefficient -= weight * Scalar::from_canonical_bytes(response).into_option()?;
         *key_coefficients.entry(key).or_insert(Scalar::ZERO) += weight * challenge;
         terms.push((weight, CompressedEdwardsY(commitment).decompress()?));

@@ -155,11 +155,13 @@ impl AgreementLink {
     /// Asks for a proposal if this replica leads. On a follower, unverified requests must not count
     /// as work, because agreement suspects a leader that leaves work waiting.
     pub fn notify_unverified_work(&self) {
-        if let Some(handle) = self.slot.get()
-            && handle.get_status().leader == Some(self.process.id.replica)
-        {
+        if let Some(handle) = self.slot.get().filter(|_| self.is_leader()) {
             handle.notify_work();
         }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.slot.get_status().leader == Some(self.process.id.replica)
     }
 
     /// Call it after the commands that the blocks up to `height` caused.

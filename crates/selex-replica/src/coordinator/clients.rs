@@ -38,7 +38,7 @@ pub(super) fn start_shards(
     let runtimes = match thread_count {
         1 => vec![Handle::current(), acceptor.clone()],
         _ => {
-            let shard_count = threads::divide_threads(thread_count).0.min(MAX_SHARD_COUNT);
+            let shard_count = threads::count_connection_threads(thread_count).min(MAX_SHARD_COUNT);
             (0..shard_count).map(spawn_thread).collect::<Result<_, _>>()?
         }
     };

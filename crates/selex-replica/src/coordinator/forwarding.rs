@@ -22,6 +22,8 @@ use super::verifier::Origin;
 /// Each batch costs a write and a read on every link, so a busy entry replica sends this many per block.
 const BATCHES_PER_BLOCK: u32 = 3;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// This many requests do not wait for the interval.
+const FULL_BATCH_LENGTH: usize = 256;
 /// At a low rate, no request waits for the interval.
 const BATCH_BURST: Duration = Duration::from_millis(4);
 /// Its messages are forwarded batches, and its items their requests.
@@ -63,6 +65,10 @@ impl EntryQueue {
         self.interval = (interval / BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL);
     }
 
+    pub fn get_interval(&self) -> Duration {
+        self.interval
+    }
+
     pub fn push_request(&mut self, request: UnverifiedRequest, origin: Origin) {
         self.requests.push((request, origin));
     }
@@ -70,7 +76,7 @@ impl EntryQueue {
     /// Returns the requests if their batch is due, and otherwise wakes `context` when it is.
     pub fn take_due_requests(&mut self, context: &mut Context) -> Vec<(UnverifiedRequest, Origin)> {
         let now = Instant::now();
-        if !self.requests.is_empty() && self.requests.len() < super::verifier::BATCH_LENGTH {
+        if !self.requests.is_empty() && self.requests.len() < FULL_BATCH_LENGTH {
             let ready_at = self.limiter.get_ready_time(now);
             if ready_at > now {
                 if self.timer.deadline() != ready_at.into() {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use futures::StreamExt;
 use selex_protocol::coordinator::{
     AgreementCommand, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
 };
@@ -66,7 +65,8 @@ impl Driver for OrderingDriver {
         if event_count == 0 {
             return Poll::Pending;
         }
-        self.verifier.start_batch_if_due();
+        self.verifier
+            .start_batch_if_due(self.entry_queue.get_interval(), || self.agreement.is_leader());
         if !self.has_queued_events() {
             self.half.predict_proposal();
         }
@@ -143,7 +143,6 @@ impl OrderingDriver {
         if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
             self.handle_input(OrderingInput::Voting(is_voting));
         }
-        self.verifier.handle_tick();
         self.handle_input(OrderingInput::Tick);
         self.agreement.apply_injected_faults();
     }
@@ -169,22 +168,25 @@ impl OrderingDriver {
         let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) else {
             return Ok(None);
         };
-        if !matches!(event, AgreementEvent::Input(_)) {
+        let needs_waiting_requests = match &event {
+            AgreementEvent::Propose { .. } => true,
+            AgreementEvent::CheckBlock { block, .. } => !self.half.has_all_requests(block),
+            AgreementEvent::Input(_) => false,
+        };
+        if needs_waiting_requests {
             self.now = self.agreement.slot.read_clocks();
             // The block's requests would otherwise be planned and verified twice.
             self.poll_forwarded_requests(context, usize::MAX);
-            let batch = self.verifier.verify_waiting_requests();
-            self.handle_verified_batch(batch);
+            if let Some(batch) = self.verifier.verify_waiting_requests() {
+                self.handle_verified_batch(batch);
+            }
             // A batch must precede the proposal that refers to it.
             self.perform_actions()?;
-        }
-        if let AgreementEvent::CheckBlock { block, .. } = &event
-            && let (started_count, taken_count) = self.verifier.count_batches()
-            && taken_count < started_count
-            && !self.half.has_all_requests(block)
-        {
-            self.deferred_check = Some((event, started_count));
-            return Ok(None);
+            let (started_count, taken_count) = self.verifier.count_batches();
+            if taken_count < started_count && matches!(event, AgreementEvent::CheckBlock { .. }) {
+                self.deferred_check = Some((event, started_count));
+                return Ok(None);
+            }
         }
         Ok(Some(event))
     }
@@ -220,7 +222,7 @@ impl OrderingDriver {
 
     fn poll_verifier(&mut self, context: &mut Context) -> anyhow::Result<usize> {
         let mut batch_count = 0;
-        while let Poll::Ready(Some(batch)) = self.verifier.pending.poll_next_unpin(context) {
+        while let Some(batch) = self.verifier.poll_batch(context) {
             self.handle_verified_batch(batch?);
             batch_count += 1;
         }
@@ -264,11 +266,9 @@ impl OrderingDriver {
     fn poll_entry_queue(&mut self, context: &mut Context) -> usize {
         let requests = self.entry_queue.take_due_requests(context);
         let request_count = requests.len();
-        if request_count > 0 {
-            for (request, origin) in requests {
-                self.verifier.add_request(request, origin);
-            }
-            let batch = self.verifier.verify_waiting_requests();
+        if request_count > 0
+            && let Some(batch) = self.verifier.verify_entry_requests(requests)
+        {
             self.handle_verified_batch(batch);
         }
         request_count

@@ -1,20 +1,21 @@
 //! Checks the signatures of requests in batches, which are several times cheaper per signature. It also
 //! decodes the forwarded ones, so that the ordering half first sees them when they are verified.
 //!
-//! A coordinator with threads to spare starts a batch whenever none is running, so batches grow with
-//! the rate and no request waits for a timer. One that shares its cores with execution collects the
-//! requests until a batch is long, or until the next proposal, vote or forwarded batch.
-//! The pool of threads is apart from the runtime, so that
-//! agreement and the links never queue behind signature checks.
+//! A signature costs a third less in a batch of 256 than in one of 32. So requests wait for a third of the
+//! block interval, or until a vote needs them. Two kinds do not: the leader's, and those that this replica
+//! has yet to forward. The pool of threads is apart from the runtime, so that agreement and the links never
+//! queue behind signature checks.
 
 use std::mem::take;
 use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::executor::ThreadPool;
 use futures::stream::FuturesOrdered;
 use selex_protocol::coordinator::{
-    BatchContext, ConnectionId, InvalidRequest, PlannedBatch, UnverifiedRequest,
+    BatchContext, ConnectionId, InvalidRequest, PlannedBatch, TICK_INTERVAL, UnverifiedRequest,
     are_requests_signed, decode_batch, verify_requests,
 };
 use selex_service::Service;
@@ -25,29 +26,36 @@ use super::client_shard::ClientPermit;
 use super::forwarding::BatchPermit;
 use crate::threads;
 
-/// A larger batch is hardly cheaper per signature.
-pub(super) const BATCH_LENGTH: usize = 256;
-/// A shorter batch waits for a running one, or for the next block.
-const MIN_PARALLEL_BATCH_LENGTH: usize = 64;
+/// A longer batch is hardly cheaper per signature.
+const MAX_BATCH_LENGTH: usize = 1024;
+/// A shorter batch is not worth a hand-off, unless a thread is idle and someone waits for the result.
+const MIN_BATCH_LENGTH: usize = 64;
 /// A block's unpooled requests are checked without a wake-up of the pool, up to this many.
 const MAX_INLINE_BATCH_LENGTH: usize = 24;
-/// How long requests wait for a proposal or a vote.
+/// How long a shorter batch waits for a proposal or a vote.
 const MAX_WAITING_TICK_COUNT: u32 = 4;
 /// Bounds how long a vote waits behind clients' requests.
-const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
+const MAX_PENDING_BATCHES_PER_THREAD: usize = 2;
+/// They check over 500,000 signatures per second. Each has its own cache of keys.
+const MAX_THREAD_COUNT: usize = 8;
+
+type PendingBatches = FuturesOrdered<oneshot::Receiver<VerifiedBatch>>;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,
     service: Arc<dyn Service>,
     /// The ordering half's, as of the current round.
     pub context: BatchContext,
-    is_continuous: bool,
-    /// The ticks since the last batch.
-    waiting_tick_count: u32,
+    /// A shorter batch runs on the calling thread. It is 1 if the pool has cores of its own.
+    min_spawned_length: usize,
     waiting: UnverifiedBatch,
-    /// The batches that the driver has not yet taken.
-    pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
+    /// When the first of `waiting` arrived.
+    waiting_since: Option<Instant>,
+    /// The batches that the driver has not yet taken, and the count of all that were started.
+    pending: PendingBatches,
     started_count: usize,
+    /// Those with this replica's next requests to forward, which no block has yet.
+    pending_entries: PendingBatches,
 }
 
 /// Where a client's request came from, with the permit for its bytes.
@@ -66,7 +74,6 @@ struct UnverifiedBatch {
     request_count: usize,
 }
 
-#[derive(Default)]
 pub(super) struct VerifiedBatch {
     /// With one origin per request.
     pub submitted: Option<(PlannedBatch, Vec<Origin>)>,
@@ -130,7 +137,7 @@ impl Verifier {
         context: BatchContext,
         protocol_thread_count: u16,
     ) -> anyhow::Result<Self> {
-        let (_, thread_count) = threads::divide_threads(protocol_thread_count);
+        let thread_count = threads::count_shared_cores(protocol_thread_count).min(MAX_THREAD_COUNT);
         // Idle threads of `rayon` yield before they sleep, and then queue behind execution threads.
         let pool = ThreadPool::builder()
             .name_prefix(threads::VERIFIER_PREFIX)
@@ -141,11 +148,12 @@ impl Verifier {
             checker: SignatureChecker { cluster, pool, thread_count },
             service,
             context,
-            is_continuous: protocol_thread_count > 1,
-            waiting_tick_count: 0,
+            min_spawned_length: if protocol_thread_count > 1 { 1 } else { MIN_BATCH_LENGTH },
             waiting: UnverifiedBatch::default(),
+            waiting_since: None,
             pending: FuturesOrdered::new(),
             started_count: 0,
+            pending_entries: FuturesOrdered::new(),
         })
     }
 
@@ -158,14 +166,27 @@ impl Verifier {
         (self.started_count, self.started_count - self.pending.len())
     }
 
-    /// Returns whether requests wait for [`Self::verify_waiting_requests`].
+    /// Returns whether a leader's requests wait for [`Self::verify_waiting_requests`].
     pub fn is_waiting_for_block(&self) -> bool {
-        !self.is_continuous && self.waiting.request_count > 0
+        (1..self.min_spawned_length).contains(&self.waiting.request_count)
     }
 
     /// Returns whether the driver should leave further requests in their queue.
     pub fn is_saturated(&self) -> bool {
-        self.pending.len() >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.thread_count
+        self.pending.len() + self.pending_entries.len()
+            > MAX_PENDING_BATCHES_PER_THREAD * self.checker.thread_count
+    }
+
+    pub fn poll_batch(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<Result<VerifiedBatch, oneshot::error::RecvError>> {
+        [&mut self.pending_entries, &mut self.pending].into_iter().find_map(|batches| match batches
+            .poll_next_unpin(context)
+        {
+            Poll::Ready(batch) => batch,
+            Poll::Pending => None,
+        })
     }
 
     pub fn add_request(&mut self, request: UnverifiedRequest, origin: Origin) {
@@ -176,7 +197,7 @@ impl Verifier {
 
     /// Returns how many requests the batch counts as.
     pub fn add_forwarded_batch(&mut self, batch: RequestBatch, permit: BatchPermit) -> usize {
-        let request_count = batch.get_request_count().clamp(1, BATCH_LENGTH);
+        let request_count = batch.get_request_count().clamp(1, MAX_BATCH_LENGTH);
         self.waiting.forwarded.push((batch, permit));
         self.count_waiting_requests(request_count);
         request_count
@@ -184,50 +205,65 @@ impl Verifier {
 
     fn count_waiting_requests(&mut self, added_count: usize) {
         self.waiting.request_count += added_count;
-        if self.waiting.request_count >= BATCH_LENGTH {
+        self.waiting_since.get_or_insert_with(Instant::now);
+        if self.waiting.request_count >= MAX_BATCH_LENGTH {
             self.start_batch();
         }
     }
 
-    pub fn start_batch_if_due(&mut self) {
-        let has_idle_thread = self.pending.len() < self.checker.thread_count;
-        if (has_idle_thread && self.waiting.request_count >= MIN_PARALLEL_BATCH_LENGTH)
-            || (self.is_continuous && self.pending.is_empty())
+    /// `interval` is the time between an entry replica's batches.
+    pub fn start_batch_if_due(&mut self, interval: Duration, is_leader: impl FnOnce() -> bool) {
+        let Some(wait) = self.waiting_since.map(|since| since.elapsed()) else { return };
+        let length = self.waiting.request_count;
+        let is_due = wait >= interval
+            && (length >= MIN_BATCH_LENGTH || wait >= TICK_INTERVAL * MAX_WAITING_TICK_COUNT);
+        if (is_due && self.pending.len() < self.checker.thread_count)
+            || (self.pending.is_empty() && length >= self.min_spawned_length && is_leader())
         {
             self.start_batch();
         }
     }
 
-    pub fn handle_tick(&mut self) {
-        self.waiting_tick_count += 1;
-        if self.waiting_tick_count >= MAX_WAITING_TICK_COUNT {
+    /// Checks the waiting requests on the calling thread, or starts their batch in the pool.
+    pub fn verify_waiting_requests(&mut self) -> Option<VerifiedBatch> {
+        if self.waiting.request_count >= self.min_spawned_length {
             self.start_batch();
         }
+        self.waiting_since.take()?;
+        let batch = take(&mut self.waiting);
+        Some(self.create_check(batch)())
     }
 
-    /// Checks the waiting requests on the calling thread, or starts their batch on a spare one.
-    pub fn verify_waiting_requests(&mut self) -> VerifiedBatch {
-        if self.is_continuous {
-            self.start_batch();
-            VerifiedBatch::default()
-        } else {
-            self.take_batch().map_or_else(VerifiedBatch::default, |check| check())
+    /// Does the same for the requests that this replica is to forward.
+    pub fn verify_entry_requests(
+        &mut self,
+        requests: Vec<(UnverifiedRequest, Origin)>,
+    ) -> Option<VerifiedBatch> {
+        let (request_count, (submitted, origins)) = (requests.len(), requests.into_iter().unzip());
+        let check = self.create_check(UnverifiedBatch {
+            submitted,
+            origins,
+            forwarded: Vec::new(),
+            request_count,
+        });
+        if request_count < self.min_spawned_length {
+            return Some(check());
         }
+        self.pending_entries.push_back(self.checker.spawn_check(check));
+        None
     }
 
     fn start_batch(&mut self) {
-        let Some(check) = self.take_batch() else { return };
+        self.waiting_since = None;
         self.started_count += 1;
-        self.pending.push_back(self.checker.spawn_check(check));
+        let batch = take(&mut self.waiting);
+        self.pending.push_back(self.checker.spawn_check(self.create_check(batch)));
     }
 
-    /// Returns the check of the waiting requests, if there are any.
-    fn take_batch(&mut self) -> Option<impl FnOnce() -> VerifiedBatch + use<>> {
-        self.waiting_tick_count = 0;
-        let (cluster, service) = (self.checker.cluster, self.service.clone());
-        let batch = Some(take(&mut self.waiting)).filter(|batch| batch.request_count > 0)?;
-        let context = self.context.clone();
-        Some(move || batch.verify_requests(cluster, service.as_ref(), &context))
+    fn create_check(&self, batch: UnverifiedBatch) -> impl FnOnce() -> VerifiedBatch + use<> {
+        let (cluster, service, context) =
+            (self.checker.cluster, self.service.clone(), self.context.clone());
+        move || batch.verify_requests(cluster, service.as_ref(), &context)
     }
 }
 
@@ -249,7 +285,7 @@ impl SignatureChecker {
             |batch: Vec<_>| self.spawn_check(move || are_requests_signed(cluster, &batch));
         let length = requests.len().div_ceil(self.thread_count);
         let batches = futures::stream::iter(requests)
-            .chunks(length.clamp(MIN_PARALLEL_BATCH_LENGTH, BATCH_LENGTH));
+            .chunks(length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH));
         let results = batches.map(check_batch).buffer_unordered(2 * self.thread_count);
         results.all(|result| std::future::ready(result.unwrap_or(false))).await
     }

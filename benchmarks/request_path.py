@@ -16,12 +16,14 @@ from run import format_toml
 ROOT = Path(__file__).resolve().parent.parent
 WARM_UP_S = 3
 COORDINATOR_FLAGS = ["--replicas=4", "--workers=1", "--coordinator-threads=8", "--no-pin"]
+# A weight of 1 allows only 100 idempotency keys per second in the long run.
+ONE_FIRM_STATE = ["firm_count=1", "firm_weight=256", "portfolio_count=50000"]
 # Each setup's workload, flags and default rates. Without rates, it searches for the capacity.
 SETUPS = {
     "coordinator": ("many_firms", COORDINATOR_FLAGS, [20000, 35000, 50000]),
     "one-client": (
         "many_firms",
-        [*COORDINATOR_FLAGS, "--set=state.firm_count=1", "--set=state.portfolio_count=50000"],
+        [*COORDINATOR_FLAGS, *(f"--set=state.{value}" for value in ONE_FIRM_STATE)],
         [40000, 60000],
     ),
     "trading-day": ("trading_day", ["--shared-connections"], None),

@@ -108,7 +108,7 @@ pub struct RequestSample {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RequestState {
     Accepted,
-    /// It had a timeout, and was refused, expired or timed out.
+    /// It had a timeout, and was refused, expired, or had no accepted reply within it.
     Failed,
     Unanswered,
 }

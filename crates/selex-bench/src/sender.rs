@@ -28,6 +28,8 @@ use crate::traffic::ScheduledRequest;
 /// bounds the system calls at high rates. The delay counts as part of their waits.
 pub(crate) const BATCH_WINDOW_US: u64 = 400;
 const MAX_BATCH_SIZE: usize = 64;
+/// From this size on, a thread's batch with over twice its share is spread over all threads.
+const MIN_SHARED_BATCH_SIZE: usize = 4;
 const MAX_SLEEP: Duration = Duration::from_millis(20);
 
 /// What became of one transmission of a request.
@@ -193,7 +195,7 @@ impl RequestSender {
             let end_us = (first.scheduled_us + BATCH_WINDOW_US).max(self.clock.get_time_us());
             let due = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
             let mut send_time_us = 0;
-            for request in due.take(MAX_BATCH_SIZE) {
+            for (call_count, request) in due.take(MAX_BATCH_SIZE).enumerate() {
                 let action = self.create_action(request.payload.clone(), request.idempotency_key);
                 let call = self.prepare_call(request.client, action);
                 // Several threads sign their own requests. A single one has no time for that.
@@ -202,7 +204,15 @@ impl RequestSender {
                     self.pool.get_client(request.client).sign_request(&call.prepared, timeout);
                 }
                 send_time_us = request.scheduled_us;
-                batches[self.pool.get_thread_index(request.client)].push((request, call));
+                // A client's own thread cannot sign all its requests if it has most of the load.
+                let own_index = self.pool.get_thread_index(request.client);
+                let index = match batches[own_index].len() < MIN_SHARED_BATCH_SIZE
+                    || batches[own_index].len() * batches.len() <= 2 * call_count
+                {
+                    true => own_index,
+                    false => call_count % batches.len(),
+                };
+                batches[index].push((request, call));
             }
             if !self.sleep_until(send_time_us, stop) {
                 return;
@@ -292,16 +302,19 @@ impl RequestSender {
             time_us.saturating_sub(request.scheduled_us).try_into().unwrap_or(u32::MAX)
         };
         let accepted_at = record.acceptance.as_ref().map(|acceptance| acceptance.accepted_at);
+        let wait_us = get_delay_us(accepted_at.unwrap_or_else(|| self.clock.get_timestamp()));
+        let is_late =
+            request.timeout.is_some_and(|timeout| u128::from(wait_us) > timeout.as_micros());
         RequestSample {
             kind: request.kind,
             scheduled_us: request.scheduled_us,
             send_delay_us: get_delay_us(record.sent_at),
-            wait_us: get_delay_us(accepted_at.unwrap_or_else(|| self.clock.get_timestamp())),
+            wait_us,
             quorum_wait_us: quorum_wait.as_micros().try_into().unwrap_or(u32::MAX),
             state: match (accepted_at, record.failure) {
-                (Some(_), _) => RequestState::Accepted,
-                (None, Some(_)) => RequestState::Failed,
+                (Some(_), _) if !is_late => RequestState::Accepted,
                 (None, None) => RequestState::Unanswered,
+                _ => RequestState::Failed,
             },
             was_refused,
             names_hot_object: request.names_hot_object,

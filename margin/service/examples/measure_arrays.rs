@@ -31,6 +31,7 @@ fn main() {
     let generator = StateGenerator::new(StateDescription {
         seed: 1,
         firm_count: 1,
+        firm_weight: 1,
         portfolio_count: PORTFOLIO_COUNT,
         instrument_count: 50_000,
         portfolio_bytes_mean: 40_000,

@@ -20,6 +20,7 @@ fn main() -> Result<(), MarginError> {
         let generator = StateGenerator::new(StateDescription {
             seed: 1,
             firm_count: 3_000,
+            firm_weight: 1,
             portfolio_count,
             instrument_count: INSTRUMENT_COUNT,
             portfolio_bytes_mean: bytes_mean,

@@ -34,6 +34,7 @@ fn measure_trades(
     let generator = StateGenerator::new(StateDescription {
         seed: 1,
         firm_count: 1,
+        firm_weight: 1,
         portfolio_count: 1,
         instrument_count,
         portfolio_bytes_mean: 200_000,

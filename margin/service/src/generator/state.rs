@@ -50,6 +50,9 @@ pub struct StateDescription {
     /// The length of each instrument's risk array. With 0 there are none.
     #[serde(default)]
     pub scenario_count: u32,
+    /// The weight of every firm, which scales its quotas. It is at least 1.
+    #[serde(default)]
+    pub firm_weight: u16,
 }
 
 impl StateDescription {
@@ -74,7 +77,10 @@ impl StateDescription {
     pub fn list_clients(&self) -> Vec<ClientTemplate> {
         let mut clients = list_standard_clients(self.firm_count);
         let firms = clients.iter_mut().filter(|client| client.id >= FIRST_FIRM_CLIENT);
-        firms.for_each(|firm| firm.roles |= ROLE_TRADE_SOURCE);
+        for firm in firms {
+            firm.roles |= ROLE_TRADE_SOURCE;
+            firm.weight = self.firm_weight.max(firm.weight);
+        }
         clients
     }
 

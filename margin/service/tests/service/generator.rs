@@ -9,6 +9,7 @@ fn create_generator(portfolio_bytes_mean: u64, portfolio_bytes_sigma: f64) -> St
     let description = StateDescription {
         seed: 1,
         firm_count: 30,
+        firm_weight: 1,
         portfolio_count: 200,
         instrument_count: 2_000,
         portfolio_bytes_mean,

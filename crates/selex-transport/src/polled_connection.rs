@@ -121,7 +121,7 @@ impl PolledConnection {
                 Err(_) if read_count == max_read_count => return Ok(Progress::Unfinished),
                 Err(_) => {
                     read_count += 1;
-                    self.read_socket(socket)?;
+                    self.read_socket(socket, read_count == 1)?;
                 }
             }
         }
@@ -129,7 +129,13 @@ impl PolledConnection {
 
     /// A short read has emptied the socket, which saves a second system call. The end of the stream
     /// has no further event, and so is read.
-    fn read_socket(&mut self, socket: &impl AsFd) -> io::Result<()> {
+    fn read_socket(&mut self, socket: &impl AsFd, is_first_read: bool) -> io::Result<()> {
+        // Linux otherwise acknowledges each small message as it is read. A delayed acknowledgement covers
+        // the next one too, or travels with the response. The kernel ends this mode by itself.
+        #[cfg(target_os = "linux")]
+        if is_first_read {
+            SockRef::from(socket).set_tcp_quickack(false)?;
+        }
         let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
         match self.tls.read_tls(&mut socket) {
             Ok(_) => self.is_readable = !socket.was_read_short || self.is_read_closed,

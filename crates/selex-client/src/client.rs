@@ -210,6 +210,7 @@ impl Client {
             waiter.check_caller();
             if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now))
                 && !sample.is_too_old(waiter.timeout, now)
+                && !request.is_shedding()
             {
                 let time = sample.get_signing_time(waiter.timeout, now);
                 request

@@ -17,15 +17,11 @@ use std::time::{Duration, Instant};
 
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
 
-use crate::tracker::MAX_SILENCE_DELAY;
+use crate::delays::{MAX_SILENCE_DELAY, MIN_BACKOFF, MIN_POLL_DELAY};
 use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval of requests while the time is unknown or doubtful.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-/// From this round trip on, waiting for new reports would take too much of a short call's time.
-const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// How far a recent time can be ahead of the block clocks. They slew back by up to 100 ms between
 /// two refreshes, and a leader may date its block 100 ms ahead.
 const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
@@ -86,7 +82,7 @@ impl TimeSample {
     /// Returns the interval that keeps the reports of a distant link recent enough for a timeout of
     /// one round trip. The first call with a short timeout then need not wait for new ones.
     fn get_refresh_interval(self) -> Duration {
-        match self.round_trip < MIN_DISTANT_ROUND_TRIP {
+        match self.round_trip < MIN_POLL_DELAY {
             true => REFRESH_INTERVAL,
             false => get_max_report_age(self.round_trip).max(MAX_SILENCE_DELAY),
         }
@@ -94,7 +90,7 @@ impl TimeSample {
 
     /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
-        let max_age = get_max_report_age(timeout).max(MIN_REFRESH_INTERVAL);
+        let max_age = get_max_report_age(timeout).max(MIN_BACKOFF);
         is_short_timeout(timeout) && now.saturating_duration_since(self.refreshed_at) > max_age
     }
 }
@@ -103,8 +99,6 @@ pub(crate) struct ClusterClock {
     quorums: Quorums,
     /// The latest report of each connected replica.
     samples: Vec<Option<TimeSample>>,
-    /// When each replica was first asked for a report that has not yet arrived.
-    unanswered_since: Vec<Option<Instant>>,
     median: Option<TimeSample>,
     /// The ordering delay that each replica has last reported.
     ordering_delays: Vec<Duration>,
@@ -118,11 +112,9 @@ pub(crate) struct ClusterClock {
 impl ClusterClock {
     pub fn new(quorums: Quorums, now: Instant) -> Self {
         let samples = vec![None; quorums.replica_count];
-        let unanswered_since = vec![None; quorums.replica_count];
         Self {
             quorums,
             samples,
-            unanswered_since,
             median: None,
             ordering_delays: vec![Duration::ZERO; quorums.replica_count],
             ordering_delay: Duration::ZERO,
@@ -136,31 +128,19 @@ impl ClusterClock {
         self.median
     }
 
-    /// Records that a new connection asks `replica` for its first report.
-    pub fn record_first_request(&mut self, replica: ReplicaId, now: Instant) {
-        self.unanswered_since[replica.index()] = Some(now);
-    }
-
-    /// Returns how long a report of `replica` has been awaited.
-    pub fn get_report_wait(&self, replica: ReplicaId, now: Instant) -> Duration {
-        self.unanswered_since[replica.index()].map_or(Duration::ZERO, |since| now - since)
-    }
-
+    /// `round_trip` is the time since the report was requested.
     pub fn record_time(
         &mut self,
         replica: ReplicaId,
         mut time: Timestamp,
         mut block_clock: Timestamp,
+        round_trip: Duration,
         now: Instant,
     ) {
-        let wait = self.unanswered_since[replica.index()].take().map(|since| now - since);
-        let previous = self.samples[replica.index()];
-        // Only the first of several reports in flight has a known wait.
-        let round_trip = wait.or(previous.map(|previous| previous.round_trip)).unwrap_or_default();
-        if let Some((previous, wait)) = previous.zip(wait) {
-            time = (previous.time + previous.get_min_advance(now)).clamp(time, time + wait);
+        if let Some(previous) = self.samples[replica.index()] {
+            time = (previous.time + previous.get_min_advance(now)).clamp(time, time + round_trip);
             block_clock =
-                (previous.get_earliest_block_clock(now)).clamp(block_clock, block_clock + wait);
+                previous.get_earliest_block_clock(now).clamp(block_clock, block_clock + round_trip);
         }
         self.samples[replica.index()] =
             Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now, round_trip });
@@ -193,13 +173,13 @@ impl ClusterClock {
     /// Keeps the reports recent enough for calls with `timeout` from now on, however rare they are.
     /// The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
     pub fn limit_refresh_interval(&mut self, timeout: Duration) {
-        self.refresh_interval = (get_max_report_age(timeout) * 7 / 8)
-            .clamp(MIN_REFRESH_INTERVAL, self.refresh_interval);
+        self.refresh_interval =
+            (get_max_report_age(timeout) * 7 / 8).clamp(MIN_BACKOFF, self.refresh_interval);
     }
 
     pub fn get_refresh_time(&self) -> Instant {
         let median = self.median.filter(|_| !self.is_doubtful);
-        let interval = median.map_or(MIN_REFRESH_INTERVAL, TimeSample::get_refresh_interval);
+        let interval = median.map_or(MIN_BACKOFF, TimeSample::get_refresh_interval);
         self.requested_at + interval.min(self.refresh_interval)
     }
 
@@ -209,7 +189,6 @@ impl ClusterClock {
         if is_due {
             self.requested_at = now;
             self.is_doubtful = false;
-            self.unanswered_since.iter_mut().for_each(|since| *since = since.or(Some(now)));
         }
         is_due
     }
@@ -250,11 +229,11 @@ mod tests {
         for (delay, expected_ms) in [(2 * SECOND, 6860), (Duration::ZERO, 3000)] {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
-            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), start);
+            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), Duration::ZERO, start);
             assert!(clock.start_refresh(start + REFRESH_INTERVAL));
             let now = start + REFRESH_INTERVAL + delay;
             let time = Timestamp(0) + 3 * SECOND + delay;
-            clock.record_time(ReplicaId(0), time, time, now);
+            clock.record_time(ReplicaId(0), time, time, delay, now);
             assert_eq!(clock.get_median().unwrap().get_time(now), Timestamp(expected_ms * 1000));
         }
     }
@@ -264,10 +243,9 @@ mod tests {
         for (round_trip_ms, expected_ms) in [(1, 5000), (20, 1000), (120, 1500), (1000, 5000)] {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
-            clock.record_first_request(ReplicaId(0), start);
             let now = start + Duration::from_millis(round_trip_ms);
             for _ in 0..2 {
-                clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), now);
+                clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), now - start, now);
                 assert_eq!(clock.get_refresh_time() - start, Duration::from_millis(expected_ms));
             }
         }
@@ -280,7 +258,13 @@ mod tests {
             let mut clock = ClusterClock::new(Quorums { replica_count: 4 }, now);
             for (replica, time) in [faulty_time, 1000, 1010].into_iter().enumerate() {
                 assert!(clock.get_median().is_none());
-                clock.record_time(ReplicaId(replica as u8), Timestamp(time), Timestamp(time), now);
+                clock.record_time(
+                    ReplicaId(replica as u8),
+                    Timestamp(time),
+                    Timestamp(time),
+                    Duration::ZERO,
+                    now,
+                );
             }
             let time = clock.get_median().unwrap().get_time(now + Duration::from_micros(500));
             assert!((1500..=1510).contains(&time.0), "the time is {time}");

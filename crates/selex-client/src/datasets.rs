@@ -18,9 +18,8 @@ use selex_types::{
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::delays::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY};
 use crate::{CallError, Client, Identity};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Why an operation on a dataset failed.
 #[derive(Debug, thiserror::Error)]
@@ -154,7 +153,7 @@ impl Client {
         let poll_replica = move |replica| {
             Box::pin(stream::unfold(Duration::ZERO, move |mut delay| async move {
                 loop {
-                    sleep(std::mem::replace(&mut delay, POLL_INTERVAL)).await;
+                    sleep(std::mem::replace(&mut delay, MIN_SILENCE_DELAY)).await;
                     if let Ok(status) = self.get_replica_status(replica, timeout).await
                         && status.applied_sequence >= min_sequence
                     {
@@ -275,10 +274,10 @@ impl Upload<'_> {
                 }
                 Ok(Err(error)) => {
                     *self.last_error.lock() = Some(format!("replica {replica}: {error}"));
-                    POLL_INTERVAL
+                    MIN_SILENCE_DELAY
                 }
                 // The next worker needs time to get the last chunks from this one.
-                Ok(Ok(())) | Err(_) => 5 * POLL_INTERVAL,
+                Ok(Ok(())) | Err(_) => MAX_SILENCE_DELAY,
             };
             sleep(delay).await;
         }

@@ -73,6 +73,8 @@ impl Driver {
     pub async fn handle_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let (mut batch, mut events) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(tokio::time::sleep(REFRESH_INTERVAL));
+        // The timer would take up to a millisecond to fire.
+        let mut is_overdue = false;
         loop {
             tokio::select! {
                 count = commands.recv_many(&mut batch, BATCH_SIZE) => {
@@ -85,6 +87,7 @@ impl Driver {
                     }
                 }
                 () = poll_fn(|context| self.links.poll_ready(context)) => {}
+                () = std::future::ready(()), if is_overdue => {}
                 () = &mut timer => timer.as_mut().reset((Instant::now() + REFRESH_INTERVAL).into()),
             }
             self.handle_events(&mut events, |links, events| {
@@ -93,18 +96,21 @@ impl Driver {
                 });
             });
             let now = Instant::now();
-            self.tracker.handle_timeouts(now);
+            let mut timeout = self.tracker.get_next_timeout();
+            if timeout <= now {
+                self.tracker.handle_timeouts(now);
+                timeout = self.tracker.get_next_timeout();
+            }
             self.flush_outbox(now);
             self.links.write_frames(now);
             *self.shared.statistics.lock() = self.tracker.get_statistics();
-            *self.shared.time_sample.lock() = self.tracker.get_time_sample();
-            // A timer that fires early costs less than moving it for each request.
-            let timeout = self.tracker.get_next_timeout().into();
-            if timeout < timer.deadline() {
-                timer.as_mut().reset(timeout);
+            is_overdue = timeout <= now;
+            // Postponing a timer takes no lock, and saves a wake-up after each call.
+            if !is_overdue && timer.deadline() != timeout.into() {
+                timer.as_mut().reset(timeout.into());
             }
             // Tokio would let this task handle thousands of calls or frames before it polls sockets and timers.
-            if !commands.is_empty() || self.links.has_events() {
+            if is_overdue || !commands.is_empty() || self.links.has_events() {
                 tokio::task::yield_now().await;
             }
         }
@@ -162,12 +168,12 @@ impl Driver {
             LinkEvent::Frame(Ok(ServerMessage::QueryResponse { query_id, response })) => {
                 self.queries.handle_response(replica, query_id, response);
             }
-            LinkEvent::Frame(Ok(message)) => {
-                if let ServerMessage::Time { epoch, .. } = message {
-                    self.handle_epoch(replica, epoch);
-                }
-                self.tracker.handle_message(replica, message, now)
+            LinkEvent::Frame(Ok(message @ ServerMessage::Time { epoch, .. })) => {
+                self.handle_epoch(replica, epoch);
+                self.tracker.handle_message(replica, message, now);
+                *self.shared.time_sample.lock() = self.tracker.get_time_sample();
             }
+            LinkEvent::Frame(Ok(message)) => self.tracker.handle_message(replica, message, now),
             LinkEvent::Frame(Err(error)) => tracing::debug!(%replica, %error, "ignored a frame"),
             LinkEvent::Connected => {
                 // Frames for a disconnected replica are discarded, and must not be sent twice.
@@ -207,6 +213,7 @@ impl Driver {
 
     fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
         self.tracker.handle_disconnected(replica, cause);
+        *self.shared.time_sample.lock() = self.tracker.get_time_sample();
         self.queries.handle_disconnected(replica, cause);
     }
 

@@ -1,7 +1,7 @@
 //! The async client of a selex cluster.
 //!
 //! A [`Client`] keeps one connection to each replica, and carries the requests of any number of
-//! [`Identity`] values. It sends a request to all replicas, and accepts an answer once f + 1
+//! [`Identity`] values. It sends a request through one replica to all, and accepts an answer once f + 1
 //! distinct replicas have sent it. It retries until the timeout. A request takes effect at most
 //! once however often it is sent, and is never ordered after the timeout.
 //!
@@ -23,6 +23,7 @@
 mod client;
 mod clock;
 mod datasets;
+mod delays;
 mod directory;
 mod driver;
 mod error;

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use selex_types::{Answer, CallProgress, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
-use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION, ReuseGuard};
-use crate::tracker::{FlowId, Forwarding, LinkProbe, MAX_LIFETIME, MIN_RETRY_DELAY};
+use crate::delays::{MAX_SILENCE_DELAY, MIN_RETRY_DELAY};
+use crate::identity::{Attempt, MAX_ATTEMPT_LIFETIME, ReuseGuard};
+use crate::tracker::{FlowId, Forwarding};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
 };
@@ -24,7 +25,10 @@ pub(crate) struct Pending<S> {
     /// The replicas that have answered `Expired` for that attempt.
     pub expired: ReplicaSet,
     pub expiry_polled_at: Option<Instant>,
-    pub link_probe: LinkProbe,
+    /// A replica has answered that attempt in the second half of its lifetime, or later.
+    pub has_late_response: bool,
+    /// That of the last attempt after such an answer, including its transfer.
+    pub round_trip: Duration,
     /// `None` once the request was sent to all replicas.
     pub forwarding: Option<Forwarding>,
     pub waiters: Vec<Waiter<S>>,
@@ -33,12 +37,13 @@ pub(crate) struct Pending<S> {
     pub submitted_at: Instant,
     /// The latest time at which the request was known not to be ordered.
     pub unordered_at: Option<Instant>,
-    /// The outbox's offset at `submitted_at`. No frame for the request precedes it.
-    pub outbox_offset: u64,
-    /// How far its number was ahead of its session's acknowledgement when it was last sent.
-    pub lead: u64,
-    /// The congestion window in which the request still counts.
+    /// The link's offset at `submitted_at`. No frame for the request precedes it.
+    pub link_offset: u64,
+    /// The replies that replicas retained for its client when it was last sent.
+    pub retained_count: u64,
+    /// The flows in which the request, and its last repeat, are still open.
     pub flow: Option<FlowId>,
+    pub repeat_flow: Option<FlowId>,
     /// The replicas whose queue for that flow was too long.
     pub congested: ReplicaSet,
     /// The digest of each distinct answer, with its senders. A replica is in at most one entry.
@@ -67,10 +72,10 @@ pub(crate) struct Pending<S> {
     pub polled_at: Option<Instant>,
     /// The time of the latest poll of any kind, or else of the submission.
     pub last_polled_at: Instant,
-    /// `None` while the poll waits for the retry budget, or the request for the reply credit.
+    /// `None` while the poll is queued, or the request for the reply credit.
     pub poll_due_at: Option<Instant>,
     pub retry_due_at: Option<Instant>,
-    /// Whether a retry waits for the retry budget.
+    /// Whether a retry is queued.
     pub is_retry_queued: bool,
     pub retried_at: Option<Instant>,
     /// This request's key in the tracker's timers.
@@ -81,7 +86,8 @@ pub(crate) struct Pending<S> {
 /// `delay`. The result stays below the call's `age`, so that a caller can bound it.
 pub(crate) fn scale_lifetime(lifetime: Duration, delay: Duration, age: Duration) -> Duration {
     match delay > lifetime {
-        true => (2 * delay).min(age).min(MAX_LIFETIME).max(lifetime),
+        // Replicas hold back an attempt whose deadline is a minute ahead.
+        true => (2 * delay).min(age).min(5 * MAX_ATTEMPT_LIFETIME).max(lifetime),
         false => lifetime,
     }
 }
@@ -96,6 +102,7 @@ impl<S: ResultSender> Pending<S> {
     ) -> Self {
         Self {
             flow: None,
+            repeat_flow: None,
             unordered_at: (!request.was_sent()).then_some(now),
             reuse_guard: request.allow_reuse(),
             congested: ReplicaSet::EMPTY,
@@ -105,13 +112,14 @@ impl<S: ResultSender> Pending<S> {
             renewal_due_at: None,
             expired: ReplicaSet::EMPTY,
             expiry_polled_at: None,
-            link_probe: LinkProbe::default(),
+            has_late_response: false,
+            round_trip: Duration::ZERO,
             forwarding: None,
             waiters: Vec::with_capacity(1),
             last_timeout_at,
             submitted_at: now,
-            outbox_offset: 0,
-            lead: 0,
+            link_offset: 0,
+            retained_count: 0,
             answers: Vec::new(),
             first_answer_at: None,
             refusing: ReplicaSet::EMPTY,
@@ -172,15 +180,19 @@ impl<S: ResultSender> Pending<S> {
         self.waiters.iter().filter_map(|waiter| waiter.order_by).max().filter(|_| is_renewable)
     }
 
-    /// Returns the longest lifetime of the next attempt.
+    /// Returns the lifetime that the request's own round trip needs.
     pub fn get_max_lifetime(&self) -> Duration {
-        self.link_probe.extend_lifetime(self.request.get_max_lifetime())
+        self.request.get_max_lifetime().max(2 * self.round_trip)
     }
 
     /// Returns the lifetime that `waiter` allows an attempt that is signed at `now`. See [`scale_lifetime`].
     pub fn compute_lifetime(&self, waiter: &Waiter<S>, delay: Duration, now: Instant) -> Duration {
-        let lifetime = scale_lifetime(self.get_max_lifetime(), delay, now - self.submitted_at)
-            .min(waiter.get_lifetime(now).unwrap_or_default());
+        let lifetime = scale_lifetime(
+            self.request.get_max_lifetime(),
+            delay.max(2 * self.round_trip),
+            now - self.submitted_at,
+        )
+        .min(waiter.get_lifetime(now).unwrap_or_default());
         // Each caller knows only the age of its own call.
         let age = now.saturating_duration_since(waiter.get_start_time());
         lifetime.min(age.max(self.request.get_max_lifetime()))
@@ -189,7 +201,7 @@ impl<S: ResultSender> Pending<S> {
     /// Returns whether a call that is still present needs a further attempt after the current one.
     pub fn awaits_renewal(&mut self, quorums: Quorums, now: Instant) -> bool {
         self.waiters.iter_mut().for_each(Waiter::check_caller);
-        self.get_order_by(quorums) > Some(self.expires_at.max(now) + MIN_DEADLINE_EXTENSION)
+        self.get_order_by(quorums) > Some(self.expires_at.max(now) + MIN_RETRY_DELAY)
     }
 
     /// If `delay` exceeds an attempt's lifetime, the proof of its expiry comes late. So the next attempt
@@ -211,15 +223,19 @@ impl<S: ResultSender> Pending<S> {
     pub fn has_aged_on_link(&self, round_trip: Duration, quorums: Quorums, now: Instant) -> bool {
         let is_too_short = 2 * round_trip > self.request.get_max_lifetime()
             && now < self.submitted_at + 4 * round_trip;
-        let next_expiry = self.expires_at.max(now) + MIN_DEADLINE_EXTENSION;
+        let next_expiry = self.expires_at.max(now) + MIN_RETRY_DELAY;
         (is_too_short || self.is_response_late(now))
             && self.get_order_by(quorums) > Some(next_expiry)
     }
 
     /// Returns when to ask whether the last attempt has expired.
     pub fn get_expiry_poll_time(&self, quorums: Quorums) -> Instant {
-        let repeat_at = self.expiry_polled_at.map(|polled_at| polled_at + MIN_RETRY_DELAY);
-        repeat_at.into_iter().chain(self.get_order_by(quorums)).fold(self.expires_at, Instant::max)
+        let first =
+            self.get_order_by(quorums).map_or(self.expires_at, |time| time.max(self.expires_at));
+        self.expiry_polled_at.map_or(first, |polled_at| {
+            let delay = ((polled_at - first) / 2).clamp(MIN_RETRY_DELAY, MAX_SILENCE_DELAY);
+            first.max(polled_at + delay)
+        })
     }
 
     pub fn get_answered(&self) -> ReplicaSet {
@@ -317,7 +333,7 @@ impl<S: ResultSender> Pending<S> {
              or start `selex archive`"
         } else if self.request.must_move() {
             "the replies after a request that this program keeps have filled its reply quota"
-        } else if self.link_probe.is_link_slow() {
+        } else if 2 * self.round_trip > self.request.get_max_lifetime() {
             "the link to the replicas was too slow for it"
         } else if self.was_refused(quorums) {
             "the cluster was overloaded or catching up"

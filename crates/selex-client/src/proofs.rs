@@ -12,7 +12,7 @@ use selex_types::{
 };
 use tokio::time::sleep;
 
-use crate::tracker::MAX_RETRY_DELAY;
+use crate::delays::MAX_RETRY_DELAY;
 use crate::{Client, Identity, QueryError};
 
 /// Why no proof was fetched.

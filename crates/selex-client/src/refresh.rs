@@ -2,7 +2,6 @@
 //! it, so at least one correct replica has stated it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,11 +11,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::send_query;
 use crate::clock::REFRESH_INTERVAL;
+use crate::delays::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY, QUERY_TIMEOUT};
 use crate::driver::{Command, Shared};
-use crate::tracker::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY};
-
-/// Recovers from dropped queries.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Checks at the start, after connection failures and reports of a newer epoch, and periodically while
 /// too few replicas report, until the client is dropped.

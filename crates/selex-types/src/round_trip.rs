@@ -33,6 +33,11 @@ impl<T: Copy + Ord + Add<Duration, Output = T>> RoundTripEstimator<T> {
         self.estimate
     }
 
+    /// Returns what the estimate becomes if the next sample confirms it. A pause raises it briefly.
+    pub fn get_tentative_estimate(&self) -> Duration {
+        self.candidate.map_or(self.estimate, |(least, _)| least)
+    }
+
     /// Returns how long to wait for a response that the peer sends within `max_response_delay`.
     pub fn get_timeout(&self, max_response_delay: Duration) -> Duration {
         max_response_delay + 2 * self.estimate

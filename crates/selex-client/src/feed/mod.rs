@@ -17,13 +17,12 @@ use selex_types::{ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryRe
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::poll::ChangePoll;
+use crate::delays::MIN_SILENCE_DELAY;
 use crate::waiter::MAX_TIMEOUT;
 use crate::{CallError, Client, Identity, QueryError};
 
-/// Replicas certify new requests about once a second.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica may queue a query for older changes behind those of other clients.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(10);
 /// One per caller that follows the feed from its own position.
 const MAX_SUSPENDED_POLL_COUNT: usize = 16;
 
@@ -153,7 +152,9 @@ impl ChangeFeed {
                 Err(CallError::Expired { cause, .. }) => {
                     return Err(CallError::Expired { timeout, cause });
                 }
-                Err(_) if Instant::now() + POLL_INTERVAL < deadline => sleep(POLL_INTERVAL).await,
+                Err(_) if Instant::now() + MIN_SILENCE_DELAY < deadline => {
+                    sleep(MIN_SILENCE_DELAY).await
+                }
                 result => return result,
             }
         }
@@ -280,7 +281,7 @@ impl ChangeFeed {
                 return Err(WatchError::UnknownSequence(sequence));
             }
             if behind_count + other_count == quorums.strong() {
-                deadline = deadline.min(Instant::now() + POLL_INTERVAL);
+                deadline = deadline.min(Instant::now() + MIN_SILENCE_DELAY);
             }
         }
         Ok(())
@@ -292,7 +293,7 @@ impl ChangeFeed {
         query: Query,
     ) -> FuturesUnordered<impl Future<Output = Result<QueryResponse, QueryError>>> {
         let send_query =
-            |replica| self.connections.query_replica(replica, query.clone(), QUERY_TIMEOUT);
+            |replica| self.connections.query_replica(replica, query.clone(), MAX_QUEUE_DELAY);
         self.get_quorums().all().iter().map(send_query).collect()
     }
 

@@ -13,11 +13,9 @@ use selex_types::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::{POLL_INTERVAL, QUERY_TIMEOUT, WatchError};
+use super::{MAX_QUEUE_DELAY, WatchError};
+use crate::delays::{MIN_SILENCE_DELAY, QUERY_TIMEOUT};
 use crate::{Client, QueryError};
-
-/// Recovers from a dropped query; a failed connection ends a query sooner. It doubles each time.
-const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Response = Result<QueryResponse, QueryError>;
 
@@ -26,6 +24,7 @@ struct Source {
     response: Option<Response>,
     /// `None` while a query is outstanding.
     query_due_at: Option<Instant>,
+    /// It doubles each time it passes.
     timeout: Duration,
 }
 
@@ -51,7 +50,7 @@ impl ChangePoll {
     ) -> Self {
         let (membership, now) = (connections.watch_membership().borrow().clone(), Instant::now());
         let create_source =
-            |_| Source { response: None, query_due_at: Some(now), timeout: FIRST_RESPONSE_TIMEOUT };
+            |_| Source { response: None, query_due_at: Some(now), timeout: QUERY_TIMEOUT };
         Self {
             connections,
             client,
@@ -69,7 +68,7 @@ impl ChangePoll {
     /// Returns whether a call for the position `after` may continue this poll.
     pub fn is_resumable(&self, after: Sequence, is_cluster_known: bool) -> bool {
         (self.after, self.is_cluster_known) == (after, is_cluster_known)
-            && self.polled_at.elapsed() < FIRST_RESPONSE_TIMEOUT
+            && self.polled_at.elapsed() < QUERY_TIMEOUT
     }
 
     /// Keeps the outstanding queries, and the responses that cannot be outdated.
@@ -86,7 +85,7 @@ impl ChangePoll {
     /// Runs rounds until `is_done`, or until the replicas refuse the queries.
     pub async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<(), WatchError> {
         while !is_done(self) {
-            self.run_round(Instant::now() + POLL_INTERVAL, &is_done).await?;
+            self.run_round(Instant::now() + MIN_SILENCE_DELAY, &is_done).await?;
         }
         Ok(())
     }
@@ -103,7 +102,7 @@ impl ChangePoll {
         }
         self.polled_at = Instant::now();
         self.send_due_queries();
-        let end = deadline.min(self.polled_at + POLL_INTERVAL);
+        let end = deadline.min(self.polled_at + MIN_SILENCE_DELAY);
         while !is_done(self) {
             tokio::select! {
                 biased;
@@ -145,7 +144,7 @@ impl ChangePoll {
         // Another transfer of the same changes would delay those of the other replicas.
         let has_changes =
             matches!(&response, Ok(QueryResponse::Changes(batch)) if !batch.changes.is_empty());
-        let delay = if has_changes { QUERY_TIMEOUT } else { Duration::ZERO };
+        let delay = if has_changes { MAX_QUEUE_DELAY } else { Duration::ZERO };
         source.query_due_at = Some(Instant::now() + delay);
         source.response = Some(response);
         let is_refusal =
@@ -190,7 +189,7 @@ impl ChangePoll {
     pub fn has_enough_responses(&self) -> bool {
         self.count_responses(Response::is_ok) >= self.quorums.strong()
             || self.sources.iter().all(|source| source.response.is_some())
-            || self.started_at.elapsed() >= QUERY_TIMEOUT
+            || self.started_at.elapsed() >= MAX_QUEUE_DELAY
     }
 
     pub fn find_confirmed_batch(&self) -> Option<&ChangeBatch> {

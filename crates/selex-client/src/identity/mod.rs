@@ -19,9 +19,9 @@ use selex_types::{
     AdminCommand, ClientId, ClusterId, Command, RequestNumber, RequestOptions, SecretKey,
 };
 
+use self::request::Contents;
 pub use self::request::PreparedRequest;
-pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION, SHORT_ATTEMPT_LIFETIME};
-use self::request::{Contents, MAX_ATTEMPT_LIFETIME};
+pub(crate) use self::request::{Attempt, MAX_ATTEMPT_LIFETIME, SHORT_ATTEMPT_LIFETIME};
 pub(crate) use self::reuse::ReuseGuard;
 use self::reuse::ReuseIndex;
 pub use self::session::CallGuard;
@@ -101,7 +101,7 @@ impl Identity {
         let secret_key = Arc::new(key);
         let key = Ed25519KeyPair::from_seed_unchecked(&secret_key.to_seed())
             .expect("any 32 bytes are an Ed25519 seed");
-        let (next_tick, is_key_accepted) = Default::default();
+        let (next_tick, is_key_accepted, is_shedding) = Default::default();
         let signer = Signer {
             cluster,
             client,
@@ -110,6 +110,7 @@ impl Identity {
             tag,
             next_tick,
             is_key_accepted,
+            is_shedding,
             max_attempt_lifetime: Mutex::new(MAX_ATTEMPT_LIFETIME),
         };
         let sessions =

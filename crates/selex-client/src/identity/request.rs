@@ -15,17 +15,14 @@ use selex_types::{
 use super::sends::Sends;
 use super::session::{CallGuard, Session};
 use super::{Identity, ReuseGuard};
+use crate::delays::{MAX_BACKOFF, MIN_RETRY_DELAY};
 use crate::tracker::FlowId;
 
 /// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
 /// so the cluster does little work for a caller that has gone.
-pub(super) const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
+pub(crate) const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
 /// The same after [`Identity::shorten_attempts`].
 pub(crate) const SHORT_ATTEMPT_LIFETIME: Duration = Duration::from_secs(1);
-/// The same for a key that the cluster may refuse. A refusal is final only once the attempt expires.
-const MAX_UNCONFIRMED_ATTEMPT_LIFETIME: Duration = Duration::from_secs(2);
-/// A new attempt is signed only if it extends the deadline by more than this.
-pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
 /// Covers the error in the cluster's time at a request's first attempt.
 const KEY_RETENTION_MARGIN: Duration = Duration::from_secs(60);
 
@@ -151,7 +148,8 @@ impl PreparedRequest {
         let lifetime = *session.signer.max_attempt_lifetime.lock();
         match session.signer.is_key_accepted.load(Ordering::Relaxed) {
             true => lifetime,
-            false => lifetime.min(MAX_UNCONFIRMED_ATTEMPT_LIFETIME),
+            // The refusal of a key is final only once the attempt expires.
+            false => lifetime.min(MAX_BACKOFF),
         }
     }
 
@@ -167,7 +165,7 @@ impl PreparedRequest {
             return self.0.is_key_expired.store(true, Ordering::Relaxed);
         }
         self.0.first_signed_at.get_or_init(|| time);
-        let tolerance = MIN_DEADLINE_EXTENSION.max(lifetime / 2);
+        let tolerance = MIN_RETRY_DELAY.max(lifetime / 2);
         if latest.as_ref().is_none_or(|attempt| attempt.deadline + tolerance < time + lifetime) {
             *latest = Some(contents.sign_attempt(time + lifetime, time));
         }
@@ -219,7 +217,7 @@ impl PreparedRequest {
     pub(crate) fn get_flow(&self, timeout: Duration) -> Option<FlowId> {
         let Contents { session, options, command, .. } = self.0.contents.as_ref()?;
         matches!(command, Command::Service(_))
-            .then(|| FlowId::new(session.signer.client, options.priority, timeout))
+            .then(|| FlowId::for_calls(session.signer.client, options.priority, timeout))
     }
 
     pub(crate) fn has_idempotency_key(&self) -> bool {
@@ -341,6 +339,23 @@ impl PreparedRequest {
         if let Some(contents) = &self.0.contents {
             contents.session.signer.is_key_accepted.store(is_accepted, Ordering::Relaxed);
         }
+    }
+
+    /// Records whether the client has ended a call of the request as overloaded, without sending it.
+    pub(crate) fn set_shedding(&self, is_shedding: bool) {
+        // A store would take the cache line from the threads that sign.
+        if let Some(contents) =
+            self.0.contents.as_ref().filter(|_| is_shedding != self.is_shedding())
+        {
+            contents.session.signer.is_shedding.store(is_shedding, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn is_shedding(&self) -> bool {
+        self.0
+            .contents
+            .as_ref()
+            .is_some_and(|contents| contents.session.signer.is_shedding.load(Ordering::Relaxed))
     }
 
     /// Numbers the command again in a new session, since the cluster refuses this one. The request

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use super::MIN_DEADLINE_EXTENSION;
+use crate::delays::MIN_RETRY_DELAY;
 
 /// The calls that send one request, or its successors.
 #[derive(Default)]
@@ -47,7 +47,7 @@ pub(crate) struct SendGuard<'a> {
 impl SendGuard<'_> {
     /// Returns whether a concurrent send has time for a further attempt when this one has none.
     pub fn has_longer_send(&self) -> bool {
-        self.sends.0.lock().latest_order_by > Some(self.order_by + MIN_DEADLINE_EXTENSION)
+        self.sends.0.lock().latest_order_by > Some(self.order_by + MIN_RETRY_DELAY)
     }
 }
 

@@ -13,12 +13,11 @@ use selex_types::{
     RequestTerms, SessionId, Signable, Signature, Timestamp,
 };
 
+use crate::delays::MAX_RETRY_DELAY;
+
 /// Replicas evict idle sessions, and a request in an evicted session has an unknown outcome. So an
 /// idle session is not used again.
 const MAX_SESSION_IDLE_TIME: Duration = Duration::from_secs(20);
-/// A session is *blocked* once its lowest held number has had no call in progress for this long.
-/// None of its later replies can then be acknowledged.
-const BLOCKING_TIMEOUT: Duration = Duration::from_millis(500);
 /// A blocked session takes no further request once it retains this many replies without need.
 const MAX_RELEASED_COUNT: u64 = 256;
 /// The low bits of a session identifier, which hold [`Signer::tag`].
@@ -36,6 +35,8 @@ pub(super) struct Signer {
     pub next_tick: AtomicU64,
     /// Whether the cluster accepted the key when it last judged it.
     pub is_key_accepted: AtomicBool,
+    /// Whether its last call ended in the client as overloaded. The next one is then signed only if it is sent.
+    pub is_shedding: AtomicBool,
     /// The longest time from signing an attempt to its deadline.
     pub max_attempt_lifetime: Mutex<Duration>,
 }
@@ -96,6 +97,8 @@ impl Numbers {
         self.held.keys().next().copied().unwrap_or(self.next)
     }
 
+    /// A session is *blocked* once its lowest held number has had no call in progress for longer than
+    /// a retry takes. None of its later replies can then be acknowledged.
     fn check_blocked(&mut self, now: Instant) -> bool {
         self.blocker = match self.held.first_key_value() {
             Some((&number, 0)) => {
@@ -103,7 +106,7 @@ impl Numbers {
             }
             _ => None,
         };
-        self.blocker.is_some_and(|(_, since)| since + BLOCKING_TIMEOUT <= now)
+        self.blocker.is_some_and(|(_, since)| since + MAX_RETRY_DELAY <= now)
     }
 
     fn is_exhausted(&self) -> bool {
@@ -148,11 +151,11 @@ impl Session {
     }
 
     /// Returns the number for a [`Command::Acknowledge`], if no request is held and replicas may retain
-    /// several replies. A repeat gets one only after [`BLOCKING_TIMEOUT`].
+    /// several replies. A repeat gets one only after [`MAX_RETRY_DELAY`].
     pub fn allocate_acknowledgement(&self, now: Instant) -> Option<RequestNumber> {
         let numbers = &mut *self.numbers.lock();
         let is_due = match numbers.acknowledged_at {
-            Some(time) => time + BLOCKING_TIMEOUT <= now,
+            Some(time) => time + MAX_RETRY_DELAY <= now,
             None => numbers.signed_acknowledgement.is_some_and(|number| number + 1 < numbers.next),
         };
         (is_due && numbers.held.is_empty() && numbers.is_open(now)).then(|| {

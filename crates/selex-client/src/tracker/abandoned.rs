@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::attempts::MAX_OVERLOAD_BACKOFF;
+use crate::delays::MAX_BACKOFF;
 use crate::identity::{CallGuard, ReuseGuard};
 use crate::pending::Pending;
 
@@ -32,7 +32,7 @@ impl AbandonedRequests {
         }
         self.0.push_back(AbandonedRequest {
             // A later repeat is a new request. The session's acknowledgement lags by up to this time.
-            release_at: now + MAX_OVERLOAD_BACKOFF,
+            release_at: now + MAX_BACKOFF,
             _reuse_guard: reuse_guard,
             _call_guard: pending.request.start_call(),
         });

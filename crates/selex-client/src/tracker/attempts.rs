@@ -1,4 +1,4 @@
-//! When a request is signed, signed again, and reported as expired or shed.
+//! When a request is signed, signed again, and reported as expired.
 //!
 //! A replica's refusal is never final, because a faulty leader can order the attempt until its
 //! deadline. Only `Expired` from f + 1 replicas, for the latest attempt that was signed, proves that
@@ -8,26 +8,15 @@ use std::time::{Duration, Instant};
 
 use selex_types::{Digest, ReplicaId, Timestamp};
 
-use super::congestion::refuse_call;
-use super::outbox::MAX_FAST_ROUND_TRIP;
-use super::{MIN_RETRY_DELAY, MIN_SILENCE_DELAY, Tracker, add_jitter, schedule_retry};
-use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
+use super::{Tracker, schedule_retry};
+use crate::delays::{MIN_RETRY_DELAY, MIN_SILENCE_DELAY};
+use crate::identity::Attempt;
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
-
-/// The longest delay of the retry after the whole cluster has refused a request. A call with less time
-/// left ends at that refusal.
-pub(super) const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
-pub(super) const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 
 /// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
 pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
     now + time.map_or(Duration::ZERO, |time| attempt.deadline.duration_since(time))
-}
-
-/// Returns whether a refusal for overload ends the call.
-pub(super) fn has_no_time_to_retry<S>(waiter: &Waiter<S>, now: Instant) -> bool {
-    waiter.order_by.is_some_and(|end| end <= now + MAX_OVERLOAD_BACKOFF)
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -74,13 +63,10 @@ impl<S: ResultSender> Tracker<S> {
         replica: ReplicaId,
         time: Timestamp,
         block_clock: Timestamp,
+        wait: Duration,
         now: Instant,
     ) {
-        // Light traffic sends no markers, so a slow link would be found only by failed attempts.
-        if self.clock.get_report_wait(replica, now) > MAX_FAST_ROUND_TRIP {
-            self.outbox.request_measurement();
-        }
-        self.clock.record_time(replica, time, block_clock, now);
+        self.clock.record_time(replica, time, block_clock, wait, now);
         if self.clock.get_median().is_some() {
             for (request, waiter) in std::mem::take(&mut self.unsigned).into_values() {
                 if !waiter.sender.is_closed() {
@@ -121,16 +107,16 @@ impl<S: ResultSender> Tracker<S> {
         request: &PreparedRequest,
         called_at: Instant,
     ) -> Duration {
-        if 2 * self.outbox.round_trip.get_estimate() > request.get_max_lifetime() {
-            self.outbox.request_measurement();
+        if 2 * self.link.round_trip.get_estimate() > request.get_max_lifetime() {
+            self.link.request_marker(MIN_SILENCE_DELAY);
         }
-        2 * self.outbox.round_trip.get_confirmed_estimate(called_at)
+        2 * self.link.round_trip.get_confirmed_estimate(called_at)
     }
 
     /// Returns about how long the proof of an attempt's expiry takes. The ordering delay lengthens no
     /// attempt: a caller cannot see it, and relies on the usual lifetime after a cancellation.
     pub(super) fn get_expiry_proof_delay(&self) -> Duration {
-        self.clock.get_ordering_delay().max(2 * self.outbox.round_trip.get_estimate())
+        self.clock.get_ordering_delay().max(2 * self.link.round_trip.get_estimate())
     }
 
     /// Returns the signing time and the lifetime of the latest deadline that one of the calls allows.
@@ -183,10 +169,9 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
         if deadline < pending.attempt.deadline {
-            let Pending { link_probe, submitted_at, .. } = &mut **pending;
-            return link_probe.record_echo(replica, deadline, self.quorums, *submitted_at, now);
+            return;
         }
-        pending.link_probe.record_late_response();
+        pending.has_late_response = true;
         pending.expired.insert(replica);
         if pending.expired.len() >= self.quorums.weak() {
             self.modify_request(digest, now, |this, pending| {
@@ -196,7 +181,6 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_proven_expiry(&mut self, pending: &mut Pending<S>, now: Instant) {
-        self.expiry_poll_budget.record_answer();
         if now < pending.expires_at {
             self.clock.mark_doubtful();
         }
@@ -215,7 +199,7 @@ impl<S: ResultSender> Tracker<S> {
         // Another thread may end the session's exhaustion after `order_by` has been read.
         let must_move = pending.request.must_move();
         let order_by = pending.get_order_by(self.quorums);
-        if order_by.is_some_and(|order_by| order_by > now + MIN_DEADLINE_EXTENSION) {
+        if order_by.is_some_and(|order_by| order_by > now + MIN_RETRY_DELAY) {
             return;
         }
         let is_unauthorized = pending.is_unauthorized(self.quorums);
@@ -233,37 +217,5 @@ impl<S: ResultSender> Tracker<S> {
                 false => CallError::Expired { timeout, cause: cause.into() },
             }));
         }
-    }
-
-    /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is
-    /// shedding load. If one of those has queued it, it is about to be ordered. A replica that is
-    /// silent, or never refuses, delays only the refusal of a call that is about to end. A client
-    /// with few such calls cannot know which replicas are shedding.
-    pub(super) fn handle_overload(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
-        self.overloaded_at[replica.index()] = Some(now);
-        let pending = &self.pending[&digest];
-        let is_about_to_end = pending.last_timeout_at < now + MIN_SILENCE_DELAY;
-        let is_shedding = |replica: ReplicaId| {
-            is_about_to_end
-                || self.overloaded_at[replica.index()]
-                    .is_some_and(|time| now < time + MIN_SILENCE_DELAY)
-        };
-        if pending.overloaded.len() >= self.quorums.strong()
-            && pending.first_answer_at.is_none()
-            && !self.connected.difference(pending.overloaded).iter().any(is_shedding)
-        {
-            self.modify_request(digest, now, |_, pending| Self::shed_calls(pending, now));
-        }
-    }
-
-    /// Ends the calls with little time left. The others retry with an exponential backoff.
-    fn shed_calls(pending: &mut Pending<S>, now: Instant) {
-        // Replicas check the key before their load.
-        pending.request.set_key_accepted(true);
-        let is_shed = |waiter: &mut Waiter<S>| has_no_time_to_retry(waiter, now);
-        pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
-        let backoff =
-            (now - pending.submitted_at).clamp(MIN_OVERLOAD_BACKOFF, MAX_OVERLOAD_BACKOFF);
-        pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));
     }
 }

@@ -12,17 +12,11 @@ use selex_types::{
     ReplySubscription, encode,
 };
 
-use super::outbox::Outbox;
-use super::{MAX_SILENCE_DELAY, Tracker, update_timer};
+use super::link::Link;
+use super::{Tracker, update_timer};
 use crate::ResultSender;
+use crate::delays::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MAX_SILENCE_DELAY, MIN_HEDGE_DELAY};
 use crate::pending::Pending;
-
-/// A request goes to the next entry replica after twice the typical latency, within these bounds and
-/// the link's round trip. The second limits what a slow entry replica can add without being replaced.
-const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
-const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(150);
-/// In a slower cluster, a further hop makes calls miss their timeouts, so requests go to all replicas.
-const MAX_ORDERING_DELAY: Duration = Duration::from_millis(400);
 
 pub(super) struct EntrySelector {
     quorums: Quorums,
@@ -96,22 +90,22 @@ impl EntrySelector {
     }
 
     /// A replica's first confirmation is answered with the keys, if some were added since its proof was sent.
-    pub fn record_subscription(&mut self, replica: ReplicaId, key_count: u32, outbox: &mut Outbox) {
+    pub fn record_subscription(&mut self, replica: ReplicaId, key_count: u32, link: &mut Link) {
         self.confirmed_key_counts[replica.index()] = key_count as usize;
         if !self.subscribed.contains(replica) {
             self.subscribed.insert(replica);
-            self.send_subscriptions(ReplicaSet::single(replica), outbox);
+            self.send_subscriptions(ReplicaSet::single(replica), link);
         }
     }
 
     /// Asks for the replies to the requests that `key` signs. Returns `false` if it exceeds the limit on keys.
-    fn subscribe_key(&mut self, key: PublicKey, outbox: &mut Outbox) -> bool {
+    fn subscribe_key(&mut self, key: PublicKey, link: &mut Link) -> bool {
         if self.keys.len() == ReplySubscription::MAX_KEY_COUNT {
             return self.keys.contains(&key);
         }
         if self.keys.insert(key) && !self.subscribed.is_empty() {
             let subscription = ReplySubscription { proof: None, keys: vec![key] };
-            outbox.push_without_marker(
+            link.push_without_marker(
                 self.subscribed,
                 encode(&ClientMessage::Subscribe(subscription)),
             );
@@ -130,7 +124,7 @@ impl EntrySelector {
     }
 
     /// Subscribes at those of `replicas` that have not confirmed the address and all keys.
-    pub fn send_subscriptions(&self, replicas: ReplicaSet, outbox: &mut Outbox) {
+    pub fn send_subscriptions(&self, replicas: ReplicaSet, link: &mut Link) {
         for replica in replicas.iter() {
             let is_subscribed = self.subscribed.contains(replica);
             if is_subscribed && self.confirmed_key_counts[replica.index()] >= self.keys.len() {
@@ -140,7 +134,7 @@ impl EntrySelector {
                 (!is_subscribed).then(|| AddressProof::new(self.secret, self.quorums, replica));
             let keys = self.keys.iter().copied().collect();
             let frame = encode(&ClientMessage::Subscribe(ReplySubscription { proof, keys }));
-            outbox.push_without_marker(ReplicaSet::single(replica), frame);
+            link.push_without_marker(ReplicaSet::single(replica), frame);
         }
     }
 
@@ -159,7 +153,7 @@ impl EntrySelector {
         times.sort_unstable();
         let quorum_heard_at = times[times.len() - self.quorums.weak()];
         let is_active = |replica: &ReplicaId| {
-            self.heard_at[replica.index()].map(|time| time + MIN_FALLBACK_DELAY) >= quorum_heard_at
+            self.heard_at[replica.index()].map(|time| time + MIN_HEDGE_DELAY) >= quorum_heard_at
         };
         self.subscribed.iter().filter(is_active).collect()
     }
@@ -178,12 +172,13 @@ impl<S: ResultSender> Tracker<S> {
     /// Sends a request that has just become pending. One that was sent before goes to all, since an
     /// entry replica does not forward what it already has.
     pub(super) fn send_first_submission(&mut self, pending: &mut Pending<S>, now: Instant) {
-        pending.outbox_offset = self.outbox.get_offset();
-        pending.lead = self.credits.measure_lead(pending);
+        pending.link_offset = self.link.get_offset();
+        self.credits.record_submission(pending);
         pending.poll_due_at = Some(now + self.get_silence_delay());
         let delay = self.get_fallback_delay();
-        let is_hop_short = self.clock.get_ordering_delay() < MAX_ORDERING_DELAY;
-        let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.outbox);
+        // In a slower cluster, a further hop makes calls miss their timeouts.
+        let is_hop_short = self.clock.get_ordering_delay() < MAX_RETRY_DELAY;
+        let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.link);
         let entry = self
             .entries
             .get_entry()
@@ -191,15 +186,11 @@ impl<S: ResultSender> Tracker<S> {
         let mut recipients = self.connected;
         if let Some(entry) = entry {
             let entries = ReplicaSet::single(entry);
-            self.outbox.push_frame(
-                entries,
-                pending.encode_routed_submission(true, false, now),
-                now,
-            );
+            self.link.push_frame(entries, pending.encode_routed_submission(true, false, now), now);
             // A replica without the subscription could not reply.
             recipients = recipients.difference(self.entries.subscribed);
             let delay = delay.min(pending.expires_at.saturating_duration_since(now) / 4);
-            let delay = delay + self.outbox.get_base_round_trip();
+            let delay = delay + self.link.round_trip.get_tentative_estimate();
             let fallback_at = Some(now + delay);
             pending.forwarding = Some(Forwarding {
                 recipients: recipients.union(entries),
@@ -214,24 +205,28 @@ impl<S: ResultSender> Tracker<S> {
                 Some(_) => pending.encode_routed_submission(false, false, now),
                 None => pending.encode_submission(now),
             };
-            self.outbox.push_frame(recipients, frame, now);
+            self.link.push_frame(recipients, frame, now);
         }
     }
 
-    /// A marker needs the entry replica's response. One that withholds it is replaced, because a full
+    /// A marker needs the entry replica's echo. One that withholds it is replaced, because a full
     /// window sends no request whose fallback would do that.
-    pub(super) fn handle_marker_response(&mut self, replica: ReplicaId, offset: u64, now: Instant) {
-        let is_overdue = |&entry: &ReplicaId| self.outbox.is_entry_overdue(entry, now);
+    pub(super) fn handle_echo(&mut self, replica: ReplicaId, marker: u64, now: Instant) {
+        self.link.record_echo(replica, marker);
+        let is_overdue = |&entry: &ReplicaId| self.link.is_entry_overdue(entry, now);
         if let Some(entry) = self.entries.get_entry().filter(is_overdue) {
             self.entries.replace_entry(ReplicaSet::single(entry));
         }
-        self.outbox.record_marker_response(replica, self.entries.get_entry(), offset, now);
+        for (digest, round_trip) in self.link.complete_markers(self.entries.get_entry(), now) {
+            if let Some(pending) = self.pending.get_mut(&digest) {
+                pending.round_trip = round_trip;
+            }
+        }
     }
 
+    /// Returns how long a request waits for one entry replica, besides the link's round trip.
     fn get_fallback_delay(&self) -> Duration {
-        (2 * self.typical_latency)
-            .clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)
-            .max(self.entries.backoff)
+        (2 * self.typical_latency).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY).max(self.entries.backoff)
     }
 
     /// Sends an unanswered request to a further entry replica, if that is due.
@@ -250,7 +245,7 @@ impl<S: ResultSender> Tracker<S> {
             let find_entry = |replicas| find_next_replica(replicas, self.entries.first_slot);
             if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
                 let frame = pending.encode_routed_submission(true, true, now);
-                self.outbox.push_frame(ReplicaSet::single(entry), frame, now);
+                self.link.push_frame(ReplicaSet::single(entry), frame, now);
                 forwarding.first_fallback_delay.get_or_insert(now - pending.submitted_at);
                 forwarding.entries.insert(entry);
                 forwarding.recipients.insert(entry);
@@ -282,7 +277,7 @@ impl<S: ResultSender> Tracker<S> {
             self.entries.replace_entry(ReplicaSet::single(replica));
             let recipients = self.connected.difference(recipients);
             let frame = pending.encode_routed_submission(false, entries.len() > 1, now);
-            self.outbox.push_frame(recipients, frame, now);
+            self.link.push_frame(recipients, frame, now);
         }
     }
 }

@@ -14,64 +14,47 @@
 //! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
 //! | `Overloaded` from the entry replica, within 2 s of that | the same, and end the calls with little time left |
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
-//! | `ReplyQuotaExceeded` from f + 1 | halve the reply credit, and move the session's requests if a kept request blocks it |
+//! | `ReplyQuotaExceeded` from f + 1 | lower the reply credit, and move the session's requests if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `TableNodeFull` from f + 1 | number the command again, once the request is 1 s old |
 //! | `IdempotencyKeyReserved` from f + 1 | number the command again, and state the reservation |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //! | the last call of a keyed request ends without an outcome | retain the request for a repeat, unless 2f + 1 replicas refuse it |
 //!
-//! Polls after silence, and all retries but a request's first, wait in one queue for a [`RetryBudget`]
-//! and for the link's window.
+//! Calls, polls after silence, and all retries but a request's first wait in the queues of [`flows`].
 
 mod abandoned;
 mod attempts;
-mod bandwidth;
-mod budget;
-mod congestion;
 mod entry;
-mod link_probe;
-mod link_queue;
-mod outbox;
+mod flows;
+mod link;
 mod quota;
+mod scheduling;
 mod timeouts;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{
-    Answer, ClientMessage, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId,
-    ServerMessage, Timestamp, encode, update_average,
+    Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId, ServerMessage,
+    Timestamp, update_average,
 };
 
 use self::abandoned::AbandonedRequests;
-use self::budget::RetryBudget;
-use self::congestion::Congestion;
-pub(crate) use self::congestion::FlowId;
 use self::entry::EntrySelector;
 pub(crate) use self::entry::Forwarding;
-pub(crate) use self::link_probe::{LinkProbe, MAX_LIFETIME};
-use self::outbox::{Outbox, parse_marker};
+pub(crate) use self::flows::FlowId;
+use self::flows::Flows;
+use self::link::Link;
 use self::quota::ReplyCredits;
 use crate::clock::{ClusterClock, TimeSample};
+use crate::delays::{
+    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MAX_SILENCE_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY,
+    MIN_SILENCE_DELAY, add_jitter,
+};
 use crate::pending::{Pending, scale_lifetime};
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
-
-/// The least time until a submission, or a poll for an expiry, is repeated.
-pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
-pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Bound the time after which a message without a response is repeated.
-const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
-pub(crate) const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
-/// Bounds the time from a request's first answer to its poll for the missing ones.
-const MIN_POLL_DELAY: Duration = Duration::from_millis(15);
-const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
-
-enum Repeat {
-    Retry,
-    Poll,
-}
 
 /// Totals since a client was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,8 +76,6 @@ pub struct Tracker<S> {
     clock: ClusterClock,
     /// The calls that wait for the cluster's time, by their end and their arrival number.
     unsigned: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
-    /// The calls that wait for the link's window, by their `order_by` and their arrival number.
-    link_queue: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
     arrival_count: u64,
     pending: HashMap<Digest, Box<Pending<S>>, foldhash::fast::RandomState>,
     timers: BTreeSet<(Instant, Digest)>,
@@ -102,12 +83,7 @@ pub struct Tracker<S> {
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
     last_accepted_at: Option<Instant>,
-    /// The messages that wait for `retry_budget`, including some of requests that have ended.
-    repeats: VecDeque<(Digest, Repeat)>,
-    retry_budget: RetryBudget,
-    /// These polls are useless after their calls' timeouts, so they do not wait behind `repeats`.
-    expiry_poll_budget: RetryBudget,
-    congestion: Congestion<S>,
+    flows: Flows<S>,
     credits: ReplyCredits,
     connected: ReplicaSet,
     entries: EntrySelector,
@@ -116,7 +92,7 @@ pub struct Tracker<S> {
     /// Describes the latest failure of a connection.
     connection_error: String,
     statistics: Statistics,
-    outbox: Outbox,
+    link: Link,
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -132,23 +108,19 @@ impl<S: ResultSender> Tracker<S> {
             quorums,
             clock: ClusterClock::new(quorums, now),
             unsigned: BTreeMap::new(),
-            link_queue: BTreeMap::new(),
             arrival_count: 0,
             pending: HashMap::default(),
             timers: BTreeSet::new(),
             abandoned: AbandonedRequests::default(),
             typical_latency: Duration::ZERO,
             last_accepted_at: None,
-            repeats: VecDeque::new(),
-            retry_budget: RetryBudget::new(now),
-            expiry_poll_budget: RetryBudget::new(now),
-            congestion: Congestion::default(),
+            flows: Flows::default(),
             credits: ReplyCredits::default(),
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
             statistics: Statistics::default(),
-            outbox: Outbox::new(quorums, now),
+            link: Link::new(quorums, now),
         }
     }
 
@@ -191,16 +163,13 @@ impl<S: ResultSender> Tracker<S> {
     pub fn get_next_timeout(&self) -> Instant {
         let request_timeout = self.timers.first().map(|&(time, _)| time);
         let unsigned_timeout = self.unsigned.keys().next().map(|&(time, _)| time);
-        let repeat_timeout = (self.repeats.front().filter(|_| !self.outbox.is_full()))
-            .map(|_| self.retry_budget.get_next_token_time());
         let timeouts = [
             request_timeout,
             unsigned_timeout,
-            repeat_timeout,
-            self.congestion.queue_timeout,
-            self.get_link_timeout(),
+            self.can_send_queued().then_some(self.link.created_at),
+            self.flows.get_next_timeout(),
             self.abandoned.get_release_time(),
-            self.outbox.get_marker_retry_time(),
+            self.link.get_marker_time(),
         ];
         timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
     }
@@ -208,7 +177,7 @@ impl<S: ResultSender> Tracker<S> {
     /// Returns each encoded [`ClientMessage`] to send, with its connected recipients.
     pub fn drain_frames(&mut self) -> impl Iterator<Item = (ReplicaSet, Bytes)> {
         let connected = self.connected;
-        let frames = self.outbox.frames.drain(..);
+        let frames = self.link.frames.drain(..);
         frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
     }
 
@@ -244,12 +213,12 @@ impl<S: ResultSender> Tracker<S> {
             return self.defer_request(request, waiter, now);
         };
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
-        let (digest, mut added_flow) = (attempt.digest, None);
+        let digest = attempt.digest;
         if !self.pending.contains_key(&digest) {
             let mut pending =
                 Box::new(Pending::new(request, attempt.clone(), expires_at, now, waiter.ends_at));
             pending.flow = pending.request.get_flow(waiter.timeout).filter(|_| !must_move);
-            added_flow = pending.flow;
+            pending.flow.inspect(|&flow| self.flows.open_request(flow));
             self.credits.add_request(attempt.id);
             if pending.request.was_sent() || !self.credits.try_defer_request(&mut pending) {
                 self.send_first_submission(&mut pending, now);
@@ -260,33 +229,29 @@ impl<S: ResultSender> Tracker<S> {
         pending.last_timeout_at = pending.last_timeout_at.max(waiter.ends_at);
         let is_extended = pending.adopt_attempt(attempt, expires_at);
         if is_extended && pending.request.was_sent() {
-            self.outbox.push_frame(self.connected, pending.encode_submission(now), now);
+            self.link.push_frame(self.connected, pending.encode_submission(now), now);
         }
         if is_extended || !awaits_renewal {
             pending.schedule_renewal(proof_delay, now);
         }
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
-        if let Some(flow) = added_flow {
-            self.add_to_window(flow);
-        }
     }
 
     /// Asks `replica` for its time, and sends it all pending requests.
     pub fn handle_connected(&mut self, replica: ReplicaId, now: Instant) {
         self.connected.insert(replica);
-        self.clock.record_first_request(replica, now);
         let recipient = ReplicaSet::single(replica);
-        self.entries.send_subscriptions(recipient, &mut self.outbox);
-        self.outbox.push_without_marker(recipient, encode(&ClientMessage::GetTime { marker: 0 }));
+        self.entries.send_subscriptions(recipient, &mut self.link);
+        self.link.push_marker(recipient, now);
         let sent = self.pending.values().filter(|pending| !self.credits.is_queued(pending));
         let mut requests = Vec::from_iter(sent);
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
             let sent_at = pending.retried_at.unwrap_or(pending.submitted_at);
-            self.outbox.push_without_marker(recipient, pending.encode_submission(sent_at));
+            self.link.push_without_marker(recipient, pending.encode_submission(sent_at));
             if pending.polled_at.is_some() {
-                self.outbox.push_without_marker(recipient, pending.attempt.encode_poll());
+                self.link.push_without_marker(recipient, pending.attempt.encode_poll());
             }
         }
     }
@@ -303,18 +268,12 @@ impl<S: ResultSender> Tracker<S> {
     pub fn handle_replaced(&mut self, replica: ReplicaId) {
         self.pending.values_mut().for_each(|pending| pending.remove_replica(replica));
         self.entries.replace_secret();
-        self.entries.send_subscriptions(self.connected, &mut self.outbox);
+        self.entries.send_subscriptions(self.connected, &mut self.link);
     }
 
     /// Handles any message but the response to a query.
     pub fn handle_message(&mut self, replica: ReplicaId, message: ServerMessage, now: Instant) {
         self.entries.record_message(replica, now);
-        if let ServerMessage::Reply { request_digest, .. }
-        | ServerMessage::Refusal { request_digest, .. } = message
-            && let Some(offset) = parse_marker(request_digest)
-        {
-            return self.handle_marker_response(replica, offset, now);
-        }
         match message {
             ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}
             ServerMessage::Refusal { request_digest, reason: Refusal::Overloaded }
@@ -331,7 +290,7 @@ impl<S: ResultSender> Tracker<S> {
         }
         match message {
             ServerMessage::Subscribed { key_count } => {
-                self.entries.record_subscription(replica, key_count, &mut self.outbox)
+                self.entries.record_subscription(replica, key_count, &mut self.link)
             }
             ServerMessage::NotForwarded { .. } => {}
             ServerMessage::Reply { request_digest, answer: Answer::Expired { deadline } } => {
@@ -341,12 +300,15 @@ impl<S: ResultSender> Tracker<S> {
                 self.handle_answer(replica, request_digest, answer, now);
             }
             ServerMessage::Refusal { request_digest, reason } => {
+                tracing::debug!(%replica, ?reason, "a request was refused");
                 self.handle_refusal(replica, request_digest, reason, now);
             }
-            ServerMessage::Time { time, block_clock, ordering_delay_ms, .. } => {
+            ServerMessage::Time { time, block_clock, ordering_delay_ms, marker, .. } => {
                 let delay = Duration::from_millis(ordering_delay_ms.into());
                 self.clock.record_ordering_delay(replica, delay);
-                self.handle_time(replica, time, block_clock, now)
+                self.handle_echo(replica, marker, now);
+                let wait = now - self.link.get_sending_time(marker);
+                self.handle_time(replica, time, block_clock, wait, now)
             }
             ServerMessage::QueryResponse { .. } => {}
         }
@@ -371,7 +333,7 @@ impl<S: ResultSender> Tracker<S> {
         if pending.polled_at.is_none() {
             // Executors finish further apart when queues are long, and polls would then only add load.
             let delay =
-                (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, MAX_POLL_DELAY);
+                (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, MAX_HEDGE_DELAY);
             pending.poll_due_at =
                 Some(if pending.has_mismatch() { now } else { first_answer_at + delay });
             update_timer(&mut self.timers, pending, self.quorums);
@@ -405,17 +367,13 @@ impl<S: ResultSender> Tracker<S> {
             let length = self.statistics.answered_count.min(63) as u32 + 1;
             update_average(&mut self.typical_latency, now - pending.submitted_at, length);
             self.last_accepted_at = Some(now);
-        } else {
-            self.retry_budget.record_success(now);
         }
-        self.outbox.acknowledge_bytes(pending.outbox_offset);
-        self.outbox.round_trip.record_upper_bound(now - pending.submitted_at);
+        self.link.acknowledge_bytes(pending.link_offset);
+        self.link.round_trip.record_upper_bound(now - pending.submitted_at);
         if let Some(forwarding) = pending.forwarding {
             self.entries.record_acceptance(forwarding, now - pending.submitted_at);
         }
-        self.retry_budget.record_answer();
-        self.expiry_poll_budget.record_answer();
-        self.record_acceptance(&pending, now);
+        self.widen_flows(&pending, now);
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
         self.statistics.wrong_answer_count += wrong_senders.len() as u64;
@@ -435,17 +393,19 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
-        if pending.is_response_late(now) {
-            pending.link_probe.record_late_response();
-        }
+        pending.has_late_response |= pending.is_response_late(now);
         // An almost idle replica refuses such an attempt too. The next one shows whether it is overloaded.
         let is_stale = reason == Refusal::Overloaded
-            && pending.has_aged_on_link(self.outbox.get_base_round_trip(), self.quorums, now);
+            && pending.has_aged_on_link(
+                self.link.round_trip.get_tentative_estimate(),
+                self.quorums,
+                now,
+            );
         let reason = if is_stale { Refusal::NotReady } else { reason };
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
-            self.outbox.push_frame(recipient, pending.encode_submission(now), now);
-            self.outbox.push_frame(recipient, pending.attempt.encode_poll(), now);
+            self.link.push_frame(recipient, pending.encode_submission(now), now);
+            self.link.push_frame(recipient, pending.attempt.encode_poll(), now);
             return;
         }
         let congested = pending.congested;
@@ -460,7 +420,9 @@ impl<S: ResultSender> Tracker<S> {
         let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
         schedule_retry(pending, min_delay, now);
         update_timer(&mut self.timers, pending, self.quorums);
-        self.record_overload(refused_flow, congested, digest, now);
+        if let Some(flow) = refused_flow {
+            self.flows.record_overload(flow, congested, self.quorums.weak(), digest, now);
+        }
         if is_shed {
             self.handle_overload(replica, digest, now);
         } else if is_over_quota {
@@ -503,7 +465,11 @@ impl<S: ResultSender> Tracker<S> {
                 self.abandoned.retain_request(&pending, now);
             }
             self.credits.end_request(pending.attempt.id, digest);
-            self.record_abandonment(&pending, now);
+            pending
+                .flow
+                .into_iter()
+                .chain(pending.repeat_flow)
+                .for_each(|flow| self.flows.close_request(flow));
             return Some(pending.attempt.id);
         }
         update_timer(&mut self.timers, &mut pending, self.quorums);
@@ -532,11 +498,6 @@ fn update_timer<S: ResultSender>(
 fn schedule_retry<S>(pending: &mut Pending<S>, min_delay: Duration, now: Instant) {
     let delay = (now - pending.submitted_at).clamp(min_delay, MAX_RETRY_DELAY);
     pending.retry_due_at.get_or_insert(now + add_jitter(delay, pending.attempt.digest));
-}
-
-/// Scales `delay` by 0.75 to 1.25, so that requests refused together do not return together.
-fn add_jitter(delay: Duration, digest: Digest) -> Duration {
-    delay.mul_f64(0.75 + f64::from(digest.0[0]) / 512.0)
 }
 
 #[cfg(test)]

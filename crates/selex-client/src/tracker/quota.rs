@@ -1,47 +1,55 @@
-//! Keeps each client within its *reply credit*: how far a request's number may be ahead of its
-//! session's acknowledgement (journal/reply-credit.md).
+//! Keeps each client within its *reply credit*: how many replies the replicas retain for it
+//! (journal/one-client.md). A session retains one for each number from its acknowledgement on.
 //!
-//! Only the replicas know what a reply costs, and what the client's other sessions retain. So the
-//! credit is a window, which a refusal for the quota halves and ending requests widen. Requests
+//! Only the replicas know what a reply costs, and what the client's other processes retain. So the
+//! credit is a window, which a refusal for the quota sets and ending requests widen. Requests
 //! beyond it wait without polls or retries, and leave in the order of their numbers.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use selex_types::limits::SESSION_WINDOW;
 use selex_types::{ClientId, Digest, RequestId, RequestNumber, SessionId, Window};
 
-use super::{MIN_RETRY_DELAY, Tracker};
+use super::Tracker;
 use crate::ResultSender;
+use crate::delays::MIN_RETRY_DELAY;
 use crate::identity::Attempt;
 use crate::pending::Pending;
 
 /// Below this, the credit doubles with each round trip.
 const MAX_DOUBLING_CREDIT: u64 = 256;
 /// From there on, one in this many requests widens it, and is signed again with a current
-/// acknowledgement when it leaves the queue. Replicas keep the highest one.
-const SAMPLING_INTERVAL: u64 = 8;
+/// acknowledgement when it leaves a queue. Replicas keep the highest one.
+const SAMPLING_INTERVAL: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct ReplyCredits {
-    /// In requests. A client that the quota has not refused has no limit.
+    /// In replies. A client that the quota has not refused has no limit.
     windows: BTreeMap<ClientId, Window>,
-    /// The pending requests of each session that are not in `queue`.
-    sent_counts: HashMap<(ClientId, SessionId), usize, foldhash::fast::RandomState>,
+    /// The sessions that have a pending request outside `queue`.
+    sessions: BTreeMap<(ClientId, SessionId), SessionUsage>,
     pub queue: BTreeSet<(RequestId, Digest)>,
+}
+
+#[derive(Default)]
+struct SessionUsage {
+    sent_count: usize,
+    /// How far its last submission was ahead of its acknowledgement.
+    lead: u64,
 }
 
 impl ReplyCredits {
     /// Counts a new pending request as sent.
     pub fn add_request(&mut self, id: RequestId) {
-        *self.sent_counts.entry((id.client, id.session)).or_default() += 1;
+        self.sessions.entry((id.client, id.session)).or_default().sent_count += 1;
     }
 
-    /// Removes a pending request that has ended, and widens the credit.
+    /// Removes a pending request that has ended, and widens the credit if requests wait for it.
     pub fn end_request(&mut self, id: RequestId, digest: Digest) {
         self.remove_request(id, digest);
         if let Some(window) = self.windows.get_mut(&id.client) {
-            window.grow_by(is_sampled(window, id).into());
+            let is_limiting = !self.queue.is_empty() || window.get_limit() < MAX_DOUBLING_CREDIT;
+            window.grow_by((is_limiting && is_sampled(Some(window), id)).into());
         }
     }
 
@@ -52,10 +60,10 @@ impl ReplyCredits {
     fn remove_request(&mut self, id: RequestId, digest: Digest) {
         if !self.queue.remove(&(id, digest)) {
             let key = (id.client, id.session);
-            let count = self.sent_counts.get_mut(&key).expect("a pending request is counted");
-            *count -= 1;
-            if *count == 0 {
-                self.sent_counts.remove(&key);
+            let usage = self.sessions.get_mut(&key).expect("a pending request is counted");
+            usage.sent_count -= 1;
+            if usage.sent_count == 0 {
+                self.sessions.remove(&key);
             }
         }
     }
@@ -63,8 +71,15 @@ impl ReplyCredits {
     /// Records that the quota had space for `pending`.
     pub fn record_acceptance<S>(&mut self, pending: &Pending<S>) {
         if let Some(window) = self.windows.get_mut(&pending.attempt.id.client) {
-            window.grow_to(pending.lead + 1);
+            window.grow_to(leave_margin(pending.retained_count) + 1);
         }
+    }
+
+    /// Returns the replies that the other sessions of the client of `id` retain.
+    fn count_other_replies(&self, id: RequestId) -> u64 {
+        let sessions =
+            self.sessions.range((id.client, SessionId(0))..=(id.client, SessionId(u64::MAX)));
+        sessions.filter(|(key, _)| key.1 != id.session).map(|(_, usage)| usage.lead).sum()
     }
 
     /// Returns whether `pending` must wait. A session always has a request in flight, or else sends
@@ -73,8 +88,11 @@ impl ReplyCredits {
         let id = pending.attempt.id;
         let Some(window) = self.windows.get(&id.client) else { return false };
         let own_count = usize::from(!self.is_queued(pending));
-        window.is_full(pending.request.measure_lead())
-            && (self.sent_counts.get(&(id.client, id.session)) > Some(&own_count)
+        window.is_full(pending.request.measure_lead() + self.count_other_replies(id))
+            && (self
+                .sessions
+                .get(&(id.client, id.session))
+                .is_some_and(|usage| usage.sent_count > own_count)
                 || self.iter_queued(id).next().is_some_and(|(oldest, _)| oldest < id))
     }
 
@@ -102,27 +120,37 @@ impl ReplyCredits {
         is_deferred
     }
 
-    /// Returns how far `pending` is ahead of the acknowledgement that replicas have when it arrives.
-    pub fn measure_lead<S>(&self, pending: &Pending<S>) -> u64 {
+    /// Records a submission of `pending`, and the replies that replicas retain when it arrives.
+    pub fn record_submission<S>(&mut self, pending: &mut Pending<S>) {
         let Attempt { id, acknowledged, .. } = pending.attempt;
-        match self.windows.contains_key(&id.client) {
+        let lead = match self.windows.contains_key(&id.client) {
             true => pending.request.measure_lead(),
             false => id.number.0.saturating_sub(acknowledged.0),
+        };
+        if let Some(usage) = self.sessions.get_mut(&(id.client, id.session)) {
+            usage.lead = lead;
         }
+        pending.retained_count = lead + self.count_other_replies(id);
     }
 
     /// Returns whether a request that is sent late should acknowledge all that it can.
     pub fn needs_acknowledgement(&self, id: RequestId) -> bool {
-        self.windows.get(&id.client).is_some_and(|window| is_sampled(window, id))
+        is_sampled(self.windows.get(&id.client), id)
     }
 }
 
-fn is_sampled(window: &Window, id: RequestId) -> bool {
-    window.get_limit() < MAX_DOUBLING_CREDIT || id.number.0.is_multiple_of(SAMPLING_INTERVAL)
+fn is_sampled(window: Option<&Window>, id: RequestId) -> bool {
+    window.is_some_and(|window| window.get_limit() < MAX_DOUBLING_CREDIT)
+        || id.number.0.is_multiple_of(SAMPLING_INTERVAL)
+}
+
+/// Returns the credit for a quota of about `reply_count`. A refusal delays all later replies' release.
+fn leave_margin(reply_count: u64) -> u64 {
+    reply_count * 3 / 4
 }
 
 impl<S: ResultSender> Tracker<S> {
-    /// Halves the credit, since f + 1 replicas have refused a request for the quota.
+    /// Lowers the credit, since f + 1 replicas have refused a request for the quota.
     pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
         // They hold back the acknowledgements that free the quota.
         self.abandoned.release_all();
@@ -130,7 +158,10 @@ impl<S: ResultSender> Tracker<S> {
         self.modify_request(digest, now, |this, pending| {
             let (id, was_exhausted) = (pending.attempt.id, pending.request.must_move());
             let window = this.credits.windows.entry(id.client);
-            window.or_insert(Window::new(SESSION_WINDOW, 1)).shrink_to(pending.lead / 2);
+            window
+                .or_insert(Window::new(u64::MAX, 1))
+                .shrink_to(leave_margin(pending.retained_count));
+            pending.repeat_flow.take().inspect(|&flow| this.flows.close_request(flow));
             pending.request.record_quota_refusal(now);
             exhausted_id = (!was_exhausted && pending.request.must_move()).then_some(id);
             if !this.credits.try_defer_request(pending)
@@ -153,7 +184,7 @@ impl<S: ResultSender> Tracker<S> {
         for request in refused.request.prepare_retired_acknowledgements(now) {
             request.sign_attempt(time, request.get_max_lifetime());
             let attempt = request.get_encoded_attempt().expect("it was just signed");
-            self.outbox.push_frame(
+            self.link.push_frame(
                 self.connected,
                 attempt.encode_submission(Default::default()),
                 now,
@@ -165,9 +196,9 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn send_deferred_requests(&mut self, id: RequestId, now: Instant) {
         loop {
             let Some((_, digest)) = self.credits.iter_queued(id).next() else { return };
-            let has_sent_request = self.credits.sent_counts.contains_key(&(id.client, id.session));
+            let has_sent_request = self.credits.sessions.contains_key(&(id.client, id.session));
             if has_sent_request
-                && (self.outbox.is_full() || self.credits.is_beyond_credit(&self.pending[&digest]))
+                && (self.link.is_full() || self.credits.is_beyond_credit(&self.pending[&digest]))
             {
                 return;
             }

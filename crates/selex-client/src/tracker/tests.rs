@@ -1,6 +1,8 @@
 //! Timing rules, on a simulated clock.
 
-use selex_types::{ClientId, ClusterId, SecretKey, Sequence, decode};
+use std::collections::VecDeque;
+
+use selex_types::{ClientId, ClientMessage, ClusterId, SecretKey, Sequence, decode};
 use tokio::sync::oneshot;
 
 use super::*;
@@ -13,6 +15,14 @@ struct Fixture {
     identity: Identity,
     now: Instant,
     receivers: Vec<oneshot::Receiver<CallResult>>,
+    is_link_fast: bool,
+}
+
+fn decode_marker(frame: &Bytes) -> Option<u64> {
+    match decode(frame).unwrap() {
+        ClientMessage::GetTime { marker } => Some(marker),
+        _ => None,
+    }
 }
 
 impl Fixture {
@@ -22,10 +32,13 @@ impl Fixture {
         let mut tracker = Tracker::new(Quorums { replica_count: 4 }, now);
         for replica in ReplicaSet::all(4).iter() {
             tracker.handle_connected(replica, now);
-            tracker.handle_time(replica, Timestamp(0), Timestamp(0), now);
+            tracker.handle_time(replica, Timestamp(0), Timestamp(0), Duration::ZERO, now);
         }
         identity.prepare_request(Bytes::new()).set_key_accepted(true);
-        Self { tracker, identity, now, receivers: Vec::new() }
+        let mut fixture =
+            Self { tracker, identity, now, receivers: Vec::new(), is_link_fast: true };
+        fixture.answer_markers(0);
+        fixture
     }
 
     fn submit_request(&mut self) -> Digest {
@@ -36,31 +49,34 @@ impl Fixture {
         let (sender, receiver) = oneshot::channel();
         self.receivers.push(receiver);
         let waiter = Waiter::for_sending(sender, timeout, self.now);
-        let start_index = self.tracker.outbox.frames.len();
+        let start_index = self.tracker.link.frames.len();
         self.tracker.submit_request(request.clone(), waiter, self.now);
         self.answer_markers(start_index);
         request.get_encoded_attempt().unwrap().digest
     }
 
-    /// Answers the markers among the frames from `start_index` on without a delay, and removes them.
+    /// Echoes the markers among the frames from `start_index` on without a delay or a time.
     fn answer_markers(&mut self, start_index: usize) {
-        let outbox = &mut self.tracker.outbox;
-        for (recipients, frame) in outbox.frames.split_off(start_index) {
-            let offset = match decode(&frame).unwrap() {
-                ClientMessage::Poll { request_digest, .. } => parse_marker(request_digest),
-                _ => None,
-            };
-            match offset {
-                Some(offset) => (recipients.iter()).for_each(|replica| {
-                    outbox.record_marker_response(replica, None, offset, self.now)
-                }),
-                None => outbox.frames.push((recipients, frame)),
+        if self.is_link_fast {
+            let frames = self.tracker.link.frames[start_index..].iter();
+            for marker in Vec::from_iter(frames.filter_map(|(_, frame)| decode_marker(frame))) {
+                self.deliver_echoes(ReplicaSet::all(4), marker);
             }
         }
     }
 
+    fn deliver_echoes(&mut self, replicas: ReplicaSet, marker: u64) {
+        replicas.iter().for_each(|replica| self.tracker.handle_echo(replica, marker, self.now));
+    }
+
+    fn send_queued_messages(&mut self) {
+        while self.tracker.can_send_queued() {
+            self.tracker.drain_queues(self.now);
+        }
+    }
+
     fn handle_timeouts(&mut self) {
-        let start_index = self.tracker.outbox.frames.len();
+        let start_index = self.tracker.link.frames.len();
         self.tracker.handle_timeouts(self.now);
         self.answer_markers(start_index);
     }
@@ -83,6 +99,7 @@ impl Fixture {
         for replica in replicas.map(ReplicaId) {
             self.tracker.handle_expiry(replica, digest, Timestamp(0) + time, self.now);
         }
+        self.send_queued_messages();
     }
 
     fn take_error(&mut self, index: usize) -> Option<CallError> {
@@ -96,15 +113,15 @@ impl Fixture {
 
     /// Returns the messages that are sent within `duration_ms`.
     fn advance_clock(&mut self, duration_ms: u64) -> Vec<ClientMessage> {
-        self.tracker.outbox.frames.clear();
+        self.tracker.link.frames.clear();
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             while self.tracker.get_next_timeout() <= self.now {
                 self.handle_timeouts();
             }
         }
-        let messages = self.tracker.outbox.frames.iter().map(|(_, frame)| decode(frame).unwrap());
-        messages.filter(|message| *message != ClientMessage::GetTime { marker: 0 }).collect()
+        let messages = self.tracker.link.frames.iter().map(|(_, frame)| decode(frame).unwrap());
+        messages.filter(|message| !matches!(message, ClientMessage::GetTime { .. })).collect()
     }
 }
 
@@ -132,9 +149,11 @@ fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
     }
     fixture.now += 4 * SECOND;
     for _ in 0..3 {
-        fixture.tracker.outbox.frames.clear();
+        fixture.tracker.link.frames.clear();
         fixture.handle_timeouts();
-        assert_eq!(fixture.tracker.outbox.frames.len(), crate::driver::BATCH_SIZE);
+        let frames = fixture.tracker.link.frames.iter();
+        let poll_count = frames.filter(|(_, frame)| decode_marker(frame).is_none()).count();
+        assert_eq!(poll_count, crate::driver::BATCH_SIZE);
     }
     assert!(fixture.tracker.get_next_timeout() > fixture.now);
 }
@@ -213,7 +232,7 @@ fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
 }
 
 #[test]
-fn retries_exceed_the_budgets_rate_only_if_the_cluster_accepts_them() {
+fn retries_exceed_their_window_only_if_the_cluster_accepts_them() {
     assert_eq!(count_retries_of_refused_backlog(false), 40_000);
     let retry_count = count_retries_of_refused_backlog(true);
     assert!(retry_count <= 4096, "{retry_count}");
@@ -240,7 +259,7 @@ fn lost_replies_are_all_polled_once_the_queue_has_drained() {
 
 #[test]
 fn large_backlog_of_lost_requests_does_not_wait_for_its_pacing() {
-    // Without refills by successes, the budget would need 10 s.
+    // A window of repeats per backoff would need 80 s.
     const REQUEST_COUNT: u64 = 40_000;
     let mut fixture = Fixture::new();
     (0..REQUEST_COUNT).for_each(|_| _ = fixture.submit_request());
@@ -315,6 +334,7 @@ fn refusal_by_a_weak_quorum_halves_the_open_requests() {
     for &digest in &digests[1..6] {
         assert!(!queued[0].was_sent());
         (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+        fixture.send_queued_messages();
     }
     assert_eq!(queued.map(|request| request.was_sent()), [true, false]);
 }
@@ -345,12 +365,11 @@ fn backlog_far_beyond_the_reply_quota_drains_after_an_overload() {
     }
     let mut retained_numbers = BTreeSet::new();
     let mut acknowledged = selex_types::RequestNumber(0);
-    fixture.tracker.outbox.frames.clear();
+    fixture.tracker.link.frames.clear();
     for _ in 0..1000 {
-        let frames = std::mem::take(&mut fixture.tracker.outbox.frames);
+        let frames = std::mem::take(&mut fixture.tracker.link.frames);
         fixture.advance_clock(10);
-        for (_, frame) in
-            frames.into_iter().chain(std::mem::take(&mut fixture.tracker.outbox.frames))
+        for (_, frame) in frames.into_iter().chain(std::mem::take(&mut fixture.tracker.link.frames))
         {
             let ClientMessage::Submit(request, _) = decode(&frame).unwrap() else { continue };
             let (digest, number) = (request.compute_digest(), request.body.id.number);
@@ -436,12 +455,19 @@ fn measure_attempt_lifetime(round_trip: Duration) -> Duration {
 
 fn measure_attempt_lifetime_with(mut fixture: Fixture, round_trip: Duration) -> Duration {
     fixture.identity.shorten_attempts();
+    fixture.is_link_fast = false;
+    let mut markers = VecDeque::new();
     let (started_at, digest) = (fixture.now, fixture.submit_request());
     let mut expiries = BTreeSet::from([(round_trip.max(SECOND), SECOND)]);
     let mut max_lifetime = Duration::ZERO;
     for _ in 0..20_000 {
         let messages = fixture.advance_clock(1);
         let time = fixture.now - started_at;
+        let sent = fixture.tracker.link.frames.iter().filter_map(|(_, frame)| decode_marker(frame));
+        markers.extend(sent.map(|marker| (time + round_trip, marker)));
+        while let Some((_, marker)) = markers.pop_front_if(|(due, _)| *due <= time) {
+            fixture.deliver_echoes(ReplicaSet::all(4), marker);
+        }
         for message in messages {
             let deadline = match message {
                 ClientMessage::Submit(request, _) => request.body.get_deadline().unwrap(),
@@ -486,11 +512,8 @@ fn backlog_is_neither_signed_nor_sent_until_a_weak_quorum_has_read_the_earlier_f
         fixture.tracker.handle_timeouts(fixture.now);
         for (_, frame) in Vec::from_iter(fixture.tracker.drain_frames()) {
             sent_bytes += frame.len();
-            if let ClientMessage::Poll { request_digest, .. } = decode(&frame).unwrap()
-                && parse_marker(request_digest).is_some()
-            {
-                let refusal = ServerMessage::Refusal { request_digest, reason: Refusal::NotReady };
-                fixture.tracker.handle_message(ReplicaId(0), refusal, fixture.now);
+            if let Some(marker) = decode_marker(&frame) {
+                fixture.deliver_echoes(ReplicaSet::single(ReplicaId(0)), marker);
             }
         }
     }
@@ -534,13 +557,13 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     let frames = Vec::from_iter(fixture.tracker.drain_frames().map(|(_, frame)| frame));
     let is_subscription = |frame: &Bytes| matches!(decode(frame), Ok(ClientMessage::Subscribe(_)));
     let frames = Vec::from_iter(frames.into_iter().filter(|frame| !is_subscription(frame)));
-    assert_eq!(frames, [encode(&ClientMessage::GetTime { marker: 0 })]);
+    assert!(matches!(&frames[..], [frame] if decode_marker(frame).is_some()));
     // The block clocks have slewed back, and the last block is dated 40 ms ahead of them.
     let block_clock = Timestamp(3_920_000);
     for replica in (0..3).map(ReplicaId) {
         assert!(!request.was_sent());
         let time = block_clock + Duration::from_millis(40);
-        fixture.tracker.handle_time(replica, time, block_clock, fixture.now);
+        fixture.tracker.handle_time(replica, time, block_clock, Duration::ZERO, fixture.now);
     }
     assert!(request.was_sent());
     let lifetime = request.get_encoded_attempt().unwrap().deadline.duration_since(block_clock);

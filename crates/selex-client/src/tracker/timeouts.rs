@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::{ClientMessage, ReplicaSet, encode};
+use selex_types::ReplicaSet;
 
-use super::outbox::MAX_FAST_ROUND_TRIP;
-use super::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
+use super::Tracker;
+use super::flows::{FlowId, Queued};
+use crate::delays::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
@@ -13,26 +14,18 @@ use crate::{CallError, ResultSender, Uncertainty, Waiter};
 impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
-        if self.clock.start_refresh(now) {
-            self.outbox.push_frame(
-                self.connected,
-                encode(&ClientMessage::GetTime { marker: 0 }),
-                now,
-            );
-            self.entries.send_subscriptions(self.connected, &mut self.outbox);
-            // Light traffic sends no markers, so an estimate that lengthens attempts would never fall.
-            if self.outbox.round_trip.get_estimate() > MAX_FAST_ROUND_TRIP {
-                self.outbox.request_measurement();
-            }
-            self.congestion.remove_idle_flows(now);
-            self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
-            self.link_queue.retain(|_, (_, waiter)| !waiter.sender.is_closed());
+        let is_refresh_due = self.clock.start_refresh(now);
+        if is_refresh_due || self.link.get_marker_time().is_some_and(|time| time <= now) {
+            self.link.push_marker(self.connected, now);
         }
-        self.outbox.repeat_marker(now);
+        if is_refresh_due {
+            self.entries.send_subscriptions(self.connected, &mut self.link);
+            self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
+            self.flows.remove_calls(|waiter| waiter.sender.is_closed());
+        }
         self.abandoned.release_expired(now);
         self.end_unsigned_calls(now);
         for _ in 0..BATCH_SIZE {
-            self.handle_queue_timeout(now);
             let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
                 break;
             };
@@ -43,14 +36,7 @@ impl<S: ResultSender> Tracker<S> {
                 }
             });
         }
-        for _ in 0..BATCH_SIZE {
-            let can_send = self.retry_budget.get_next_token_time() <= now && !self.outbox.is_full();
-            let Some((digest, repeat)) = self.repeats.pop_front_if(|_| can_send) else { break };
-            self.modify_request(digest, now, |this, pending| {
-                this.send_repeat(pending, repeat, now)
-            });
-        }
-        self.drain_link_queue(now);
+        self.drain_queues(now);
     }
 
     pub(super) fn end_timed_out_calls(&self, pending: &mut Pending<S>, now: Instant) {
@@ -85,49 +71,61 @@ impl<S: ResultSender> Tracker<S> {
         {
             pending.retry_due_at.get_or_insert(now);
         }
-        if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some()
-            && !self.credits.try_defer_request(pending)
-        {
-            // The first retry is not queued, so one identity's backlog barely delays the others.
-            if pending.retried_at.is_none() && !self.outbox.is_full() {
-                self.send_retry(pending, now);
-            } else if !std::mem::replace(&mut pending.is_retry_queued, true) {
-                self.repeats.push_back((digest, Repeat::Retry));
+        let flow = FlowId::Repeats(pending.attempt.id.client);
+        if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some() {
+            if let Some(flow) = pending.repeat_flow.take() {
+                self.flows.record_failed_repeat(flow);
+            }
+            if !self.credits.try_defer_request(pending) {
+                // The first retry is not queued, so the client's backlog barely delays it.
+                if pending.retried_at.is_none() && !self.link.is_full() {
+                    self.send_retry(pending, now);
+                } else if !std::mem::replace(&mut pending.is_retry_queued, true) {
+                    self.flows.push_message(flow, Queued::Retry(digest), now);
+                }
             }
         }
-        if pending.get_expiry_poll_time(self.quorums) <= now {
-            let is_first = pending.expiry_polled_at.replace(now).is_none();
-            if is_first || (!self.outbox.is_full() && self.expiry_poll_budget.try_take_token(now)) {
-                self.outbox.push_frame(self.connected, pending.attempt.encode_poll(), now);
-            }
+        // These polls are useless after their calls' timeouts, so they are not queued.
+        if pending.get_expiry_poll_time(self.quorums) <= now
+            && (pending.expiry_polled_at.replace(now).is_none() || !self.link.is_full())
+        {
+            self.link.push_frame(self.connected, pending.attempt.encode_poll(), now);
         }
         if pending.poll_due_at.take_if(|due_at| *due_at <= now).is_some() {
+            if let Some(flow) = pending.repeat_flow.take() {
+                self.flows.close_request(flow);
+            }
             if pending.first_answer_at.is_some() && pending.polled_at.is_none() {
                 self.send_poll(pending, now);
             } else if self.can_poll_help(pending, now) {
-                self.repeats.push_back((digest, Repeat::Poll));
+                self.flows.push_message(flow, Queued::Poll(digest), now);
             } else {
-                schedule_poll(pending, now);
+                self.schedule_poll(pending, now);
             }
         }
     }
 
-    /// Sends a queued message for a token of the budget, unless it is no longer needed.
-    fn send_repeat(&mut self, pending: &mut Pending<S>, repeat: Repeat, now: Instant) {
-        self.end_timed_out_calls(pending, now);
-        match repeat {
-            _ if pending.waiters.is_empty() => return,
-            Repeat::Retry if self.credits.try_defer_request(pending) => {
-                pending.is_retry_queued = false;
-                return;
-            }
-            Repeat::Retry => self.send_retry(pending, now),
-            // An answer has scheduled another poll since.
-            Repeat::Poll if pending.poll_due_at.is_some() => return,
-            Repeat::Poll if self.can_poll_help(pending, now) => self.send_poll(pending, now),
-            Repeat::Poll => return schedule_poll(pending, now),
+    /// Returns whether the retry was sent, and need not wait for the reply credit.
+    pub(super) fn send_queued_retry(&mut self, pending: &mut Pending<S>, now: Instant) -> bool {
+        pending.is_retry_queued = false;
+        let is_sent = !self.credits.try_defer_request(pending);
+        if is_sent {
+            self.send_retry(pending, now);
         }
-        self.retry_budget.try_take_token(now);
+        is_sent
+    }
+
+    /// Returns whether the poll was still needed. An answer may have scheduled another since.
+    pub(super) fn send_queued_poll(&mut self, pending: &mut Pending<S>, now: Instant) -> bool {
+        if pending.poll_due_at.is_some() || self.credits.is_queued(pending) {
+            return false;
+        }
+        let is_sent = self.can_poll_help(pending, now);
+        match is_sent {
+            true => self.send_poll(pending, now),
+            false => self.schedule_poll(pending, now),
+        }
+        is_sent
     }
 
     pub(super) fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
@@ -140,27 +138,25 @@ impl<S: ResultSender> Tracker<S> {
             return self.send_first_submission(pending, now);
         }
         self.statistics.retry_count += 1;
-        pending.lead = self.credits.measure_lead(pending);
-        pending.poll_due_at.get_or_insert(now + MIN_SILENCE_DELAY);
+        self.credits.record_submission(pending);
+        pending.poll_due_at.get_or_insert(now + self.bound_silence_delay(Duration::ZERO));
         let is_extended = self.renew_attempt(pending, now);
         let refusing = pending.start_retry(now);
         let recipients = if is_extended { self.connected } else { refusing };
-        self.outbox.push_frame(recipients, pending.encode_submission(now), now);
+        self.link.push_frame(recipients, pending.encode_submission(now), now);
         if pending.polled_at.is_some() {
-            self.outbox.push_frame(recipients, pending.attempt.encode_poll(), now);
+            self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
         }
-        if is_extended
-            && let Some(deadline) = pending.link_probe.start_probe(pending.get_max_lifetime(), now)
-        {
-            let (id, request_digest) = (pending.attempt.id, pending.attempt.digest);
-            let probe = ClientMessage::Poll { id, request_digest, deadline };
-            self.outbox.push_frame(recipients, encode(&probe), now);
+        // An outage or an overload expires attempts too, but must not lengthen them: a call that ends
+        // early has to expire soon. So only a measured round trip does.
+        if is_extended && std::mem::take(&mut pending.has_late_response) {
+            self.link.time_attempt(pending.attempt.digest, now);
         }
     }
 
     /// Returns the time from a request's first submission until its poll after silence.
     pub(super) fn get_silence_delay(&self) -> Duration {
-        (2 * self.typical_latency).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY)
+        self.bound_silence_delay(2 * self.typical_latency)
     }
 
     /// Returns false for an unanswered request that is refused, or probably waits in the pools because
@@ -193,15 +189,19 @@ impl<S: ResultSender> Tracker<S> {
         if is_first && is_ordered && !pending.has_mismatch() {
             recipients = self.select_poll_recipients(recipients, pending);
         }
-        self.outbox.push_frame(recipients, pending.attempt.encode_poll(), now);
+        self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
         pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
-        schedule_poll(pending, now);
+        self.schedule_poll(pending, now);
     }
-}
 
-/// Schedules the poll after silence, with a backoff that grows with the request's age.
-fn schedule_poll<S>(pending: &mut Pending<S>, now: Instant) {
-    let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
-    pending.poll_due_at = Some(now + add_jitter(delay, pending.attempt.digest));
+    /// Schedules the poll after silence, with a backoff that grows with the request's age.
+    fn schedule_poll(&self, pending: &mut Pending<S>, now: Instant) {
+        let delay = self.bound_silence_delay(now - pending.submitted_at);
+        pending.poll_due_at = Some(now + add_jitter(delay, pending.attempt.digest));
+    }
+
+    fn bound_silence_delay(&self, delay: Duration) -> Duration {
+        self.link.round_trip.get_timeout(delay.clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY))
+    }
 }

@@ -245,8 +245,13 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let mut cluster = start_cluster(1);
     let operation =
         Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
-    let requests: Vec<_> =
-        (0..70).map(|_| cluster.submit_operation(CLIENT, operation.clone())).collect();
+    let commands = Vec::from_iter((0..70).map(|_| cluster.create_command(operation.clone())));
+    let attempts = commands.into_iter().map(|command| cluster.create_request(CLIENT, command));
+    // They arrive in order. A request that was overtaken could use the quota's reserve.
+    let requests = Vec::from_iter(Vec::from_iter(attempts).into_iter().map(|attempt| {
+        cluster.run_for(2 * MILLISECOND);
+        cluster.submit_request(attempt)
+    }));
     cluster.wait_for_all_answers();
     let submissions = requests.iter().map(|&request| cluster.get_submission(request));
     let is_refused = |submission: &&Submission| {

@@ -43,7 +43,7 @@ impl Backlog {
         digests
             .into_iter()
             .for_each(|digest| fixture.deliver_refusals(0..4, digest, Refusal::Throttled));
-        fixture.tracker.outbox.frames.clear();
+        fixture.tracker.link.frames.clear();
         Self {
             started_at: fixture.now,
             busy_until: fixture.now,
@@ -69,9 +69,9 @@ impl Backlog {
 
     fn run_step(&mut self) {
         self.fixture.answer_markers(0);
-        let mut frames = std::mem::take(&mut self.fixture.tracker.outbox.frames);
+        let mut frames = std::mem::take(&mut self.fixture.tracker.link.frames);
         self.fixture.advance_clock(STEP_MS);
-        frames.append(&mut self.fixture.tracker.outbox.frames);
+        frames.append(&mut self.fixture.tracker.link.frames);
         for (_, frame) in frames.iter().filter(|(recipients, _)| !recipients.is_empty()) {
             self.handle_message(decode(frame).unwrap());
         }
@@ -94,8 +94,9 @@ impl Backlog {
                 self.busy_until = self.busy_until.max(now) + self.request_cost;
                 self.pool.push_back((self.busy_until + self.ordering_delay, digest, request.body));
             }
-            ClientMessage::GetTime { .. } => (ReplicaSet::all(4).iter())
-                .for_each(|replica| self.fixture.tracker.handle_time(replica, time, time, now)),
+            ClientMessage::GetTime { .. } => (ReplicaSet::all(4).iter()).for_each(|replica| {
+                self.fixture.tracker.handle_time(replica, time, time, Duration::ZERO, now)
+            }),
             ClientMessage::Poll { request_digest, deadline, .. } if deadline < time => {
                 let lifetime = deadline.duration_since(Timestamp(0));
                 self.fixture.deliver_expiry(0..2, request_digest, lifetime);
@@ -169,10 +170,9 @@ fn throttled_request_defers_no_later_call_of_its_session() {
     assert!(fixture.start_call(10 * SECOND).was_sent());
 }
 
-/// The retry budget needs about 100 s for the backlog's retries, since no request is answered.
+/// The backlog's retries need about 100 s, since no request is answered.
 /// See journal/bugs/K18-client-at-its-reply-quota.md.
 #[test]
-#[should_panic(expected = "no retry within 1 s")]
 fn retry_does_not_wait_for_the_backlog_of_another_client() {
     let Backlog { mut fixture, calls, .. } = Backlog::new(1, SECOND);
     let identity = Identity::new(ClusterId([0; 16]), ClientId(2), SecretKey::generate());

@@ -10,14 +10,8 @@ impl Fixture {
             for (recipients, frame) in Vec::from_iter(self.tracker.drain_frames()) {
                 match decode(&frame).unwrap() {
                     ClientMessage::Submit(..) => submission_count += 1,
-                    ClientMessage::Poll { request_digest, .. }
-                        if parse_marker(request_digest).is_some() =>
-                    {
-                        for replica in recipients.without(silent).iter() {
-                            let reason = Refusal::UnknownRequest;
-                            let message = ServerMessage::Refusal { request_digest, reason };
-                            self.tracker.handle_message(replica, message, self.now);
-                        }
+                    ClientMessage::GetTime { marker } => {
+                        self.deliver_echoes(recipients.without(silent), marker)
                     }
                     _ => {}
                 }
@@ -52,7 +46,7 @@ fn entry_replica_that_ignores_markers_cannot_block_the_link_window() {
     let digest = submit_payload(&mut fixture, 40 << 10).get_encoded_attempt().unwrap().digest;
     (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
     assert!(fixture.receivers[0].try_recv().unwrap().is_ok());
-    fixture.tracker.outbox.frames.retain(|(_, frame)| frame.len() < 1024);
+    fixture.tracker.link.frames.retain(|(_, frame)| frame.len() < 1024);
     submit_payload(&mut fixture, 0);
     assert!(fixture.answer_markers_except(entry, 2 * SECOND) > 0, "the second call was not sent");
     assert_ne!(fixture.tracker.get_entry_replica(), Some(entry));
@@ -132,7 +126,7 @@ fn entry_replica_ends_a_call_only_soon_after_refusals_by_a_weak_quorum() {
     fixture.advance_clock(1400);
     for replica in ReplicaSet::all(4).iter() {
         let time = Timestamp(2_300_000);
-        fixture.tracker.handle_time(replica, time, time, fixture.now);
+        fixture.tracker.handle_time(replica, time, time, Duration::ZERO, fixture.now);
     }
     assert_eq!(fixture.refuse_short_call(1), (true, false));
 }

@@ -106,9 +106,9 @@ fn quota_refusal_acknowledges_a_retired_session_at_once_and_repeats_that() {
     (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
     for _ in 0..2 {
         fixture.advance_clock(600);
-        fixture.tracker.outbox.frames.clear();
+        fixture.tracker.link.frames.clear();
         fixture.deliver_quota_refusal(waiting);
-        let [(_, frame)] = &fixture.tracker.outbox.frames[..] else { panic!("expected one frame") };
+        let [(_, frame)] = &fixture.tracker.link.frames[..] else { panic!("expected one frame") };
         let ClientMessage::Submit(Request { body, .. }, _) = decode(frame).unwrap() else {
             panic!("expected a submission")
         };

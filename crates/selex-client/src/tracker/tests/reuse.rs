@@ -147,7 +147,7 @@ fn list_attempts_of_repeats(
             tracker.handle_timeouts(now);
         }
         let time = Timestamp(0) + (now - started_at);
-        for (_, frame) in std::mem::take(&mut tracker.outbox.frames) {
+        for (_, frame) in std::mem::take(&mut tracker.link.frames) {
             match decode(&frame).unwrap() {
                 ClientMessage::Submit(request, _) => {
                     let lifetime = request.body.get_deadline().unwrap().duration_since(time);
@@ -158,12 +158,15 @@ fn list_attempts_of_repeats(
         }
         while let Some((_, message)) = in_flight.pop_front_if(|(due_ms, _)| *due_ms <= elapsed_ms) {
             for replica in ReplicaSet::all(4).iter() {
-                if let ClientMessage::Poll { request_digest, .. } = message
-                    && let Some(offset) = parse_marker(request_digest)
-                {
-                    tracker.outbox.record_marker_response(replica, None, offset, now);
-                } else if matches!(message, ClientMessage::GetTime { .. }) {
-                    tracker.handle_time(replica, time, time, now);
+                if let ClientMessage::GetTime { marker } = message {
+                    tracker.handle_echo(replica, marker, now);
+                    tracker.handle_time(
+                        replica,
+                        time,
+                        time,
+                        Duration::from_millis(round_trip_ms),
+                        now,
+                    );
                 }
             }
         }

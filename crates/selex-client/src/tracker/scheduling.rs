@@ -1,0 +1,185 @@
+//! When a call or a repeat leaves its [flow's queue](super::flows), and which calls an overload ends.
+
+use std::time::Instant;
+
+use selex_types::{Digest, ReplicaId, ReplicaSet};
+
+use super::Tracker;
+use super::flows::{FlowId, Queued};
+use crate::delays::{MAX_BACKOFF, MIN_BACKOFF, MIN_SILENCE_DELAY, add_jitter};
+use crate::driver::BATCH_SIZE;
+use crate::pending::Pending;
+use crate::{CallError, PreparedRequest, ResultSender, Waiter};
+
+/// Returns whether a refusal for overload ends the call.
+fn has_no_time_to_retry<S>(waiter: &Waiter<S>, now: Instant) -> bool {
+    waiter.order_by.is_some_and(|end| end <= now + MAX_BACKOFF)
+}
+
+fn refuse_call<S: ResultSender>(Waiter { sender, timeout, .. }: Waiter<S>) {
+    sender.send_result(Err(CallError::Overloaded { timeout }));
+}
+
+impl<S: ResultSender> Tracker<S> {
+    /// Sends `request` once the cluster's time is known, and the windows of the link and of its flow
+    /// allow it. Delivers its result to `waiter`.
+    pub fn submit_request(
+        &mut self,
+        request: PreparedRequest,
+        mut waiter: Waiter<S>,
+        now: Instant,
+    ) {
+        waiter.guard = request.start_call();
+        let Some(flow) = request.get_flow(waiter.timeout).filter(|_| waiter.order_by.is_some())
+        else {
+            return self.send_request(request, waiter, now);
+        };
+        // Replicas answer a repeated call even in an overload. A request that must move takes no capacity.
+        let is_repeat = request.was_sent() || request.must_move();
+        let is_shed =
+            !is_repeat && has_no_time_to_retry(&waiter, now) && self.flows.is_closed(flow, now);
+        request.set_shedding(is_shed);
+        if is_shed {
+            return refuse_call(waiter);
+        }
+        if self.is_link_blocked() || !is_repeat && self.flows.is_backlogged(flow) {
+            request.record_call(now);
+            return self.flows.push_message(flow, Queued::Call(request, waiter), now);
+        }
+        self.send_request(request, waiter, now)
+    }
+
+    /// Without the cluster's time, calls wait for that instead, and their errors name the outage.
+    fn is_link_blocked(&self) -> bool {
+        self.link.is_full() && self.clock.get_median().is_some()
+    }
+
+    /// Returns whether [`Self::drain_queues`] can send a message.
+    pub(super) fn can_send_queued(&self) -> bool {
+        self.flows.has_ready_flow() && !self.is_link_blocked()
+    }
+
+    /// Ends a batch of the queued calls whose time has run out, and sends a batch of messages.
+    pub(super) fn drain_queues(&mut self, now: Instant) {
+        for _ in 0..BATCH_SIZE {
+            if self.flows.get_next_timeout().is_none_or(|time| time > now) {
+                break;
+            }
+            if let Some(Queued::Call(_, waiter)) = self.flows.pop_expired(now) {
+                refuse_call(waiter);
+            }
+        }
+        for _ in 0..BATCH_SIZE {
+            if !self.can_send_queued() {
+                break;
+            }
+            match self.flows.pop_message(now) {
+                Some(Queued::Call(_, waiter)) if waiter.order_by <= Some(now) => {
+                    refuse_call(waiter)
+                }
+                Some(Queued::Call(request, waiter)) => {
+                    // Its caller has signed it before the wait.
+                    if let Some((attempt, time)) =
+                        request.get_encoded_attempt().zip(self.get_cluster_time(now))
+                        && self.credits.needs_acknowledgement(attempt.id)
+                    {
+                        request.update_acknowledgement(time);
+                    }
+                    self.send_request(request, waiter, now)
+                }
+                Some(Queued::Retry(digest)) => {
+                    self.send_repeat(digest, Self::send_queued_retry, now)
+                }
+                Some(Queued::Poll(digest)) => self.send_repeat(digest, Self::send_queued_poll, now),
+                None => {}
+            }
+        }
+    }
+
+    /// Opens a repeat if its request still has a caller, and `send` returns true.
+    fn send_repeat(
+        &mut self,
+        digest: Digest,
+        send: fn(&mut Self, &mut Pending<S>, Instant) -> bool,
+        now: Instant,
+    ) {
+        self.modify_request(digest, now, |this, pending| {
+            this.end_timed_out_calls(pending, now);
+            if !pending.waiters.is_empty()
+                && send(this, pending, now)
+                && pending.repeat_flow.is_none()
+            {
+                let flow = FlowId::Repeats(pending.attempt.id.client);
+                this.flows.open_request(*pending.repeat_flow.insert(flow));
+            }
+        });
+    }
+
+    /// An answer within the link's round trip and an eighth of the request's time is early. Replicas start
+    /// to refuse at a quarter. An eighth of a short timeout is below any latency, hence the lower bound.
+    pub(super) fn widen_flows(&mut self, pending: &Pending<S>, now: Instant) {
+        if let Some(flow) = pending.flow {
+            let lifetime = (pending.expires_at - pending.submitted_at).min(MAX_BACKOFF);
+            let max_latency = self.link.round_trip.get_estimate() + MIN_BACKOFF.max(lifetime / 8);
+            self.flows.record_acceptance(flow, now - pending.submitted_at < max_latency);
+        }
+        if let Some(flow) = pending.repeat_flow {
+            self.flows.record_acceptance(flow, true);
+        }
+    }
+
+    /// Ends the calls of a limited flow's request that `replica` has refused as overloaded, if no other
+    /// replica was sent it and the calls have no time to retry. Returns whether it has ended them.
+    pub(super) fn try_shed_at_entry(
+        &mut self,
+        replica: ReplicaId,
+        digest: Digest,
+        now: Instant,
+    ) -> bool {
+        let flow = self.pending.get_mut(&digest).and_then(|pending| {
+            let is_shed = pending.forwarding.is_some_and(|route| route.is_only_recipient(replica))
+                && pending.waiters.iter().all(|waiter| has_no_time_to_retry(waiter, now));
+            pending.flow.take_if(|flow| is_shed && self.flows.is_limited(*flow, now))
+        });
+        let Some(flow) = flow else { return false };
+        let entry = ReplicaSet::single(replica);
+        self.entries.replace_entry(entry);
+        self.flows.record_overload(flow, entry, self.quorums.weak(), digest, now);
+        self.modify_request(digest, now, |this, pending| {
+            pending.refusing = this.quorums.all();
+            pending.waiters.drain(..).for_each(refuse_call);
+        });
+        true
+    }
+
+    /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is
+    /// shedding load. If one of those has queued it, it is about to be ordered. A replica that is
+    /// silent, or never refuses, delays only the refusal of a call that is about to end. A client
+    /// with few such calls cannot know which replicas are shedding.
+    pub(super) fn handle_overload(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
+        self.overloaded_at[replica.index()] = Some(now);
+        let pending = &self.pending[&digest];
+        let is_about_to_end = pending.last_timeout_at < now + MIN_SILENCE_DELAY;
+        let is_shedding = |replica: ReplicaId| {
+            is_about_to_end
+                || self.overloaded_at[replica.index()]
+                    .is_some_and(|time| now < time + MIN_SILENCE_DELAY)
+        };
+        if pending.overloaded.len() >= self.quorums.strong()
+            && pending.first_answer_at.is_none()
+            && !self.connected.difference(pending.overloaded).iter().any(is_shedding)
+        {
+            self.modify_request(digest, now, |_, pending| shed_calls(pending, now));
+        }
+    }
+}
+
+/// Ends the calls with little time left. The others retry with a backoff.
+fn shed_calls<S: ResultSender>(pending: &mut Pending<S>, now: Instant) {
+    // Replicas check the key before their load.
+    pending.request.set_key_accepted(true);
+    let is_shed = |waiter: &mut Waiter<S>| has_no_time_to_retry(waiter, now);
+    pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
+    let backoff = (now - pending.submitted_at).clamp(MIN_BACKOFF, MAX_BACKOFF);
+    pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));
+}

@@ -35,6 +35,10 @@ impl RunClock {
         self.start_time + Duration::from_micros(time_us)
     }
 
+    pub fn convert_to_instant(&self, timestamp: WallTime) -> Instant {
+        self.reference + timestamp.duration_since(self.reference_time)
+    }
+
     /// Returns how long it is until `time_us` after the start of the run.
     pub fn get_duration_until(&self, time_us: u64) -> Duration {
         self.convert_to_timestamp(time_us).duration_since(self.get_timestamp())

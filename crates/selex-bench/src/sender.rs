@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
-use selex_client::{CallError, Identity, PreparedRequest, Rejection, Uncertainty};
+use selex_client::{CallContext, CallError, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_service::{Service, plan_request};
 use selex_types::{Caller, ClientId, IdempotencyKey, RequestOptions, WallTime};
 use tokio::runtime::Handle;
@@ -118,20 +118,26 @@ impl RequestSender {
 
     /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.
     pub async fn send_call(&self, call: &Call, timeout_at: Option<WallTime>) -> Completion {
-        self.send_call_until(call, timeout_at, &self.abandonment).await
+        self.send_call_until(call, timeout_at, self.get_timeout(timeout_at), &self.abandonment)
+            .await
     }
 
     async fn send_call_until(
         &self,
         call: &Call,
         timeout_at: Option<WallTime>,
+        timeout: Duration,
         abandonment: &CancellationToken,
     ) -> Completion {
         let sent_at = self.clock.get_timestamp();
-        let timeout = self.get_timeout(timeout_at);
+        // A late call keeps its timeout, and starts in the past. The client treats each timeout differently.
+        let mut context = CallContext::new(timeout);
+        if let Some(timeout_at) = timeout_at {
+            context.started_at = self.clock.convert_to_instant(timeout_at) - timeout;
+        }
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
         let sending =
-            self.pool.get_client(call.caller.client).send_request(&call.prepared, timeout);
+            self.pool.get_client(call.caller.client).send_request_with(&call.prepared, context);
         let result = abandonment.run_until_cancelled(sending).await;
         let accepted_at = self.clock.get_timestamp();
         self.outstanding_count.fetch_sub(1, Ordering::Relaxed);
@@ -263,8 +269,9 @@ impl RequestSender {
         results: &Sender<(RequestSample, Completion)>,
     ) {
         loop {
-            let completion =
-                self.send_call_until(&call, self.get_timeout_at(&request), abandonment).await;
+            let (timeout_at, timeout) =
+                (self.get_timeout_at(&request), request.timeout.unwrap_or(Duration::MAX));
+            let completion = self.send_call_until(&call, timeout_at, timeout, abandonment).await;
             let sample = self.create_sample(&request, &completion);
             let is_reported = results.send((sample, completion)).is_ok();
             let delay_us = request.duplicate_delay_us.take();

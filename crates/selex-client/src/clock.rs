@@ -15,13 +15,14 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use selex_types::timing::IDLE_TIMEOUT;
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
 
 use crate::delays::{MAX_SILENCE_DELAY, MIN_BACKOFF, MIN_POLL_DELAY};
 use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time.
-pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// How far a recent time can be ahead of the block clocks. They slew back by up to 100 ms between
 /// two refreshes, and a leader may date its block 100 ms ahead.
 const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
@@ -83,7 +84,7 @@ impl TimeSample {
     /// one round trip. The first call with a short timeout then need not wait for new ones.
     fn get_refresh_interval(self) -> Duration {
         match self.round_trip < MIN_POLL_DELAY {
-            true => REFRESH_INTERVAL,
+            true => MAX_REFRESH_INTERVAL,
             false => get_max_report_age(self.round_trip).max(MAX_SILENCE_DELAY),
         }
     }
@@ -106,6 +107,8 @@ pub(crate) struct ClusterClock {
     ordering_delay: Duration,
     requested_at: Instant,
     refresh_interval: Duration,
+    /// When a call last needed that interval.
+    limited_at: Instant,
     is_doubtful: bool,
 }
 
@@ -119,7 +122,8 @@ impl ClusterClock {
             ordering_delays: vec![Duration::ZERO; quorums.replica_count],
             ordering_delay: Duration::ZERO,
             requested_at: now,
-            refresh_interval: REFRESH_INTERVAL,
+            refresh_interval: MAX_REFRESH_INTERVAL,
+            limited_at: now,
             is_doubtful: false,
         }
     }
@@ -170,11 +174,14 @@ impl ClusterClock {
         self.is_doubtful = true;
     }
 
-    /// Keeps the reports recent enough for calls with `timeout` from now on, however rare they are.
-    /// The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
-    pub fn limit_refresh_interval(&mut self, timeout: Duration) {
-        self.refresh_interval =
-            (get_max_report_age(timeout) * 7 / 8).clamp(MIN_BACKOFF, self.refresh_interval);
+    /// Keeps the reports recent enough for calls with `timeout`, until there has been none for
+    /// [`IDLE_TIMEOUT`]. The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
+    pub fn limit_refresh_interval(&mut self, timeout: Duration, now: Instant) {
+        let interval =
+            (get_max_report_age(timeout) * 7 / 8).clamp(MIN_BACKOFF, MAX_REFRESH_INTERVAL);
+        if interval <= self.refresh_interval {
+            (self.refresh_interval, self.limited_at) = (interval, now);
+        }
     }
 
     pub fn get_refresh_time(&self) -> Instant {
@@ -189,6 +196,9 @@ impl ClusterClock {
         if is_due {
             self.requested_at = now;
             self.is_doubtful = false;
+            if now >= self.limited_at + IDLE_TIMEOUT {
+                self.refresh_interval = MAX_REFRESH_INTERVAL;
+            }
         }
         is_due
     }
@@ -230,8 +240,8 @@ mod tests {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
             clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), Duration::ZERO, start);
-            assert!(clock.start_refresh(start + REFRESH_INTERVAL));
-            let now = start + REFRESH_INTERVAL + delay;
+            assert!(clock.start_refresh(start + MAX_REFRESH_INTERVAL));
+            let now = start + MAX_REFRESH_INTERVAL + delay;
             let time = Timestamp(0) + 3 * SECOND + delay;
             clock.record_time(ReplicaId(0), time, time, delay, now);
             assert_eq!(clock.get_median().unwrap().get_time(now), Timestamp(expected_ms * 1000));
@@ -249,6 +259,19 @@ mod tests {
                 assert_eq!(clock.get_refresh_time() - start, Duration::from_millis(expected_ms));
             }
         }
+    }
+
+    #[test]
+    fn one_short_call_does_not_shorten_the_refresh_interval_for_ever() {
+        let start = Instant::now();
+        let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+        clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), Duration::ZERO, start);
+        clock.limit_refresh_interval(Duration::from_millis(1), start);
+        let intervals = [IDLE_TIMEOUT / 2, IDLE_TIMEOUT].map(|elapsed| {
+            assert!(clock.start_refresh(start + elapsed));
+            clock.get_refresh_time() - (start + elapsed)
+        });
+        assert_eq!(intervals, [MIN_BACKOFF, MAX_REFRESH_INTERVAL]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
 use selex_types::{DecodeError, Membership, Query, ReplicaId, ReplicaSet, ServerMessage, decode};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::clock::REFRESH_INTERVAL;
+use crate::clock::MAX_REFRESH_INTERVAL;
 use crate::clock::TimeSample;
 use crate::queries::{Queries, Responder};
 use crate::tracker::Tracker;
@@ -72,7 +72,7 @@ impl Driver {
     /// Runs until the last client handle is dropped.
     pub async fn handle_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let (mut batch, mut events) = (Vec::new(), Vec::new());
-        let mut timer = std::pin::pin!(tokio::time::sleep(REFRESH_INTERVAL));
+        let mut timer = std::pin::pin!(tokio::time::sleep(MAX_REFRESH_INTERVAL));
         // The timer would take up to a millisecond to fire.
         let mut is_overdue = false;
         loop {
@@ -88,7 +88,7 @@ impl Driver {
                 }
                 () = poll_fn(|context| self.links.poll_ready(context)) => {}
                 () = std::future::ready(()), if is_overdue => {}
-                () = &mut timer => timer.as_mut().reset((Instant::now() + REFRESH_INTERVAL).into()),
+                () = &mut timer => timer.as_mut().reset((Instant::now() + MAX_REFRESH_INTERVAL).into()),
             }
             self.handle_events(&mut events, |links, events| {
                 links.receive_events(EVENT_BATCH_SIZE, |replica, event| {

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::send_query;
-use crate::clock::REFRESH_INTERVAL;
+use crate::clock::MAX_REFRESH_INTERVAL;
 use crate::delays::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY, QUERY_TIMEOUT};
 use crate::driver::{Command, Shared};
 
@@ -29,7 +29,7 @@ pub(crate) async fn follow_membership(
         }
         drop(sender);
         tokio::time::sleep(MAX_RETRY_DELAY).await;
-        while timeout(REFRESH_INTERVAL, shared.membership_check.notified()).await.is_err()
+        while timeout(MAX_REFRESH_INTERVAL, shared.membership_check.notified()).await.is_err()
             && shared.time_sample.lock().is_some()
             && commands.strong_count() > 0
         {}

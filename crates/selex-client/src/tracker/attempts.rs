@@ -42,8 +42,8 @@ impl<S: ResultSender> Tracker<S> {
         self.unsigned.insert((waiter.ends_at, self.arrival_count), (request, waiter));
     }
 
-    /// Returns whether the reports of the time are too old for a new call. From now on they are
-    /// refreshed before that age, so that later calls with its timeout do not wait.
+    /// Returns whether the reports of the time are too old for a new call. For a while they are
+    /// then refreshed before that age, so that later calls with its timeout do not wait.
     pub(super) fn needs_time_report(
         &mut self,
         request: &PreparedRequest,
@@ -53,7 +53,7 @@ impl<S: ResultSender> Tracker<S> {
         if waiter.order_by <= Some(now) {
             return false;
         }
-        self.clock.limit_refresh_interval(waiter.timeout);
+        self.clock.limit_refresh_interval(waiter.timeout, now);
         self.clock.get_median().is_some_and(|sample| sample.is_too_old(waiter.timeout, now))
             && !request.was_sent()
     }

@@ -239,6 +239,8 @@ impl<S: ResultSender> Tracker<S> {
         // One of f + 1 entry replicas is correct. Fewer answers than that may all be from faulty replicas.
         if forwarding.entries.len() < self.quorums.weak() {
             if let Some(failed) = self.entries.replace_entry(forwarding.entries) {
+                // The echoes show which replicas are silent, before the next one is chosen.
+                self.link.request_marker(MAX_SILENCE_DELAY);
                 self.advance_fallbacks(failed, now);
             }
             let active = candidates.intersection(self.entries.list_active());

@@ -204,7 +204,7 @@ impl<S> Flows<S> {
         });
     }
 
-    /// Closes a repeat that was refused again.
+    /// Closes a repeat that was refused for overload.
     pub fn record_failed_repeat(&mut self, id: FlowId) {
         self.modify_flow(id, |flow| {
             flow.open_count -= 1;

@@ -74,11 +74,15 @@ impl<S: ResultSender> Tracker<S> {
         let flow = FlowId::Repeats(pending.attempt.id.client);
         if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some() {
             if let Some(flow) = pending.repeat_flow.take() {
-                self.flows.record_failed_repeat(flow);
+                match pending.overloaded.is_empty() {
+                    true => self.flows.close_request(flow),
+                    false => self.flows.record_failed_repeat(flow),
+                }
             }
             if !self.credits.try_defer_request(pending) {
                 // The first retry is not queued, so the client's backlog barely delays it.
-                if pending.retried_at.is_none() && !self.link.is_full() {
+                if pending.retried_at.is_none() && !pending.is_retry_queued && !self.link.is_full()
+                {
                     self.send_retry(pending, now);
                 } else if !std::mem::replace(&mut pending.is_retry_queued, true) {
                     self.flows.push_message(flow, Queued::Retry(digest), now);
@@ -92,7 +96,7 @@ impl<S: ResultSender> Tracker<S> {
             self.link.push_frame(self.connected, pending.attempt.encode_poll(), now);
         }
         if pending.poll_due_at.take_if(|due_at| *due_at <= now).is_some() {
-            if let Some(flow) = pending.repeat_flow.take() {
+            if let Some(flow) = pending.repeat_flow.take_if(|_| pending.retry_due_at.is_none()) {
                 self.flows.close_request(flow);
             }
             if pending.first_answer_at.is_some() && pending.polled_at.is_none() {

@@ -245,6 +245,8 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let mut cluster = start_cluster(1);
     let operation =
         Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
+    // Until the key is accepted, attempts are short, and are signed again when they are sent.
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     let commands = Vec::from_iter((0..70).map(|_| cluster.create_command(operation.clone())));
     let attempts = commands.into_iter().map(|command| cluster.create_request(CLIENT, command));
     // They arrive in order. A request that was overtaken could use the quota's reserve.
@@ -261,7 +263,7 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     // still pooled when the first retry acknowledges replies.
     let retried = submissions.clone().filter(is_refused).map(Submission::get_answer);
     let retried_sequences = retried.filter_map(|answer| match answer {
-        Some(Answer::Ordered { sequence, .. }) => Some(sequence.0),
+        Some(Answer::Ordered { sequence, .. }) => Some(sequence.0 - 1),
         _ => None,
     });
     let first_retried = retried_sequences.min();

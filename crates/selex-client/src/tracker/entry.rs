@@ -30,6 +30,8 @@ pub(super) struct EntrySelector {
     confirmed_key_counts: Vec<usize>,
     /// The entry replica is the first subscribed one from this slot on.
     first_slot: ReplicaId,
+    /// The random bytes that have selected it.
+    draw: Digest,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
     /// The least fallback delay. Fallbacks that did not help show that the cluster itself is slow, and
@@ -57,8 +59,8 @@ impl Forwarding {
 
 impl EntrySelector {
     pub fn new(quorums: Quorums, secret: Digest) -> Self {
-        let draw = Digest::of_value("selex entry replica", &secret).0[0];
-        let first_slot = ReplicaId(draw % quorums.replica_count as u8);
+        let draw = Digest::of_value("selex entry replica", &secret);
+        let first_slot = ReplicaId(draw.0[0] % quorums.replica_count as u8);
         Self {
             quorums,
             secret,
@@ -66,6 +68,7 @@ impl EntrySelector {
             keys: BTreeSet::new(),
             confirmed_key_counts: vec![0; quorums.replica_count],
             first_slot,
+            draw,
             heard_at: vec![None; quorums.replica_count],
             backoff: Duration::ZERO,
         }
@@ -138,12 +141,14 @@ impl EntrySelector {
         }
     }
 
-    /// Moves on to the next entry replica if the present one is among `failed`, and returns that one.
+    /// Draws another entry replica if the present one is among `failed`, and returns that one. If all
+    /// clients took the next slot, a rolling restart would gather them at one replica.
     pub fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
         let entry = self.get_entry().filter(|&entry| failed.contains(entry))?;
-        let next_slot = ReplicaId(entry.0 + 1);
-        self.first_slot =
-            find_next_replica(self.list_active().without(entry), next_slot).unwrap_or(next_slot);
+        self.draw = Digest::of_value("selex entry replica", &self.draw);
+        let candidates = self.list_active().difference(failed);
+        let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
+        self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
         Some(entry)
     }
 

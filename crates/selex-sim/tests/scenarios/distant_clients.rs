@@ -98,9 +98,8 @@ fn first_short_call_succeeds_once_a_report_has_shown_the_distant_link() {
     }
 }
 
-/// The link becomes distant after the last report. See journal/bugs/interfaces-1-occasional-short-calls.md.
+/// The link becomes distant after the last report, and only an earlier call has used it since.
 #[test]
-#[should_panic(expected = "the first call failed")]
 fn first_short_call_of_an_idle_client_succeeds() {
     for idle_s in 1..=5 {
         let mut cluster = start_distant_cluster(1, 40);

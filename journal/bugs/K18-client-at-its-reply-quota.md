@@ -118,3 +118,5 @@ Not tried: admitting fewer attempts that will expire. The estimate of the cluste
 ## The reply credit
 
 The slow recovery at the quota is fixed by a [reply credit](../reply-credit.md), and `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` now passes. The two causes within the quota remain.
+
+Each client's repeats now have [their own window](../one-client.md), and `retry_does_not_wait_for_the_backlog_of_another_client` passes. The reproduction on starved replicas was not repeated.

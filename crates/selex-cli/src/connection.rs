@@ -174,6 +174,11 @@ impl Connection {
         Ok(Self { client, directory, cluster, timeout })
     }
 
+    /// Frees the reply quota after concurrent calls. See [`Client::close_sessions`].
+    pub async fn close_sessions(&self, identity: &Identity) {
+        self.client.close_sessions(identity, PROGRESS_TIMEOUT).await;
+    }
+
     /// See [`measure_query_timeout`].
     pub(crate) async fn measure_query_timeout(&self) -> Duration {
         measure_query_timeout(&self.client, self.timeout).await

@@ -15,10 +15,10 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use selex_types::timing::IDLE_TIMEOUT;
+use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
 
-use crate::delays::{MAX_SILENCE_DELAY, MIN_BACKOFF, MIN_POLL_DELAY};
+use crate::delays::MIN_POLL_DELAY;
 use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time.
@@ -85,13 +85,13 @@ impl TimeSample {
     fn get_refresh_interval(self) -> Duration {
         match self.round_trip < MIN_POLL_DELAY {
             true => MAX_REFRESH_INTERVAL,
-            false => get_max_report_age(self.round_trip).max(MAX_SILENCE_DELAY),
+            false => get_max_report_age(self.round_trip).max(REFRESH_INTERVAL),
         }
     }
 
     /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
-        let max_age = get_max_report_age(timeout).max(MIN_BACKOFF);
+        let max_age = get_max_report_age(timeout).max(POLL_INTERVAL);
         is_short_timeout(timeout) && now.saturating_duration_since(self.refreshed_at) > max_age
     }
 }
@@ -178,7 +178,7 @@ impl ClusterClock {
     /// [`IDLE_TIMEOUT`]. The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
     pub fn limit_refresh_interval(&mut self, timeout: Duration, now: Instant) {
         let interval =
-            (get_max_report_age(timeout) * 7 / 8).clamp(MIN_BACKOFF, MAX_REFRESH_INTERVAL);
+            (get_max_report_age(timeout) * 7 / 8).clamp(POLL_INTERVAL, MAX_REFRESH_INTERVAL);
         if interval <= self.refresh_interval {
             (self.refresh_interval, self.limited_at) = (interval, now);
         }
@@ -186,7 +186,7 @@ impl ClusterClock {
 
     pub fn get_refresh_time(&self) -> Instant {
         let median = self.median.filter(|_| !self.is_doubtful);
-        let interval = median.map_or(MIN_BACKOFF, TimeSample::get_refresh_interval);
+        let interval = median.map_or(POLL_INTERVAL, TimeSample::get_refresh_interval);
         self.requested_at + interval.min(self.refresh_interval)
     }
 
@@ -271,7 +271,7 @@ mod tests {
             assert!(clock.start_refresh(start + elapsed));
             clock.get_refresh_time() - (start + elapsed)
         });
-        assert_eq!(intervals, [MIN_BACKOFF, MAX_REFRESH_INTERVAL]);
+        assert_eq!(intervals, [POLL_INTERVAL, MAX_REFRESH_INTERVAL]);
     }
 
     #[test]

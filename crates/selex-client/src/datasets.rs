@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
 use selex_transport::Endpoint;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     AdminCommand, DatasetEntry, DatasetProgress, DatasetStatement, DatasetTable, DatasetVersion,
     Query, QueryResponse, Quorums, ReplicaId, ReplicaStatus, Sequence, Signed,
@@ -18,7 +19,7 @@ use selex_types::{
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::delays::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY};
+use crate::delays::MIN_SILENCE_DELAY;
 use crate::{CallError, Client, Identity};
 
 /// Why an operation on a dataset failed.
@@ -277,7 +278,7 @@ impl Upload<'_> {
                     MIN_SILENCE_DELAY
                 }
                 // The next worker needs time to get the last chunks from this one.
-                Ok(Ok(())) | Err(_) => MAX_SILENCE_DELAY,
+                Ok(Ok(())) | Err(_) => REFRESH_INTERVAL,
             };
             sleep(delay).await;
         }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{Answer, CallProgress, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
-use crate::delays::{MAX_SILENCE_DELAY, MIN_RETRY_DELAY};
+use crate::delays::MIN_RETRY_DELAY;
 use crate::identity::{Attempt, MAX_ATTEMPT_LIFETIME, ReuseGuard};
 use crate::tracker::{FlowId, Forwarding};
 use crate::{
@@ -233,7 +234,7 @@ impl<S: ResultSender> Pending<S> {
         let first =
             self.get_order_by(quorums).map_or(self.expires_at, |time| time.max(self.expires_at));
         self.expiry_polled_at.map_or(first, |polled_at| {
-            let delay = ((polled_at - first) / 2).clamp(MIN_RETRY_DELAY, MAX_SILENCE_DELAY);
+            let delay = ((polled_at - first) / 2).clamp(MIN_RETRY_DELAY, REFRESH_INTERVAL);
             first.max(polled_at + delay)
         })
     }

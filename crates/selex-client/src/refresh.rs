@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use selex_types::timing::{IDLE_TIMEOUT, REFRESH_INTERVAL};
 use selex_types::{Membership, Query, QueryResponse};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::send_query;
 use crate::clock::MAX_REFRESH_INTERVAL;
-use crate::delays::{MAX_RETRY_DELAY, MAX_SILENCE_DELAY, QUERY_TIMEOUT};
+use crate::delays::MAX_RETRY_DELAY;
 use crate::driver::{Command, Shared};
 
 /// Checks at the start, after connection failures and reports of a newer epoch, and periodically while
@@ -40,14 +41,14 @@ async fn find_newer_membership(
     commands: &mpsc::UnboundedSender<Command>,
     current: &Membership,
 ) -> Option<Membership> {
-    let ask = |replica| send_query(commands, replica, Query::Membership, QUERY_TIMEOUT);
+    let ask = |replica| send_query(commands, replica, Query::Membership, IDLE_TIMEOUT);
     let mut responses: FuturesUnordered<_> = current.quorums().all().iter().map(ask).collect();
     let mut reports = Vec::new();
     let started_at = Instant::now();
-    let mut deadline = started_at + QUERY_TIMEOUT;
+    let mut deadline = started_at + IDLE_TIMEOUT;
     while let Ok(Some(response)) = timeout_at(deadline, responses.next()).await {
         if responses.len() == current.quorums().max_faults() {
-            deadline = Instant::now() + started_at.elapsed().max(MAX_SILENCE_DELAY);
+            deadline = Instant::now() + started_at.elapsed().max(REFRESH_INTERVAL);
         }
         if let Ok(QueryResponse::Membership(report)) = response
             && report.epoch > current.epoch

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use selex_client::{ChangeFeed, Client, Identity, KeyProbe};
 use selex_types::PublicKey;
+use selex_types::timing::{GRACE_PERIOD, REFRESH_INTERVAL};
 use tokio::sync::watch;
-
-use crate::monitoring::STATUS_TIMEOUT;
 
 /// One key, and the connections that are authenticated with it. Most gateways never need those.
 pub(crate) struct Credentials {
@@ -36,7 +35,7 @@ impl Credentials {
     /// See [`KeyProbe::check_key`].
     pub async fn check_key(&self) -> Option<bool> {
         let probe = self.probe.get_or_init(|| KeyProbe::connect(&self.client, &self.identity));
-        probe.check_key(STATUS_TIMEOUT).await
+        probe.check_key(REFRESH_INTERVAL).await
     }
 }
 
@@ -65,6 +64,12 @@ impl CurrentKey {
     pub fn get_identity(&self) -> Identity {
         self.0.borrow().identity.clone()
     }
+
+    /// Frees the reply quota that the key's last calls use.
+    pub async fn close_sessions(self) {
+        let credentials = self.get_credentials();
+        credentials.client.close_sessions(&credentials.identity, GRACE_PERIOD).await;
+    }
 }
 
 struct Reloader {
@@ -80,7 +85,7 @@ impl Reloader {
     async fn reload_forever(mut self) {
         let mut logged_error = None;
         while !self.sender.is_closed() {
-            tokio::time::sleep(STATUS_TIMEOUT).await;
+            tokio::time::sleep(REFRESH_INTERVAL).await;
             let error = self.reload_key().await.err();
             if let Some(cause) = error.as_ref().filter(|_| error != logged_error) {
                 let key = self.sender.borrow().get_public_key();

@@ -12,6 +12,7 @@ use axum::{Extension, Router};
 use futures::StreamExt;
 use selex_client::{CallError, Client, DatasetCallError};
 use selex_types::limits::MAX_DATASET_BYTES;
+use selex_types::timing::IDLE_TIMEOUT;
 use selex_types::{DatasetTable, Digest};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -21,9 +22,6 @@ use crate::Api;
 use crate::credentials::CurrentKey;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
-
-/// How long an upload may make no progress, from its caller or to the replicas.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Datasets {
     client: Client,

@@ -64,6 +64,7 @@ impl Gateway {
         let dataset_routes = create_dataset_routes::<A, _>(client.clone(), key.clone(), timeout);
         let proof_routes = create_proof_routes::<A, _>(client.clone(), key.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
+        let cleanup = Box::pin(key.clone().close_sessions());
         let gateway = Self { client, key, timeout, call_permits, monitoring: monitoring.clone() };
         let gateway = Arc::new(gateway);
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
@@ -83,6 +84,7 @@ impl Gateway {
         let router = router.merge(monitoring.create_probe_routes());
         let mut server = Server::bind(options.address, router).await?;
         server.request_timeout = timeout;
+        server.cleanup = cleanup;
         Ok(server)
     }
 

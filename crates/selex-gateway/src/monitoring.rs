@@ -1,7 +1,7 @@
 //! The gateway's `/livez`, `/readyz` and `/metrics`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
@@ -16,14 +16,12 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use selex_client::Client;
+use selex_types::timing::REFRESH_INTERVAL;
 use tokio::sync::Mutex;
 
 use crate::credentials::CurrentKey;
 use crate::socket::Caller;
 
-/// Also how long a result is reused, so that probes cannot load the cluster, and how often the key
-/// file is read.
-pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The error says why calls fail.
@@ -97,15 +95,16 @@ impl Monitoring {
     }
 
     async fn check_readiness(&self) -> Readiness {
+        // A result is reused, so that probes cannot load the cluster.
         let mut latest = self.readiness.lock().await;
         if let Some((checked_at, readiness)) = *latest
-            && checked_at.elapsed() <= STATUS_TIMEOUT
+            && checked_at.elapsed() <= REFRESH_INTERVAL
         {
             return readiness;
         }
         let credentials = self.key.get_credentials();
         let (status, is_key_accepted) =
-            tokio::join!(self.client.get_cluster_status(STATUS_TIMEOUT), credentials.check_key());
+            tokio::join!(self.client.get_cluster_status(REFRESH_INTERVAL), credentials.check_key());
         let readiness = match is_key_accepted {
             Some(true) if status.health.is_serving() => Ok(()),
             Some(false) => Err(

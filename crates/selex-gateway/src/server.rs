@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
+use futures::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -36,6 +37,8 @@ pub struct Server {
     max_connection_count: usize,
     /// The longest time that a handler takes.
     pub(crate) request_timeout: Duration,
+    /// Runs after the last response.
+    pub(crate) cleanup: BoxFuture<'static, ()>,
 }
 
 impl Server {
@@ -49,6 +52,7 @@ impl Server {
             router,
             max_connection_count: MAX_CONNECTION_COUNT,
             request_timeout: Duration::ZERO,
+            cleanup: Box::pin(async {}),
         })
     }
 
@@ -124,6 +128,7 @@ impl Server {
         if tokio::time::timeout(timeout, connections.shutdown()).await.is_err() {
             tracing::warn!(?timeout, "closing connections that have not read their responses");
         }
+        self.cleanup.await;
     }
 }
 

@@ -12,8 +12,6 @@ use parking_lot::Mutex;
 use selex_types::timing::POLL_INTERVAL;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
-/// How long after a stall its input may still be unread.
-const RECOVERY_TIME: Duration = Duration::from_millis(50);
 const MAX_STALL_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
@@ -22,7 +20,7 @@ pub(crate) struct StallDetector(Arc<Mutex<StallLog>>);
 #[derive(Default)]
 struct StallLog {
     ticked_at: Option<Instant>,
-    /// Oldest first. Each includes [`RECOVERY_TIME`].
+    /// Oldest first. Each includes two further ticks, in which its input may still be unread.
     stalls: VecDeque<Range<Instant>>,
 }
 
@@ -30,7 +28,7 @@ impl StallLog {
     fn record_tick(&mut self) {
         let now = Instant::now();
         if let Some(start) = self.ticked_at.replace(now).filter(|&it| now - it > POLL_INTERVAL) {
-            self.stalls.push_back(start..now + RECOVERY_TIME);
+            self.stalls.push_back(start..now + 2 * TICK_INTERVAL);
             self.stalls.drain(..self.stalls.len().saturating_sub(MAX_STALL_COUNT));
         }
     }

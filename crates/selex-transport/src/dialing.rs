@@ -13,9 +13,6 @@ use tokio::time::sleep;
 
 use crate::TransportError;
 
-/// How long an address is tried before the next one is tried too, as in RFC 8305.
-const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
-
 /// Takes as long as the system's resolver does, which has its own timeouts.
 pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
@@ -47,7 +44,8 @@ pub(crate) async fn connect_to_any(
                 Some(Err(error)) => last_error = error,
                 None => return Err(last_error),
             },
-            () = sleep(NEXT_ADDRESS_DELAY), if untried.len() > 0 => {}
+            // The next address is then tried too, as in RFC 8305.
+            () = sleep(crate::dialer::MAX_BACKOFF), if untried.len() > 0 => {}
         }
     }
 }

@@ -39,6 +39,7 @@ pub fn run_command(Arguments { administrator }: Arguments) -> anyhow::Result<()>
             progress.set_counts(done_count, nodes.len() as u64);
         }
         drop(progress);
+        connection.close_sessions(&identity).await;
         let after = cluster.fetch_checkpoint(administrator.get_latest_sequence().await?).await?;
         let [old_mb, new_mb] = [&before, &after].map(|checkpoint| {
             let sizes = iter_nodes(&checkpoint.snapshot).map(|it| it.size_class.get_byte_count());

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryResponse, Sequence};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -21,8 +22,6 @@ use crate::delays::MIN_SILENCE_DELAY;
 use crate::waiter::MAX_TIMEOUT;
 use crate::{CallError, Client, Identity, QueryError};
 
-/// A replica may queue a query for older changes behind those of other clients.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(10);
 /// One per caller that follows the feed from its own position.
 const MAX_SUSPENDED_POLL_COUNT: usize = 16;
 
@@ -293,7 +292,7 @@ impl ChangeFeed {
         query: Query,
     ) -> FuturesUnordered<impl Future<Output = Result<QueryResponse, QueryError>>> {
         let send_query =
-            |replica| self.connections.query_replica(replica, query.clone(), MAX_QUEUE_DELAY);
+            |replica| self.connections.query_replica(replica, query.clone(), STALL_TIMEOUT);
         self.get_quorums().all().iter().map(send_query).collect()
     }
 

@@ -8,13 +8,14 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use selex_types::timing::{IDLE_TIMEOUT, STALL_TIMEOUT};
 use selex_types::{
     Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse, Quorums, ReplicaId, Sequence,
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::{MAX_QUEUE_DELAY, WatchError};
-use crate::delays::{MIN_SILENCE_DELAY, QUERY_TIMEOUT};
+use super::WatchError;
+use crate::delays::MIN_SILENCE_DELAY;
 use crate::{Client, QueryError};
 
 type Response = Result<QueryResponse, QueryError>;
@@ -50,7 +51,7 @@ impl ChangePoll {
     ) -> Self {
         let (membership, now) = (connections.watch_membership().borrow().clone(), Instant::now());
         let create_source =
-            |_| Source { response: None, query_due_at: Some(now), timeout: QUERY_TIMEOUT };
+            |_| Source { response: None, query_due_at: Some(now), timeout: IDLE_TIMEOUT };
         Self {
             connections,
             client,
@@ -68,7 +69,7 @@ impl ChangePoll {
     /// Returns whether a call for the position `after` may continue this poll.
     pub fn is_resumable(&self, after: Sequence, is_cluster_known: bool) -> bool {
         (self.after, self.is_cluster_known) == (after, is_cluster_known)
-            && self.polled_at.elapsed() < QUERY_TIMEOUT
+            && self.polled_at.elapsed() < IDLE_TIMEOUT
     }
 
     /// Keeps the outstanding queries, and the responses that cannot be outdated.
@@ -144,7 +145,8 @@ impl ChangePoll {
         // Another transfer of the same changes would delay those of the other replicas.
         let has_changes =
             matches!(&response, Ok(QueryResponse::Changes(batch)) if !batch.changes.is_empty());
-        let delay = if has_changes { MAX_QUEUE_DELAY } else { Duration::ZERO };
+        // A replica may queue a query for older changes behind those of other clients.
+        let delay = if has_changes { STALL_TIMEOUT } else { Duration::ZERO };
         source.query_due_at = Some(Instant::now() + delay);
         source.response = Some(response);
         let is_refusal =
@@ -189,7 +191,7 @@ impl ChangePoll {
     pub fn has_enough_responses(&self) -> bool {
         self.count_responses(Response::is_ok) >= self.quorums.strong()
             || self.sources.iter().all(|source| source.response.is_some())
-            || self.started_at.elapsed() >= MAX_QUEUE_DELAY
+            || self.started_at.elapsed() >= STALL_TIMEOUT
     }
 
     pub fn find_confirmed_batch(&self) -> Option<&ChangeBatch> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
+use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT};
 use selex_types::{
     CallProgress, ClientMessage, ClusterId, Command, Digest, IdempotencyKey, Request, RequestId,
     RequestNumber, RequestOptions, RequestTerms, Timestamp, decode, encode,
@@ -15,7 +16,7 @@ use selex_types::{
 use super::sends::Sends;
 use super::session::{CallGuard, Session};
 use super::{Identity, ReuseGuard};
-use crate::delays::{MAX_BACKOFF, MIN_RETRY_DELAY};
+use crate::delays::MIN_RETRY_DELAY;
 use crate::tracker::FlowId;
 
 /// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
@@ -23,8 +24,6 @@ use crate::tracker::FlowId;
 pub(crate) const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
 /// The same after [`Identity::shorten_attempts`].
 pub(crate) const SHORT_ATTEMPT_LIFETIME: Duration = Duration::from_secs(1);
-/// Covers the error in the cluster's time at a request's first attempt.
-const KEY_RETENTION_MARGIN: Duration = Duration::from_secs(60);
 
 /// A request with a number in its session. Sending it any number of times executes it at most once,
 /// and gives the same reply. Only a read executes again, once replicas have discarded its reply.
@@ -149,7 +148,7 @@ impl PreparedRequest {
         match session.signer.is_key_accepted.load(Ordering::Relaxed) {
             true => lifetime,
             // The refusal of a key is final only once the attempt expires.
-            false => lifetime.min(MAX_BACKOFF),
+            false => lifetime.min(GRACE_PERIOD),
         }
     }
 
@@ -312,12 +311,11 @@ impl PreparedRequest {
     }
 
     /// Lets successors be ordered only while the cluster retains this request's use of its key.
-    /// Retention counts in running time, which never advances faster than block time.
+    /// Retention counts in running time, which never advances faster than block time. The margin
+    /// covers the error in the cluster's time at the first attempt.
     pub(crate) fn limit_to_key_retention(&self) {
         if let Some(&time) = self.0.first_signed_at.get() {
-            self.0
-                .key_expiry
-                .get_or_init(|| time + (IDEMPOTENCY_KEY_RETENTION - KEY_RETENTION_MARGIN));
+            self.0.key_expiry.get_or_init(|| time + (IDEMPOTENCY_KEY_RETENTION - IDLE_TIMEOUT));
         }
     }
 

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::delays::MAX_BACKOFF;
+use selex_types::timing::GRACE_PERIOD;
+
 use crate::identity::{CallGuard, ReuseGuard};
 use crate::pending::Pending;
 
@@ -32,7 +33,7 @@ impl AbandonedRequests {
         }
         self.0.push_back(AbandonedRequest {
             // A later repeat is a new request. The session's acknowledgement lags by up to this time.
-            release_at: now + MAX_BACKOFF,
+            release_at: now + GRACE_PERIOD,
             _reuse_guard: reuse_guard,
             _call_guard: pending.request.start_call(),
         });

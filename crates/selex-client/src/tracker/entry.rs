@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     AddressProof, ClientMessage, Digest, PublicKey, Quorums, ReplicaId, ReplicaSet,
     ReplySubscription, encode,
@@ -15,7 +16,7 @@ use selex_types::{
 use super::link::Link;
 use super::{Tracker, update_timer};
 use crate::ResultSender;
-use crate::delays::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MAX_SILENCE_DELAY, MIN_HEDGE_DELAY};
+use crate::delays::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY};
 use crate::pending::Pending;
 
 pub(super) struct EntrySelector {
@@ -86,7 +87,7 @@ impl EntrySelector {
     pub fn record_acceptance(&mut self, forwarding: Forwarding, latency: Duration) {
         self.backoff = match forwarding.first_fallback_delay {
             Some(delay) => {
-                self.backoff.max(2 * latency.saturating_sub(delay)).min(MAX_SILENCE_DELAY)
+                self.backoff.max(2 * latency.saturating_sub(delay)).min(REFRESH_INTERVAL)
             }
             None => self.backoff.min((7 * self.backoff + 2 * latency) / 8),
         };
@@ -245,7 +246,7 @@ impl<S: ResultSender> Tracker<S> {
         if forwarding.entries.len() < self.quorums.weak() {
             if let Some(failed) = self.entries.replace_entry(forwarding.entries) {
                 // The echoes show which replicas are silent, before the next one is chosen.
-                self.link.request_marker(MAX_SILENCE_DELAY);
+                self.link.request_marker(REFRESH_INTERVAL);
                 self.advance_fallbacks(failed, now);
             }
             let active = candidates.intersection(self.entries.list_active());

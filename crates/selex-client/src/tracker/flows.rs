@@ -14,9 +14,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{ClientId, Digest, PROGRESS_TIMEOUT, ReplicaSet, RequestPriority, Window};
 
-use crate::delays::{MAX_BACKOFF, MAX_RETRY_DELAY, MIN_RETRY_DELAY, add_jitter};
+use crate::delays::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, add_jitter};
 use crate::waiter::MAX_TIMEOUT;
 use crate::{PreparedRequest, Waiter};
 
@@ -94,7 +95,7 @@ impl<S> Flow<S> {
     /// Returns when the first queued call ends. Behind a full window, it needs the time for a retry.
     fn get_expiry_time(&self) -> Option<Instant> {
         let (&(order_by, _), _) = self.queue.first_key_value()?;
-        Some(order_by - if self.is_full() { MAX_BACKOFF } else { Duration::ZERO })
+        Some(order_by - if self.is_full() { GRACE_PERIOD } else { Duration::ZERO })
     }
 }
 
@@ -171,7 +172,7 @@ impl<S> Flows<S> {
             if flow.limited_until.take_if(|time| *time <= now).is_some() {
                 flow.window.grow_by(flow.window.get_limit());
                 // Without a limit, the whole queue would leave at once and be refused.
-                flow.limited_until = (!flow.queue.is_empty()).then_some(now + MAX_BACKOFF);
+                flow.limited_until = (!flow.queue.is_empty()).then_some(now + GRACE_PERIOD);
             }
             let is_expired = flow.get_expiry_time().is_some_and(|time| time <= now);
             flow.queue.first_entry().filter(|_| is_expired).map(|entry| entry.remove())
@@ -233,7 +234,7 @@ impl<S> Flows<S> {
             flow.refusing = flow.refusing.union(replicas);
             if flow.refusing.len() >= quorum_size {
                 flow.refusing = ReplicaSet::EMPTY;
-                flow.limited_until = Some(now + MAX_BACKOFF);
+                flow.limited_until = Some(now + GRACE_PERIOD);
             }
         });
     }

@@ -36,6 +36,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId, ServerMessage,
     Timestamp, update_average,
@@ -50,8 +51,8 @@ use self::link::Link;
 use self::quota::ReplyCredits;
 use crate::clock::{ClusterClock, TimeSample};
 use crate::delays::{
-    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MAX_SILENCE_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY,
-    MIN_SILENCE_DELAY, add_jitter,
+    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY, MIN_SILENCE_DELAY,
+    add_jitter,
 };
 use crate::pending::{Pending, scale_lifetime};
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -318,7 +319,7 @@ impl<S: ResultSender> Tracker<S> {
         // Each such request is ordered, and stays in memory until the call ends. So a faulty leader
         // must not set their rate.
         if matches!(answer, Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. })
-            && self.measure_request_age(digest, now).is_some_and(|age| age < MAX_SILENCE_DELAY)
+            && self.measure_request_age(digest, now).is_some_and(|age| age < REFRESH_INTERVAL)
         {
             // The retry gets this answer again.
             return self.handle_refusal(replica, digest, Refusal::NotReady, now);

@@ -2,18 +2,19 @@
 
 use std::time::Instant;
 
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
 use selex_types::{Digest, ReplicaId, ReplicaSet};
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
-use crate::delays::{MAX_BACKOFF, MIN_BACKOFF, MIN_SILENCE_DELAY, add_jitter};
+use crate::delays::{MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
 /// Returns whether a refusal for overload ends the call.
 fn has_no_time_to_retry<S>(waiter: &Waiter<S>, now: Instant) -> bool {
-    waiter.order_by.is_some_and(|end| end <= now + MAX_BACKOFF)
+    waiter.order_by.is_some_and(|end| end <= now + GRACE_PERIOD)
 }
 
 fn refuse_call<S: ResultSender>(Waiter { sender, timeout, .. }: Waiter<S>) {
@@ -119,8 +120,8 @@ impl<S: ResultSender> Tracker<S> {
     /// to refuse at a quarter. An eighth of a short timeout is below any latency, hence the lower bound.
     pub(super) fn widen_flows(&mut self, pending: &Pending<S>, now: Instant) {
         if let Some(flow) = pending.flow {
-            let lifetime = (pending.expires_at - pending.submitted_at).min(MAX_BACKOFF);
-            let max_latency = self.link.round_trip.get_estimate() + MIN_BACKOFF.max(lifetime / 8);
+            let lifetime = (pending.expires_at - pending.submitted_at).min(GRACE_PERIOD);
+            let max_latency = self.link.round_trip.get_estimate() + POLL_INTERVAL.max(lifetime / 8);
             self.flows.record_acceptance(flow, now - pending.submitted_at < max_latency);
         }
         if let Some(flow) = pending.repeat_flow {
@@ -180,6 +181,6 @@ fn shed_calls<S: ResultSender>(pending: &mut Pending<S>, now: Instant) {
     pending.request.set_key_accepted(true);
     let is_shed = |waiter: &mut Waiter<S>| has_no_time_to_retry(waiter, now);
     pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
-    let backoff = (now - pending.submitted_at).clamp(MIN_BACKOFF, MAX_BACKOFF);
+    let backoff = (now - pending.submitted_at).clamp(POLL_INTERVAL, GRACE_PERIOD);
     pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));
 }

@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use selex_types::ReplicaSet;
+use selex_types::timing::REFRESH_INTERVAL;
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
-use crate::delays::{MAX_SILENCE_DELAY, MIN_SILENCE_DELAY, add_jitter};
+use crate::delays::{MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
@@ -206,6 +207,6 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn bound_silence_delay(&self, delay: Duration) -> Duration {
-        self.link.round_trip.get_timeout(delay.clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY))
+        self.link.round_trip.get_timeout(delay.clamp(MIN_SILENCE_DELAY, REFRESH_INTERVAL))
     }
 }

@@ -20,9 +20,9 @@ use selex_protocol::coordinator::ConnectionId;
 use selex_service::Service;
 use selex_transport::{Connection, ConnectionKey, ConnectionSet, Endpoint, Limits, TransportError};
 use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
-use selex_types::timing::REPEAT_INTERVAL;
+use selex_types::timing::{REFRESH_INTERVAL, REPEAT_INTERVAL};
 use selex_types::{
-    Answer, ClientMessage, Digest, PublicKey, Query, RateLimiter, ServerMessage, decode,
+    Answer, ClientMessage, Digest, PublicKey, Query, RateLimit, RateLimiter, ServerMessage, decode,
 };
 
 use super::events::{ClientBatch, EventSender};
@@ -41,19 +41,20 @@ const TURN_BYTES: usize = 32 << 10;
 const ROUND_BYTES: usize = 256 << 10;
 /// Bounds a round whose input completes no message.
 const MAX_ROUND_TURN_COUNT: usize = 128;
-const MESSAGE_COST: Duration = Duration::from_micros(2);
-const BYTE_COST: Duration = Duration::from_nanos(4);
+/// What one connection may send and be sent. An item is a query for the status or the membership,
+/// which anyone may ask for.
+const CONNECTION_LIMIT: RateLimit = RateLimit {
+    messages_per_s: 500_000,
+    items_per_s: 1000,
+    bytes_per_s: 250_000_000,
+    burst_ms: 100,
+};
 /// A large payload is decoded and planned on the threads that also run agreement. So each byte beyond
-/// a mean of [`MESSAGE_OVERHEAD_BYTES`] per message costs this much more.
-const LARGE_PAYLOAD_BYTE_COST: Duration = Duration::from_nanos(60);
-/// Anyone may ask for the status or the membership.
-const PUBLIC_QUERY_COST: Duration = Duration::from_millis(1);
+/// a mean of [`MESSAGE_OVERHEAD_BYTES`] per message counts this many more times.
+const LARGE_PAYLOAD_FACTOR: usize = 15;
 /// Anyone can send an invalid request, and a wrong signature makes its whole batch be checked one by
-/// one.
-const INVALID_REQUEST_COST: Duration = Duration::from_millis(5);
-const BURST_COST: Duration = Duration::from_millis(100);
-/// The longest pause that the replies to one turn cause.
-const MAX_REPLY_COST: Duration = Duration::from_secs(1);
+/// one. So it counts as this many items.
+const INVALID_REQUEST_ITEM_COUNT: usize = 5;
 /// A [`ConnectionId`] is the shard's index above the bits of a [`ConnectionKey`].
 const KEY_BITS: u32 = 56;
 
@@ -142,7 +143,7 @@ struct ClientState {
     key: Option<PublicKey>,
     unhandled_bytes: usize,
     limiter: RateLimiter<Instant>,
-    /// The cost of the replies since the last turn.
+    /// The cost of the replies since the last turn, up to [`REFRESH_INTERVAL`].
     reply_cost: Duration,
     subscription: Option<SubscriptionGuard>,
 }
@@ -163,10 +164,12 @@ impl Turn {
     fn compute_cost(&self) -> Duration {
         let large_bytes =
             self.encoded_bytes.saturating_sub(self.message_count * MESSAGE_OVERHEAD_BYTES);
-        MESSAGE_COST * self.message_count.max(1) as u32
-            + BYTE_COST * self.encoded_bytes as u32
-            + LARGE_PAYLOAD_BYTE_COST * large_bytes as u32
-            + PUBLIC_QUERY_COST * self.public_query_count
+        let byte_count = self.encoded_bytes + LARGE_PAYLOAD_FACTOR * large_bytes;
+        CONNECTION_LIMIT.compute_cost(
+            self.message_count.max(1),
+            self.public_query_count as usize,
+            byte_count,
+        )
     }
 }
 
@@ -266,7 +269,7 @@ impl ClientShard {
         let client = ClientState {
             key: connection.peer_key(),
             unhandled_bytes: 0,
-            limiter: RateLimiter::new(BURST_COST),
+            limiter: CONNECTION_LIMIT.create_limiter(),
             reply_cost: Duration::ZERO,
             subscription: None,
         };
@@ -278,12 +281,14 @@ impl ClientShard {
     fn queue_reply(&mut self, key: ConnectionKey, message: &ServerMessage) {
         let Some(frame_bytes) = self.connections.queue_frame(key, message) else { return };
         let cost = match message {
-            ServerMessage::Reply { answer: Answer::Invalid(_), .. } => INVALID_REQUEST_COST,
-            ServerMessage::Reply { .. } => BYTE_COST * frame_bytes as u32,
+            ServerMessage::Reply { answer: Answer::Invalid(_), .. } => {
+                CONNECTION_LIMIT.compute_cost(0, INVALID_REQUEST_ITEM_COUNT, 0)
+            }
+            ServerMessage::Reply { .. } => CONNECTION_LIMIT.compute_cost(0, 0, frame_bytes),
             _ => return,
         };
         if let Some(client) = self.connections.get_state(key) {
-            client.reply_cost = MAX_REPLY_COST.min(client.reply_cost + cost);
+            client.reply_cost = REFRESH_INTERVAL.min(client.reply_cost + cost);
         }
     }
 

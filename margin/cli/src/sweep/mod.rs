@@ -122,6 +122,7 @@ impl Sweep {
             done_count += 1;
             progress.set_counts(done_count, total_count);
         }
+        self.connection.close_sessions(&self.identity).await;
         Ok(failure_count)
     }
 }

@@ -344,3 +344,27 @@ fn malformed_or_oversized_batch_sends_no_call() {
     }
     assert_eq!(get_collateral(&gateway), collateral);
 }
+
+#[test]
+fn stopped_gateway_has_acknowledged_its_replies() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let calls = Vec::from_iter((0..200).map(|index| create_batch_deposit(1, &index.to_string())));
+    assert_eq!(gateway.post_json("/v1/batch", &json!({"calls": calls}), &[]).0, 200);
+    gateway.send_signal(Signal::TERM);
+    wait_until("the gateway's exit", || gateway.count_open_files() == 0);
+    let sequence =
+        workspace.call_operation("get_margin 0 --as clearing-house-1")["sequence"].as_u64();
+    let directory = workspace.get_directory();
+    let [administrator, house] =
+        ["administrator", "clearing-house-0"].map(|name| directory.load_client_key(name).unwrap());
+    let checkpoint = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = directory.load_cluster_for_client().unwrap();
+        let cluster = selex_operations::RemoteCluster::connect(&config, &administrator.key);
+        cluster.fetch_checkpoint(selex_types::Sequence(sequence.unwrap())).await.unwrap()
+    });
+    let record = checkpoint.snapshot.decode_client(house.client).unwrap();
+    let reply_count: usize = record.sessions.iter().map(|(_, it)| it.replies.iter().count()).sum();
+    assert!(reply_count <= 1, "{reply_count} replies are retained");
+}

@@ -130,18 +130,21 @@ fn only_worker_does_not_drain() {
 
 #[test]
 fn drained_coordinator_gets_no_requests_and_is_not_demoted() {
-    // With this seed, an executor is late and the drained replica is the next in rank.
-    let options = Options { agreement: AgreementKind::Simplex, seed: 4, ..Options::new(1) };
-    let (mut cluster, replica) = (Cluster::start(options), ReplicaId(2));
-    cluster.wait_until_healthy();
-    drain(&mut cluster, replica, None);
-    cluster.run_workload(200 * MILLISECOND, 50);
-    let count_executions = |cluster: &Cluster| cluster.get_status(replica).counters.execution_count;
-    let earlier_count = count_executions(&cluster);
-    cluster.run_workload(6 * SECOND, 50);
-    assert_eq!(count_executions(&cluster), earlier_count);
-    assert_eq!(cluster.get_demoted(), ReplicaSet::EMPTY);
-    assert_full_tolerance(&cluster);
+    // With seed 4, an executor is late and the drained replica is the next in rank.
+    for seed in [Options::new(1).seed, 4] {
+        let options = Options { agreement: AgreementKind::Simplex, seed, ..Options::new(1) };
+        let (mut cluster, replica) = (Cluster::start(options), ReplicaId(2));
+        cluster.wait_until_healthy();
+        drain(&mut cluster, replica, None);
+        cluster.run_workload(200 * MILLISECOND, 50);
+        let count_executions =
+            |cluster: &Cluster| cluster.get_status(replica).counters.execution_count;
+        let earlier_count = count_executions(&cluster);
+        cluster.run_workload(6 * SECOND, 50);
+        assert_eq!(count_executions(&cluster), earlier_count);
+        assert_eq!(cluster.get_demoted(), ReplicaSet::EMPTY);
+        assert_full_tolerance(&cluster);
+    }
 }
 
 #[test]

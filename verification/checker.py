@@ -9,7 +9,7 @@ import math
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate, pairwise, zip_longest
 
 from book import OWNER, generate_arrays
@@ -94,6 +94,7 @@ def find_violations(
     `records` are the lines of `selex history`, `changes` is the feed of `OWNER`,
     and `model` is the initial state.
     """
+    calls = [it for call in calls for it in _split_repeated_listing(call)]
     for call in calls:
         if not call.sequence and not call.failure and not _is_rejected_for_its_role(call):
             yield f"unanswered: {call}"
@@ -131,6 +132,18 @@ def find_status_violations(calls: list[Call], samples: list[StatusSample]) -> It
             earliest < end and start < sample.ended_at + MIN_OUTAGE_S for start, end in gaps
         ):
             yield f"status: not serving, but requests were accepted throughout: {sample}"
+
+
+def _split_repeated_listing(call: Call) -> list[Call]:
+    """A late repeat of a read with a large reply reads again, so each sequence is one call."""
+    if call.operation.get("operation") != "list_portfolios" or not call.sequence:
+        return [call]
+    outcomes: dict[int, list[Json]] = defaultdict(list)
+    for outcome in call.outcomes:
+        outcomes[outcome.get("sequence") or call.sequence].append(outcome)
+    first, *repeats = outcomes.values()
+    later_calls = [replace(call, outcomes=it, accepted_at=math.inf) for it in repeats]
+    return [replace(call, outcomes=first), *later_calls]
 
 
 def _is_rejected_for_its_role(call: Call) -> bool:

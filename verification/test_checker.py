@@ -92,6 +92,16 @@ def test_serial_history_is_accepted(history: History) -> None:
     assert list_violation_kinds(history) == set()
 
 
+def test_listing_may_be_read_again_but_must_equal_the_model(history: History) -> None:
+    operation = {"operation": "list_portfolios", "owner": "firm-100", "limit": 10_000}
+    rejection = Model(SEED).execute_operation(operation, "firm-101", 0)
+    outcomes = [rejection | {"sequence": append_record(history, operation)} for _ in range(2)]
+    history.calls.append(Call("python", "firm-101", operation, 1000, 1001, 2, outcomes))
+    assert list_violation_kinds(history) == set()
+    outcomes[1] = {"sequence": outcomes[1]["sequence"], "portfolios": []}
+    assert list_violation_kinds(history) == {"wrong reply"}
+
+
 def test_one_sided_close_out_is_rejected_even_if_the_model_agrees(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -12,6 +12,7 @@ use crate::coordinator::ConnectionId;
 use crate::coordinator::exchange::{OrderingEvent, Subscription};
 use crate::coordinator::ordering::{Context, Outbox};
 use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::state::check_key;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 
 impl Admission {
@@ -414,7 +415,7 @@ fn find_pooled_request(
     pooled: &PooledRequest,
 ) -> Disposition {
     let (request, id) = (&pooled.request, pooled.request.request.body.id);
-    if context.state.registry.has_read_only_key(&request.request.body) {
+    if check_key(context.state.registry.get(id.client), request).0.is_none() {
         let (deadline, time) = (Some(request.get_deadline()), context.state.position.time);
         return find_request(None, id, request.digest, deadline, time);
     }

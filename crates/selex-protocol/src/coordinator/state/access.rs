@@ -15,15 +15,17 @@ pub(super) fn is_authorized(access: KeyAccess, request: &PlannedRequest) -> bool
 }
 
 /// Returns the record whose sessions the key of `request` uses, and the request's disposition if its
-/// key decides that. A read-only key has no sessions, so it cannot affect those of the other keys.
-pub(super) fn check_key<'a>(
+/// key decides that. A read-only key has no sessions, so it cannot affect those of the other keys. Its
+/// refused request is still looked up, since it may have been ordered while the key could write.
+pub(crate) fn check_key<'a>(
     record: Option<&'a ClientRecord>,
     request: &PlannedRequest,
 ) -> (Option<&'a ClientRecord>, Option<Disposition>) {
     let body = &request.request.body;
     let access = record.and_then(|record| record.find_access(body.key));
+    let access = access.filter(|&access| is_authorized(access, request));
     let is_read_only = access.is_some_and(|access| access.is_read_only);
-    let disposition = if !access.is_some_and(|access| is_authorized(access, request)) {
+    let disposition = if access.is_none() {
         Some(Disposition::Refused(Refusal::Unauthorized))
     } else if is_read_only && body.command == Command::Acknowledge {
         Some(Disposition::Answered(Answer::Acknowledged))

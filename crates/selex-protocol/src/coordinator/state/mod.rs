@@ -27,6 +27,7 @@ use selex_types::{
 
 use super::admission::StoredInputs;
 use super::{PlannedRequest, SharedRequest};
+pub(super) use access::check_key;
 pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
 pub use registry::Registry;

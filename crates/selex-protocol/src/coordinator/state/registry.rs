@@ -76,7 +76,7 @@ impl Registry {
         self.get(body.id.client)?.find_access(body.key)
     }
 
-    pub fn has_read_only_key(&self, body: &RequestBody) -> bool {
+    fn has_read_only_key(&self, body: &RequestBody) -> bool {
         self.read_only_key_owners.contains(&body.id.client)
             && self.find_access(body).is_some_and(|access| access.is_read_only)
     }

@@ -72,6 +72,23 @@ fn keys_overlap_until_one_is_removed_also_after_a_power_loss() {
 }
 
 #[test]
+fn write_keeps_its_outcome_after_its_key_is_made_read_only() {
+    let mut cluster = start_cluster(1);
+    let key = add_key(&mut cluster, CLIENT, 9, false);
+    cluster.open_session(CLIENT, key.clone());
+    let prepared = cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default());
+    let write = cluster.send_request(&prepared, SECOND);
+    let expected = cluster.wait_for_answer(write).get_answer().cloned();
+    let command = AdminCommand::RemoveClientKey { client: CLIENT, key: key.public_key() };
+    run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
+    add_key(&mut cluster, CLIENT, 9, true);
+    cluster.run_for(2 * SECOND);
+    cluster.resolve_request(&prepared);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_submission(write).get_answer(), expected.as_ref());
+}
+
+#[test]
 fn only_an_unlimited_key_of_an_administrator_administers() {
     let mut cluster = start_cluster(1);
     let query = Query::History { first: Sequence(1) };

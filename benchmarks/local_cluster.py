@@ -141,9 +141,9 @@ class Cluster:
     def check_load(self, program):
         """Waits for the load, checks every reply with `program`, and returns the report."""
         is_running = all(generator.poll() is None for generator in self.generators.values())
-        assert is_running, "the load has ended before the last step; raise --duration-s"
         for path, generator in self.generators.items():
             assert generator.wait() == 0, path.with_suffix(".log").read_text()[-2000:]
+        assert is_running, "the load has ended before the last step; raise --duration-s"
         histories = [path.with_suffix(".history") for path in self.generators]
         report_path = self.directory / "report.json"
         command = [program, *self.list_bench_arguments(), f"--report={report_path}"]

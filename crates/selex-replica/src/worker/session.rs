@@ -36,6 +36,8 @@ pub struct Session<'a> {
     outbound: OutboundLinks,
     /// The last [`WorkerEvent::Reachable`].
     is_reachable: bool,
+    /// Until then, peers may not have dialed this worker. No recovery or release of a bucket ends sooner.
+    dialed_by: Instant,
     timer: Pin<Box<Sleep>>,
     maintenance_timer: Interval,
     inputs: Vec<Input>,
@@ -77,6 +79,7 @@ impl<'a> Session<'a> {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             maintenance_timer,
             is_reachable: true,
+            dialed_by: Instant::now() + selex_types::timing::REFRESH_INTERVAL,
             inputs: Vec::new(),
             actions: Vec::new(),
             work: Vec::new(),
@@ -102,7 +105,8 @@ impl<'a> Session<'a> {
             self.report_datasets(context, &mut events);
             self.disk.start_scrub_step();
             self.outbound.dial_new_workers(context);
-            let is_reachable = self.inbound.is_reachable(self.driver.config.address.replica);
+            let is_reachable = started_at < self.dialed_by
+                || self.inbound.is_reachable(self.driver.config.address.replica);
             if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
                 events.push(WorkerEvent::Reachable(is_reachable));
             }

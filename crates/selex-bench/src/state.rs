@@ -1,7 +1,7 @@
 //! Records a cluster's state in the history, before and after the traffic.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
@@ -115,6 +115,7 @@ pub async fn record_order(
     }
     let failed_ids = HashSet::<_>::from_iter(failed_ids);
     let (mut late_requests, mut retried, mut block_times) = (Vec::new(), Vec::new(), Vec::new());
+    let mut read_backs = HashMap::new();
     let handle_record = |record: HistoryRecord| {
         let HistoryRecord { sequence, time, running_time, request, outcome, .. } = record;
         let times = RequestTimes { block: time, running: running_time };
@@ -127,6 +128,12 @@ pub async fn record_order(
             retried.push(sequence);
         } else if failed_ids.contains(&id) {
             late_requests.push(LateRequest { id, sequence, time, result: outcome.result });
+        } else if sequence.0 > start.0 + ordered_count
+            && outcome.write_digests.is_empty()
+            && let Some(earlier) = read_backs.insert(id, sequence)
+        {
+            // No session retains a read with a large reply, so its repeat may be ordered again.
+            retried.extend([earlier, sequence]);
         }
     };
     connect_administrator(cluster)?.read_history(start, end, handle_record).await?;

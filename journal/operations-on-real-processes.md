@@ -30,6 +30,11 @@ A drain beside a continuous backup failed: a finished update's lease lasted anot
 A first backup at the peak rate needs more superseded versions than replicas keep. They now say when a lease has used half of that. The backup then continues at a later checkpoint, and
 repeats its pass over the buckets until one fits, or until passes no longer halve. My first version moved after a fixed time, which would have tripled each update of 80 s. Only a mock cluster tests this.
 
+## Drains of workers
+
+A drain changed the worker's announcement, so all peers closed their links to it, and the status counted its whole replica as faulty until they dialed again.
+Links now depend only on the key and the address. A new worker also gives its peers a second to dial before it reports that it is unreachable.
+
 ## Restarts of a coordinator
 
 A drained replica still hedged when it was next in rank, and did not avoid itself in its own blocks. SIGTERM had no handler, and now drains for 0.3 s. In the rolling upgrade, nearly all
@@ -49,7 +54,7 @@ The rest is agreement. Each skipped leader costs a round trip to the distant rep
 
 ## Figures
 
-Single runs on an otherwise idle virtual machine with 32 cores. No run had a violation.
+Single runs on an otherwise idle virtual machine with 32 cores. No run had a violation. They precede the drain after a start, and the rebuilt request path.
 
 | Command | Result |
 |---|---|
@@ -59,3 +64,6 @@ Single runs on an otherwise idle virtual machine with 32 cores. No run had a vio
 | `workloads/restart.toml`, 20 million portfolios, four replicas with one worker each, a 128th checked | Longest wait 6.3 s. That included killing the eight processes one after another |
 | `rolling_upgrade.py --rollback-count 1`, before the drain after a start | No failed call, longest wait 473 ms. The archive of both builds passed its audit |
 | The same with `--no-drain --force --seed 2` | No failed call, longest wait 416 ms, and no unexplained sequence number |
+
+`workers.py` ran only on an overloaded shared machine. With 42 of 1,024 buckets without a holder for 35 s at 2,000 requests/s, 6% of the requests were refused, and checkpoints caught up 4 s after a holder's start.
+A run at 3,000 requests/s, beside a compiler, fell to waits of 2 s after 25 s, and accepted nothing for 10 s after the return. Its cause is unknown. Five minutes have only been simulated.

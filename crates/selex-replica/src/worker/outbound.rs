@@ -82,7 +82,12 @@ impl OutboundLinks {
 
     pub fn set_directory(&mut self, directory: &Directory) {
         self.workers.clone_from(&directory.workers);
-        self.links.retain(|&address, link| find_worker(&self.workers, address) == Some(&link.info));
+        // A drain changes a worker's information too, and must not close its links.
+        self.links.retain(|&address, link| {
+            find_worker(&self.workers, address).is_some_and(|info| {
+                (info.key, &info.address) == (link.info.key, &link.info.address)
+            })
+        });
         for (replica, workers) in directory.membership.quorums().all().iter().zip(&self.workers) {
             let addresses = workers.iter().map(|info| WorkerAddress { replica, worker: info.id });
             self.undialed_workers

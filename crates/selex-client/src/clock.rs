@@ -190,9 +190,11 @@ impl ClusterClock {
         self.requested_at + interval.min(self.refresh_interval)
     }
 
-    /// Returns whether to ask the replicas for their times now.
-    pub fn start_refresh(&mut self, now: Instant) -> bool {
-        let is_due = self.get_refresh_time() <= now;
+    /// Returns whether to ask the replicas for their times now. If they are asked anyway, that counts
+    /// from half of the interval on.
+    pub fn start_refresh(&mut self, is_asked_anyway: bool, now: Instant) -> bool {
+        let interval = self.get_refresh_time() - self.requested_at;
+        let is_due = self.requested_at + interval / if is_asked_anyway { 2 } else { 1 } <= now;
         if is_due {
             self.requested_at = now;
             self.is_doubtful = false;
@@ -240,7 +242,7 @@ mod tests {
             let start = Instant::now();
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
             clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), Duration::ZERO, start);
-            assert!(clock.start_refresh(start + MAX_REFRESH_INTERVAL));
+            assert!(clock.start_refresh(false, start + MAX_REFRESH_INTERVAL));
             let now = start + MAX_REFRESH_INTERVAL + delay;
             let time = Timestamp(0) + 3 * SECOND + delay;
             clock.record_time(ReplicaId(0), time, time, delay, now);
@@ -268,7 +270,7 @@ mod tests {
         clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), Duration::ZERO, start);
         clock.limit_refresh_interval(Duration::from_millis(1), start);
         let intervals = [IDLE_TIMEOUT / 2, IDLE_TIMEOUT].map(|elapsed| {
-            assert!(clock.start_refresh(start + elapsed));
+            assert!(clock.start_refresh(false, start + elapsed));
             clock.get_refresh_time() - (start + elapsed)
         });
         assert_eq!(intervals, [POLL_INTERVAL, MAX_REFRESH_INTERVAL]);

@@ -67,3 +67,6 @@ Single runs on an otherwise idle virtual machine with 32 cores. No run had a vio
 
 `workers.py` ran only on an overloaded shared machine. With 42 of 1,024 buckets without a holder for 35 s at 2,000 requests/s, 6% of the requests were refused, and checkpoints caught up 4 s after a holder's start.
 A run at 3,000 requests/s, beside a compiler, fell to waits of 2 s after 25 s, and accepted nothing for 10 s after the return. Its cause is unknown. Five minutes have only been simulated.
+
+On that machine, `disaster_recovery.py --portfolio-count 15000 --rate 500 --duration-s 12` backed up 3 GB at 511 MB/s. Its restore took 4.5 ms of CPU time for each of 6,256 requests,
+and workers loaded 730 to 800 MB/s. Those rates match the run of 2 GB, so 400 GB remains an extrapolation.

@@ -51,6 +51,7 @@ The generator's profile is flat: about 15% is signing, and the rest is TCP, TLS 
 `io_uring` would save only those, so it was not built. The lever is the number of packets:
 
 - Half of all segments were pure acknowledgements. With `TCP_QUICKACK` off, a message of 200 bytes takes 1.85, 1.6 and 1.5 segments at 7, 27 and 100 messages per second and connection, instead of 2.
+  The call took about 2% of the time of rarely used connections, so it is made only within 100 ms of the previous read.
 - The driver's timer woke it once more after each call, and each round visited all timeouts.
 
 Together they gain only about 3%. **The shards' budget of 6 µs is missed by a factor of two.**

@@ -35,6 +35,8 @@ pub(crate) struct PolledConnection {
     encrypted_bytes: usize,
     is_readable: bool,
     is_read_closed: bool,
+    /// When a turn last read the socket.
+    read_at: Instant,
 }
 
 /// What remains after a turn of reading or writing.
@@ -71,6 +73,7 @@ impl PolledConnection {
             encrypted_bytes: 0,
             is_readable: false,
             is_read_closed: false,
+            read_at: Instant::now(),
         };
         (socket.stream, connection)
     }
@@ -130,11 +133,15 @@ impl PolledConnection {
     /// A short read has emptied the socket, which saves a second system call. The end of the stream
     /// has no further event, and so is read.
     fn read_socket(&mut self, socket: &impl AsFd, is_first_read: bool) -> io::Result<()> {
-        // Linux otherwise acknowledges each small message as it is read. A delayed acknowledgement covers
-        // the next one too, or travels with the response. The kernel ends this mode by itself.
+        // Linux otherwise acknowledges each small message as it is read. On a busy connection, a delayed
+        // acknowledgement covers the next one too. The kernel ends this mode by itself.
         #[cfg(target_os = "linux")]
         if is_first_read {
-            SockRef::from(socket).set_tcp_quickack(false)?;
+            let now = Instant::now();
+            if now < std::mem::replace(&mut self.read_at, now) + selex_types::timing::POLL_INTERVAL
+            {
+                SockRef::from(socket).set_tcp_quickack(false)?;
+            }
         }
         let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
         match self.tls.read_tls(&mut socket) {

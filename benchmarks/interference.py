@@ -16,6 +16,7 @@ import time
 import tomllib
 import urllib.request
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -83,8 +84,10 @@ class Run:
             time.sleep(0.05)
         raise SystemExit((self.directory / "bench.log").read_text())
 
-    def fetch_metrics(self) -> dict[str, float]:
-        """Returns the median of each metric over the replicas."""
+    def fetch_metrics(
+        self, combine: Callable[[list[float]], float] = statistics.median
+    ) -> dict[str, float]:
+        """Returns each metric, combined over the replicas."""
         values = defaultdict(list)
         for path in self.cluster.glob("replica-*/replica.toml"):
             address = tomllib.loads(path.read_text())["metrics_address"]
@@ -93,7 +96,7 @@ class Run:
                     if not line.startswith("#") and "{" not in line:
                         name, value = line.split()
                         values[name].append(float(value))
-        return {name: statistics.median(samples) for name, samples in values.items()}
+        return {name: combine(samples) for name, samples in values.items()}
 
     def wait_for_phases(self, phase_count: int) -> None:
         """Waits until the first `phase_count` phases have ended."""
@@ -159,6 +162,37 @@ def measure_watchers(run: Run) -> None:
     )
 
 
+def measure_catch_up(run: Run) -> None:
+    """Times an archiver and a watcher on a backlog. Each keeps up with the rate that it reaches."""
+    phases = [Phase("backlog", run.arguments.lag_s, 15_000), Phase("idle", 20, 20)]
+    run.start_load("trading_day", 60_000, phases)
+    flags = ["--cluster", run.cluster]
+    archive = [run.selex, "archive", *flags, "--output", run.directory / "archive"]
+    subprocess.check_output([*archive, "--until-sequence=0"])
+    first = int(next((run.directory / "archive").glob("*.history")).stem)
+    run.wait_for_phases(1)
+    time.sleep(5)
+    last = int(run.fetch_metrics()["selex_applied_sequence"]) - 100
+    watch = [run.selex, "watch", *flags, "--as=firm-100", f"--from-sequence={first}"]
+    for name, command in [("archiver", archive), ("watcher", watch)]:
+        started_at, start_cpu_s = time.monotonic(), get_children_cpu_s()
+        start_replica_s = run.fetch_metrics(sum)["process_cpu_seconds_total"]
+        subprocess.check_output([*command, f"--until-sequence={last}"])
+        duration_s, record_count = time.monotonic() - started_at, last - first
+        replica_s = run.fetch_metrics(sum)["process_cpu_seconds_total"] - start_replica_s
+        print(
+            f"{name}: {record_count} records at {record_count / duration_s:.0f}/s; us per record: "
+            f"{(get_children_cpu_s() - start_cpu_s) / record_count * 1e6:.1f} in it, "
+            f"{replica_s / record_count * 1e6:.1f} in all replicas"
+        )
+    run.print_report()
+
+
+def get_children_cpu_s() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
 def measure_sweep(run: Run) -> None:
     """The sweep is not in the load generator's history, so no reply is checked."""
     run.arguments.skip_check = True
@@ -189,7 +223,7 @@ def measure_sweep(run: Run) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=["watchers", "deficits", "settle"])
+    parser.add_argument("kind", choices=["watchers", "catch-up", "deficits", "settle"])
     parser.add_argument("--selex", type=Path, default=ROOT / "target/release/selex")
     parser.add_argument("--replicas", type=int, default=10)
     parser.add_argument("--seed", type=int, default=1)
@@ -201,8 +235,8 @@ def main() -> None:
     max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     with ExitStack() as stack:
-        measure = measure_watchers if arguments.kind == "watchers" else measure_sweep
-        measure(Run(stack, arguments))
+        measures = {"watchers": measure_watchers, "catch-up": measure_catch_up}
+        measures.get(arguments.kind, measure_sweep)(Run(stack, arguments))
 
 
 if __name__ == "__main__":

@@ -156,32 +156,44 @@ impl HistoryDownloader {
         sink: &mut impl RecordSink,
     ) -> Result<HistoryPosition, DownloadError> {
         let (mut first, mut base, mut last_position) = (after.next(), None, None);
+        let send_query = async |first| match first <= end.sequence {
+            true => self.cluster.send_transfer_query(replica, Query::History { first }).await,
+            false => None,
+        };
+        let mut response = send_query(first).await;
         while first <= end.sequence {
-            let query = self.cluster.send_transfer_query(replica, Query::History { first });
-            let Some(QueryResponse::History { oldest_retained, chunks }) = query.await else {
+            let Some(QueryResponse::History { oldest_retained, chunks }) = response else {
                 return Err(DownloadError::Unavailable);
             };
             if oldest_retained > first {
                 return Err(DownloadError::Discarded);
             }
+            let last = chunks.last().ok_or(DownloadError::Unavailable)?.range.end.sequence;
             // The first chunk may begin earlier. The chain authenticates its base as well.
-            let start = last_position.or(chunks.first().map(|chunk| chunk.range.base));
-            let mut position = start.ok_or(DownloadError::Unavailable)?;
-            let mut records = chunks.iter().flat_map(HistoryChunk::iter_encoded);
-            if records.any(|(_, record)| record.len() > MAX_RECORD_BYTES) {
-                return Err(DownloadError::Unavailable);
-            }
-            for link in chunks.iter().flat_map(HistoryChunk::iter_links) {
-                if position.sequence >= end.sequence {
-                    break;
+            let mut position = last_position.unwrap_or(chunks[0].range.base);
+            let add_links = async {
+                let mut records = chunks.iter().flat_map(HistoryChunk::iter_encoded);
+                if records.any(|(_, record)| record.len() > MAX_RECORD_BYTES) {
+                    return Err(DownloadError::Unavailable);
                 }
-                let link_end = position.append_records(link).ok_or(DownloadError::Unavailable)?;
-                if link_end.sequence > after {
-                    base.get_or_insert(position);
-                    sink.add_link(link).map_err(DownloadError::Local)?;
+                for link in chunks.iter().flat_map(HistoryChunk::iter_links) {
+                    if position.sequence >= end.sequence {
+                        break;
+                    }
+                    let link_end =
+                        position.append_records(link).ok_or(DownloadError::Unavailable)?;
+                    if link_end.sequence > after {
+                        base.get_or_insert(position);
+                        sink.add_link(link).map_err(DownloadError::Local)?;
+                    }
+                    position = link_end;
                 }
-                position = link_end;
-            }
+                Ok(())
+            };
+            // The replica reads the next chunks while these are hashed. After a false `last`, they
+            // do not lead to `end`.
+            let fetch_next = async { Ok(send_query(Sequence(last.0.saturating_add(1))).await) };
+            (response, ()) = futures::try_join!(fetch_next, add_links)?;
             if !(first..=end.sequence).contains(&position.sequence) {
                 return Err(DownloadError::Unavailable);
             }

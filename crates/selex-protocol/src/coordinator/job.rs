@@ -49,7 +49,7 @@ pub(crate) struct PreparedCheckpoint {
 
 #[derive(Debug)]
 pub(super) enum Output {
-    Extended(Interval),
+    Extended(Box<Interval>),
     Built(BuiltSnapshot, IntervalHistory),
     /// An error means that a certified checkpoint is in a format that this release cannot read.
     Assembled(Result<PreparedCheckpoint, String>),

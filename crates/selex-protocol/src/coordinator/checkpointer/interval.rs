@@ -80,7 +80,10 @@ pub(crate) struct ClientUsage {
 /// The history between two checkpoints.
 #[derive(Debug)]
 pub(crate) struct IntervalHistory {
+    /// Those that [`Interval::take_chunks`] has not returned.
     pub chunks: Vec<HistoryChunk>,
+    /// The size of all its chunks.
+    pub byte_count: usize,
     /// In order of client.
     pub usages: Vec<(ClientId, ClientUsage)>,
 }
@@ -99,7 +102,9 @@ pub(crate) struct BuiltSnapshot {
 pub(crate) struct Interval {
     pub previous: Arc<Snapshot>,
     chunks: Vec<HistoryChunk>,
-    /// The records after `chunks`.
+    /// The position after all full chunks so far, and their size.
+    chunks_end: HistoryPosition,
+    byte_count: usize,
     records: ChunkBuilder,
     usages: RandomHashMap<ClientId, ClientUsage>,
     writes: Vec<ObjectEntry>,
@@ -109,7 +114,8 @@ pub(crate) struct Interval {
 impl Interval {
     pub fn new(previous: Arc<Snapshot>) -> Self {
         let (chunks, records, usages, writes, sizes) = Default::default();
-        Self { previous, chunks, records, usages, writes, sizes }
+        let chunks_end = HistoryPosition::from_manifest(previous.manifest());
+        Self { previous, chunks, chunks_end, byte_count: 0, records, usages, writes, sizes }
     }
 
     /// Adds the next blocks, and gives the sessions their results.
@@ -125,9 +131,22 @@ impl Interval {
                     sequence = sequence.next();
                 }
             }
-            let chunks = self.records.take_full_chunks(self.get_chunks_end());
-            self.chunks.extend(chunks);
+            let chunks = self.records.take_full_chunks(self.chunks_end);
+            self.add_chunks(chunks);
         }
+    }
+
+    fn add_chunks(&mut self, chunks: Vec<HistoryChunk>) {
+        for chunk in chunks {
+            self.chunks_end = chunk.range.end;
+            self.byte_count += chunk.records.len();
+            self.chunks.push(chunk);
+        }
+    }
+
+    /// Removes the full chunks. Written before the cut, they delay no log's sync with one large write.
+    pub fn take_chunks(&mut self) -> Vec<HistoryChunk> {
+        std::mem::take(&mut self.chunks)
     }
 
     fn add_request(
@@ -158,18 +177,12 @@ impl Interval {
         }
     }
 
-    fn get_chunks_end(&self) -> HistoryPosition {
-        let base = HistoryPosition::from_manifest(self.previous.manifest());
-        self.chunks.last().map_or(base, |chunk| chunk.range.end)
-    }
-
     /// Builds the snapshot at `cut`, through which the interval has all blocks.
-    pub fn build_snapshot(self, cut: Cut) -> (BuiltSnapshot, IntervalHistory) {
-        let base = self.get_chunks_end();
-        let Self { previous, mut chunks, records, usages, writes, sizes } = self;
-        let (last_chunks, end) = records.finish(base);
+    pub fn build_snapshot(mut self, cut: Cut) -> (BuiltSnapshot, IntervalHistory) {
+        let (last_chunks, end) = std::mem::take(&mut self.records).finish(self.chunks_end);
         assert_eq!(end.sequence, cut.position.sequence, "the records end at the cut");
-        chunks.extend(last_chunks);
+        self.add_chunks(last_chunks);
+        let Self { previous, chunks, byte_count, usages, writes, sizes, .. } = self;
         let mut usages = Vec::from_iter(usages);
         usages.sort_unstable_by_key(|&(client, _)| client);
         let tables = cut.client_tables.into_iter();
@@ -178,7 +191,10 @@ impl Interval {
         let rows = previous.add_size_classes(writes, sizes);
         let snapshot =
             previous.create_successor(cut.position, end.digest, cut.control, rows, tables).into();
-        (BuiltSnapshot { previous, snapshot, session_bytes }, IntervalHistory { chunks, usages })
+        (
+            BuiltSnapshot { previous, snapshot, session_bytes },
+            IntervalHistory { chunks, byte_count, usages },
+        )
     }
 }
 

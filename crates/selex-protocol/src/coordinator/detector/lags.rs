@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
+use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{DurationHistogram, LocalTime};
 
-/// The distribution has the lags of one to two periods.
-const PERIOD: Duration = Duration::from_secs(1);
 /// At most one receipt in this many is late. Hedging those takes half of the default budget.
 const RECEIPTS_PER_LATE_RECEIPT: u64 = 50;
 /// This many receipts may be late however few there are.
 const MIN_LATE_COUNT: u64 = 4;
 
+/// The lags of one to two [`REFRESH_INTERVAL`]s.
 #[derive(Default)]
 pub(super) struct RecentLags {
     current: DurationHistogram,
@@ -29,7 +29,7 @@ impl RecentLags {
 
     pub fn expire_lags(&mut self, now: LocalTime) {
         if now >= self.period_ends_at {
-            self.period_ends_at = now + PERIOD;
+            self.period_ends_at = now + REFRESH_INTERVAL;
             self.previous = std::mem::take(&mut self.current);
         }
     }

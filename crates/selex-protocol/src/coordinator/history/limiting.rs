@@ -52,7 +52,7 @@ pub(super) struct Limiter {
 
 impl Limiter {
     /// Returns the history's recent growth in bytes per second.
-    fn get_write_rate(&self) -> f64 {
+    pub(super) fn get_write_rate(&self) -> f64 {
         self.recent_bytes / self.recent_s.max(1.0)
     }
 }
@@ -64,9 +64,8 @@ impl History {
 
     /// Counts `history`, which ends at `snapshot` and is about to be appended, against its clients.
     pub fn charge_interval(&mut self, history: &IntervalHistory, snapshot: &Snapshot) {
-        let (byte_count, time) =
-            (count_bytes(&history.chunks), snapshot.control().rules.running_time);
-        let space = self.measure_space(byte_count as u64);
+        let (byte_count, time) = (history.byte_count, snapshot.control().rules.running_time);
+        let space = self.measure_space(count_bytes(&history.chunks) as u64);
         let limiter = &mut self.limiter;
         let elapsed = time.duration_since(limiter.counted_at.replace(time).unwrap_or(time));
         let decay = (-elapsed.div_duration_f64(WRITE_RATE_WINDOW)).exp();

@@ -209,7 +209,7 @@ impl History {
         }
     }
 
-    /// Writes the records up to a checkpoint that this replica has built.
+    /// Writes the next records that this replica has encoded.
     pub fn append_chunks(&mut self, outbox: &mut Outbox, chunks: Vec<HistoryChunk>) {
         self.bytes_since_checkpoint += measure_checkpoint_distance(&chunks);
         if let Some(last) = chunks.last() {

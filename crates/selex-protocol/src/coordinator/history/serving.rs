@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     HistoryEntry, HistorySummary, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId,
     Sequence,
 };
 
 use super::backfill::{MAX_RESPONSE_BYTES, MAX_RESPONSE_CHUNK_COUNT};
-use super::index::{take_batch, take_bytes};
+use super::index::{MAX_BATCH_CHUNK_COUNT, take_batch, take_bytes};
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
 use super::retrying::RetryEntry;
 use super::{ChangeQuery, History};
@@ -19,6 +21,8 @@ use crate::coordinator::{Action, Outbox, Requester};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
+/// About 60 ms of the history at 200,000 requests per second.
+const MAX_RECORDS_RESPONSE_BYTES: usize = 4 * SYNC_CHUNK_BYTES;
 /// One peer's reads that may run at once: for records, for a checkpoint and for receipts.
 const MAX_PEER_READ_COUNT: usize = 3;
 
@@ -54,7 +58,11 @@ impl History {
         requester: Requester,
         first: Sequence,
     ) -> Option<QueryResponse> {
-        let entries = take_batch(self.index.iter_chunks_from(first));
+        // An archiver has one query at a time, so a response must exceed a round trip's records.
+        let rate_bytes = self.limiter.get_write_rate() * POLL_INTERVAL.as_secs_f64();
+        let max_bytes = (rate_bytes as usize).clamp(SYNC_CHUNK_BYTES, MAX_RECORDS_RESPONSE_BYTES);
+        let entries =
+            take_bytes(self.index.iter_chunks_from(first).take(MAX_BATCH_CHUNK_COUNT), max_bytes);
         if self.start_client_read(outbox, entries, Reader::Records { requester, first }) {
             return None;
         }

@@ -41,7 +41,10 @@ impl TrackingHalf {
         let Self { context, outbox, checkpointer, replicator, .. } = self;
         match output.0 {
             Output::Extended(interval) => {
-                checkpointer.return_interval(interval);
+                let chunks = checkpointer.return_interval(*interval);
+                if !chunks.is_empty() {
+                    self.history.append_chunks(outbox, chunks);
+                }
                 checkpointer.build_next_snapshot(outbox, self.tracker.get_log());
             }
             Output::Built(built, history) => {

@@ -90,6 +90,10 @@ pub(super) struct ChangeFeed {
     cursors: Cursors,
     /// The positions whose next request is being read. Empty if no read is running.
     running_read: Range<Sequence>,
+    /// A read has several parts, which threads describe at once. This many are unfinished.
+    running_part_count: usize,
+    /// One for each [`MIN_SHARED_BYTES_PER_SECOND`] of the shared rate, which one thread can describe.
+    max_part_count: usize,
     read_limiter: RateLimiter,
     /// What 1,000 bytes cost at the shared rate.
     kilobyte_cost: Duration,
@@ -108,6 +112,8 @@ impl ChangeFeed {
             live_until: LocalTime(0),
             cursors: Cursors::default(),
             running_read: Range::default(),
+            running_part_count: 0,
+            max_part_count: 1,
             read_limiter: RateLimiter::new(TICK_INTERVAL),
             kilobyte_cost: Duration::from_secs_f64(1e3 / MIN_SHARED_BYTES_PER_SECOND),
         }
@@ -117,6 +123,7 @@ impl ChangeFeed {
     pub fn set_write_rate(&mut self, bytes_per_second: f64) {
         let shared_rate = MIN_SHARED_BYTES_PER_SECOND.max(SHARED_RATE_FACTOR * bytes_per_second);
         self.kilobyte_cost = Duration::from_secs_f64(1e3 / shared_rate);
+        self.max_part_count = (shared_rate / MIN_SHARED_BYTES_PER_SECOND).round() as usize;
         self.cache.turn_chunk_count =
             (shared_rate * TURN_INTERVAL.as_secs_f64()) as usize / SYNC_CHUNK_BYTES;
     }
@@ -177,8 +184,12 @@ impl ChangeFeed {
         chunks: Vec<ChunkChanges>,
         now: LocalTime,
     ) {
-        let start = std::mem::take(&mut self.running_read).start;
         chunks.into_iter().for_each(|chunk| self.cache.insert_chunk(chunk, now));
+        self.running_part_count -= 1;
+        if self.running_part_count > 0 {
+            return;
+        }
+        let start = std::mem::take(&mut self.running_read).start;
         self.cursors.advance_cursors(start..self.cache.find_cached_end(index, start));
         self.deferred_turns.drain(..).rev().for_each(|turn| self.turns.push_front(turn));
         self.serve_turns(outbox, index, now);
@@ -235,17 +246,22 @@ impl ChangeFeed {
         index: &HistoryIndex,
         positions: Range<Sequence>,
     ) -> Option<u32> {
-        let entries =
-            take_batch(index.iter_chunks_from(positions.start.next()).take_while(|chunk| {
+        let (mut end, mut byte_count) = (positions.start, 0);
+        while self.running_part_count < self.max_part_count {
+            let entries = take_batch(index.iter_chunks_from(end.next()).take_while(|chunk| {
                 chunk.range.base.sequence < positions.end
                     && self.cache.get_chunk(chunk.range).is_none()
             }));
-        let HistorySummary::Chunk(last) = entries.last()?.summary else { return None };
-        self.running_read = positions.start..last.end.sequence;
-        let read = HistoryRead { entries, reader: Reader::Changes(self.service.clone()) };
-        let byte_count = read.get_byte_count() as u32;
-        outbox.push(Action::ReadHistory(read));
-        Some(byte_count)
+            let Some(HistorySummary::Chunk(last)) = entries.last().map(|it| it.summary) else {
+                break;
+            };
+            let read = HistoryRead { entries, reader: Reader::Changes(self.service.clone()) };
+            (end, byte_count) = (last.end.sequence, byte_count + read.get_byte_count() as u32);
+            self.running_part_count += 1;
+            outbox.push(Action::ReadHistory(read));
+        }
+        self.running_read = positions.start..end;
+        (self.running_part_count > 0).then_some(byte_count)
     }
 
     fn serve_turns(&mut self, outbox: &mut Outbox, index: &HistoryIndex, now: LocalTime) {

@@ -25,7 +25,6 @@ struct Simulation {
     now: LocalTime,
     certified: Sequence,
     chunks_per_second: u64,
-    reads_per_tick: usize,
     /// By client.
     positions: Vec<Sequence>,
     next_queries: BTreeSet<(LocalTime, ClientId)>,
@@ -53,7 +52,6 @@ impl Simulation {
             now: LocalTime(0),
             certified: Sequence(0),
             chunks_per_second: CHUNKS_PER_SECOND,
-            reads_per_tick: 1,
             positions: Vec::new(),
             next_queries: BTreeSet::new(),
             read_chunk_count: 0,
@@ -82,7 +80,7 @@ impl Simulation {
         self.index.extend_verified_ranges();
     }
 
-    /// Every round trip takes one tick.
+    /// Every round trip takes one tick, as does reading and describing one chunk.
     fn run_tick(&mut self) {
         self.now = self.now + TICK_INTERVAL;
         if self.now.0.is_multiple_of(1_000_000) {
@@ -106,7 +104,7 @@ impl Simulation {
             };
             self.feed.handle_query(&mut self.outbox, &self.index, (query, applied), self.now);
         }
-        (0..self.reads_per_tick).for_each(|_| self.perform_actions());
+        self.perform_actions();
     }
 
     fn perform_actions(&mut self) {
@@ -140,7 +138,9 @@ impl Simulation {
         });
         self.read_chunk_count += entries.len() as u64;
         self.feed.handle_read(&mut self.outbox, &self.index, chunks.collect(), self.now);
-        assert!(self.feed.cache.get_byte_count() < MAX_CACHE_BYTES + (1 << 20));
+        assert!(
+            self.feed.cache.get_byte_count() < MAX_CACHE_BYTES + (self.feed.max_part_count << 20)
+        );
     }
 
     fn check_batch(&mut self, client: ClientId, batch: &ChangeBatch) {
@@ -182,7 +182,7 @@ fn watchers_a_minute_behind_read_each_chunk_about_once() {
 fn watchers_catch_up_at_200_000_requests_per_second() {
     // These lags are those of 20 s at that rate.
     let mut simulation = Simulation::new((0..CLIENT_COUNT).map(|_| 267_000));
-    (simulation.chunks_per_second, simulation.reads_per_tick) = (67, 3);
+    simulation.chunks_per_second = 67;
     simulation.run_until_caught_up(CLIENT_COUNT, 60 * SECOND);
 }
 

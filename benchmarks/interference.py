@@ -164,15 +164,15 @@ def measure_watchers(run: Run) -> None:
 
 def measure_catch_up(run: Run) -> None:
     """Times an archiver and a watcher on a backlog. Each keeps up with the rate that it reaches."""
-    phases = [Phase("backlog", run.arguments.lag_s, 15_000), Phase("idle", 20, 20)]
-    run.start_load("trading_day", 60_000, phases)
+    phases = [Phase("backlog", run.arguments.lag_s, 4_000), Phase("idle", 15, 2)]
+    run.start_load("trading_day", 20_000, phases)
     flags = ["--cluster", run.cluster]
     archive = [run.selex, "archive", *flags, "--output", run.directory / "archive"]
     subprocess.check_output([*archive, "--until-sequence=0"])
     first = int(next((run.directory / "archive").glob("*.history")).stem)
     run.wait_for_phases(1)
     time.sleep(5)
-    last = int(run.fetch_metrics()["selex_applied_sequence"]) - 100
+    last = int(run.fetch_metrics()["selex_applied_sequence"]) - 10
     watch = [run.selex, "watch", *flags, "--as=firm-100", f"--from-sequence={first}"]
     for name, command in [("archiver", archive), ("watcher", watch)]:
         started_at, start_cpu_s = time.monotonic(), get_children_cpu_s()

@@ -46,22 +46,33 @@ class Run:
     def start_process(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         """Its output goes to the file `name`."""
         with (self.directory / name).open("w") as output:
-            process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+            process = subprocess.Popen(
+                list(map(str, command)), stdout=output, stderr=output
+            )
         self.stack.enter_context(process)
         self.stack.callback(process.send_signal, signal.SIGINT)
         return process
 
-    def start_load(self, workload_name: str, portfolio_count: int, phases: list[Phase]) -> None:
+    def start_load(
+        self, workload_name: str, portfolio_count: int, phases: list[Phase]
+    ) -> None:
         """Returns once the first request is ordered."""
-        text = (ROOT / f"workloads/{workload_name}.toml").read_text().split("[[fault]]")[0]
+        text = (
+            (ROOT / f"workloads/{workload_name}.toml").read_text().split("[[fault]]")[0]
+        )
         header, template = text.split("[[phase]]")
         lines = template.splitlines()
-        traffic = "\n".join(x for x in lines if not x.startswith(("duration_s", "rate", "load")))
+        traffic = "\n".join(
+            x for x in lines if not x.startswith(("duration_s", "rate", "load"))
+        )
         tables = [
-            f"[[phase]]\nduration_s = {p.duration_s}\nrate = {p.rate}{traffic}" for p in phases
+            f"[[phase]]\nduration_s = {p.duration_s}\nrate = {p.rate}{traffic}"
+            for p in phases
         ]
         workload = self.directory / "workload.toml"
-        header = re.sub("portfolio_count.*", f"portfolio_count = {portfolio_count}", header)
+        header = re.sub(
+            "portfolio_count.*", f"portfolio_count = {portfolio_count}", header
+        )
         header = re.sub("seed.*", f"seed = {self.arguments.seed}", header)
         workload.write_text("\n".join([header, *tables]))
         flags = ["--cluster", str(self.cluster), "--workload", str(workload)]
@@ -91,7 +102,9 @@ class Run:
         values = defaultdict(list)
         for path in self.cluster.glob("replica-*/replica.toml"):
             address = tomllib.loads(path.read_text())["metrics_address"]
-            with urllib.request.urlopen(f"http://{address}/metrics", timeout=10) as response:
+            with urllib.request.urlopen(
+                f"http://{address}/metrics", timeout=10
+            ) as response:
                 for line in response.read().decode().splitlines():
                     if not line.startswith("#") and "{" not in line:
                         name, value = line.split()
@@ -110,14 +123,24 @@ class Run:
         self.wait_for_phases(len(self.phases))
         self.bench.wait()
         if self.arguments.skip_check:
-            flags = [f"--merge={self.report_path.with_suffix('.history')}", "--skip-check"]
-            subprocess.check_output([*self.bench_command, *flags, "--report", self.report_path])
+            flags = [
+                f"--merge={self.report_path.with_suffix('.history')}",
+                "--skip-check",
+            ]
+            subprocess.check_output(
+                [*self.bench_command, *flags, "--report", self.report_path]
+            )
         report = json.loads(self.report_path.read_text())
-        print("phase            live/s  ordered/s  p50 ms  p99 ms  executed/s  cores  overloaded")
-        for index, (phase, live) in enumerate(zip(self.phases, report["phases"], strict=True)):
+        print(
+            "phase            live/s  ordered/s  p50 ms  p99 ms  executed/s  cores  overloaded"
+        )
+        for index, (phase, live) in enumerate(
+            zip(self.phases, report["phases"], strict=True)
+        ):
             (start_s, before), (end_s, after) = self.samples[index : index + 2]
             rates = {
-                name: (after[name] - before.get(name, 0)) / (end_s - start_s) for name in after
+                name: (after[name] - before.get(name, 0)) / (end_s - start_s)
+                for name in after
             }
             print(
                 f"{phase.name:16}{live['accepted_per_s']:7.0f}"
@@ -125,8 +148,14 @@ class Run:
                 f"{live['executions_per_request'] * live['accepted_per_s']:12.0f}"
                 f"{rates['process_cpu_seconds_total']:7.2f}{after['selex_overloaded']:12.0f}"
             )
-        print("p99 ms by second:", *(round(second["p99_ms"]) for second in report["seconds"]))
-        print("peak RSS MiB:", max(second["rss_bytes_max"] for second in report["seconds"]) >> 20)
+        print(
+            "p99 ms by second:",
+            *(round(second["p99_ms"]) for second in report["seconds"]),
+        )
+        print(
+            "peak RSS MiB:",
+            max(second["rss_bytes_max"] for second in report["seconds"]) >> 20,
+        )
         print("unanswered:", report["unanswered_count"], *report["errors"], flush=True)
         if not self.arguments.skip_check:
             print("violations:", report["check"]["violation_count"])
@@ -134,16 +163,33 @@ class Run:
 
 def measure_watchers(run: Run) -> None:
     arguments = run.arguments
-    durations_s = {"connecting": 16, "paused": arguments.lag_s - 10, "resuming": 10, "following": 6}
-    run.start_load("many_objects", 60_000, [Phase(*item, 15_000) for item in durations_s.items()])
+    durations_s = {
+        "connecting": 16,
+        "paused": arguments.lag_s - 10,
+        "resuming": 10,
+        "following": 6,
+    }
+    run.start_load(
+        "many_objects", 60_000, [Phase(*item, 15_000) for item in durations_s.items()]
+    )
     hosts = {
         f"watchers-{index}.json": run.start_process(
             f"watchers-{index}.json",
             *(WATCHER_PROGRAM, run.cluster),
             *("--source-address", f"127.0.0.{index + 2}"),
-            *("--first-firm", index * WATCHERS_PER_HOST, "--firm-count", WATCHERS_PER_HOST),
+            *(
+                "--first-firm",
+                index * WATCHERS_PER_HOST,
+                "--firm-count",
+                WATCHERS_PER_HOST,
+            ),
             *("--first-pause-s", 6, "--last-pause-s", 6 + arguments.spread_s),
-            *("--resume-s", 6 + arguments.lag_s, "--end-s", sum(durations_s.values()) - 0.5),
+            *(
+                "--resume-s",
+                6 + arguments.lag_s,
+                "--end-s",
+                sum(durations_s.values()) - 0.5,
+            ),
         )
         for index in range(HOST_COUNT)
     }
@@ -167,19 +213,33 @@ def measure_catch_up(run: Run) -> None:
     phases = [Phase("backlog", run.arguments.lag_s, 4_000), Phase("idle", 15, 2)]
     run.start_load("trading_day", 20_000, phases)
     flags = ["--cluster", run.cluster]
-    archive = [run.selex, "archive", *flags, "--output", run.directory / "archive"]
+    archive: list[Any] = [
+        run.selex,
+        "archive",
+        *flags,
+        "--output",
+        run.directory / "archive",
+    ]
     subprocess.check_output([*archive, "--until-sequence=0"])
     first = int(next((run.directory / "archive").glob("*.history")).stem)
     run.wait_for_phases(1)
     time.sleep(5)
     last = int(run.fetch_metrics()["selex_applied_sequence"]) - 10
-    watch = [run.selex, "watch", *flags, "--as=firm-100", f"--from-sequence={first}"]
+    watch: list[Any] = [
+        run.selex,
+        "watch",
+        *flags,
+        "--as=firm-100",
+        f"--from-sequence={first}",
+    ]
     for name, command in [("archiver", archive), ("watcher", watch)]:
         started_at, start_cpu_s = time.monotonic(), get_children_cpu_s()
         start_replica_s = run.fetch_metrics(sum)["process_cpu_seconds_total"]
         subprocess.check_output([*command, f"--until-sequence={last}"])
         duration_s, record_count = time.monotonic() - started_at, last - first
-        replica_s = run.fetch_metrics(sum)["process_cpu_seconds_total"] - start_replica_s
+        replica_s = (
+            run.fetch_metrics(sum)["process_cpu_seconds_total"] - start_replica_s
+        )
         print(
             f"{name}: {record_count} records at {record_count / duration_s:.0f}/s; us per record: "
             f"{(get_children_cpu_s() - start_cpu_s) / record_count * 1e6:.1f} in it, "
@@ -214,7 +274,12 @@ def measure_sweep(run: Run) -> None:
         run.wait_for_phases(index)
         flags = ["--id", str(sweep_number)] if run.arguments.kind == "settle" else []
         run.start_process(
-            f"sweep-{index}.log", run.selex, run.arguments.kind, "--cluster", run.cluster, *flags
+            f"sweep-{index}.log",
+            run.selex,
+            run.arguments.kind,
+            "--cluster",
+            run.cluster,
+            *flags,
         )
     run.print_report()
     for path in sorted(run.directory.glob("sweep-*.log")):
@@ -228,9 +293,15 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=10)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--skip-check", action="store_true", help="check no reply")
-    parser.add_argument("--lag-s", type=int, default=60, help="the longest pause of a watcher")
-    parser.add_argument("--spread-s", type=int, default=0, help="the range of those pauses")
-    parser.add_argument("--live-rate", type=int, default=900, help="requests/s beside a sweep")
+    parser.add_argument(
+        "--lag-s", type=int, default=60, help="the longest pause of a watcher"
+    )
+    parser.add_argument(
+        "--spread-s", type=int, default=0, help="the range of those pauses"
+    )
+    parser.add_argument(
+        "--live-rate", type=int, default=900, help="requests/s beside a sweep"
+    )
     arguments = parser.parse_args()
     max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))

@@ -36,8 +36,6 @@ commit also has the [new hedge delay](useful-hedges.md), and counters for the ne
 
 The changes were not measured apart. The lower network figure is probably mostly that of the hedges' receipts and fetches.
 
-@MC@
-
 ## Bytes
 
 One replica's received frames in the first 6.5 s, about 75,000 requests, times ten:
@@ -65,7 +63,19 @@ So the tail is mostly agreement's, right after the cut and when the checkpoint i
 
 ## Feeds and the archive
 
-@FEED@
+`benchmarks/interference.py catch-up --replicas 4 --lag-s 30` times one archiver and one watcher on a backlog of 121,000 records. This is one run on a machine with a load average above 100, and includes each program's start.
+
+| | Records/s | µs per record: the program | all four replicas, mostly for idling |
+|---|---|---|---|
+| Archiver | 174,000 | 3.1 | 4.2 |
+| Watcher | 64,000 | 0.7 | 18.4 |
+
+**Neither was run beside 200,000 requests/s.** An idle cluster reads at most 50 MB/s for feeds, which limits that watcher. The limit rises to three times the history's rate.
+
+- **Feeds.** Reads were sequential, and a chunk takes about 10 ms to read and describe, so one thread barely follows the 67 chunks of each second at 200,000/s. The component test had assumed 3 ms. With 10 ms, its 3,000 watchers did not
+  catch up from a lag of 20 s. A read now has one part for each 50 MB/s of the limit, each on its own thread, and they catch up within the test's 60 s.
+- **The archive** asked for 1 MiB, and hashed it before it asked again. So a round trip above about 10 ms would have left it behind at 200,000/s. It now asks first, and a response has up to 4 MiB at high rates, which by calculation suffices up to about 50 ms.
+  The run above had responses of 1 MiB.
 
 ## Next
 

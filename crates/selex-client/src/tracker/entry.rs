@@ -33,6 +33,8 @@ pub(super) struct EntrySelector {
     first_slot: ReplicaId,
     /// The random bytes that have selected it.
     draw: Digest,
+    /// The former entry replicas. None is drawn again until all others have been.
+    replaced: ReplicaSet,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
     /// The least fallback delay. Fallbacks that did not help show that the cluster itself is slow, and
@@ -70,6 +72,7 @@ impl EntrySelector {
             confirmed_key_counts: vec![0; quorums.replica_count],
             first_slot,
             draw,
+            replaced: ReplicaSet::EMPTY,
             heard_at: vec![None; quorums.replica_count],
             backoff: Duration::ZERO,
         }
@@ -147,7 +150,9 @@ impl EntrySelector {
     pub fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
         let entry = self.get_entry().filter(|&entry| failed.contains(entry))?;
         self.draw = Digest::of_value("selex entry replica", &self.draw);
-        let candidates = self.list_active().difference(failed);
+        let (active, tried) = (self.list_active(), self.replaced.union(failed));
+        self.replaced = if active.difference(tried).is_empty() { failed } else { tried };
+        let candidates = active.difference(self.replaced);
         let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
         self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
         Some(entry)

@@ -1,5 +1,6 @@
 //! Carries the batches of entry replicas, and does with them what a replica's driver does.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_faults::Delivery;
@@ -15,6 +16,9 @@ use crate::service::DigestService;
 
 /// The longest time for which an entry replica collects requests.
 const MAX_BATCH_DELAY: Duration = Duration::from_micros(500);
+
+/// The shards among which a coordinator divides its clients, if it has other threads.
+const SHARD_COUNT: u32 = 3;
 
 /// A batch on its way. Its signatures are checked once for all recipients.
 #[derive(Clone, Debug)]
@@ -55,10 +59,50 @@ impl Cluster {
         node: NodeId,
         submissions: Vec<(ConnectionId, VerifiedRequest)>,
     ) {
-        let (connections, requests) = submissions.into_iter().unzip();
-        self.call_ordering(node, |ordering, now| {
-            let batch = PlannedBatch::new(&ordering.get_batch_context(now), requests, None);
-            ordering.handle_input(now, OrderingInput::Submit(batch, connections));
+        let shard_count =
+            if self.options.max_verification_delay.is_zero() { 1 } else { SHARD_COUNT };
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for submission in submissions {
+            shards
+                .entry(submission.1.request().body.id.client.0 % shard_count)
+                .or_default()
+                .push(submission);
+        }
+        for submissions in shards.into_values() {
+            let (connections, requests) = submissions.into_iter().unzip();
+            self.plan_batch(node, requests, None, Some(connections));
+        }
+    }
+
+    /// Builds a batch from the node's present state, which may have changed when the ordering half gets it.
+    fn plan_batch(
+        &mut self,
+        node: NodeId,
+        requests: Vec<VerifiedRequest>,
+        source: Option<&RequestBatch>,
+        connections: Option<Vec<ConnectionId>>,
+    ) {
+        let now = self.read_clocks(node);
+        let Some(process) = &mut self.nodes[node].process else { return };
+        let batch = PlannedBatch::new(&process.ordering.get_batch_context(now), requests, source);
+        if self.options.max_verification_delay.is_zero() {
+            return self.handle_verified(node, batch, connections);
+        }
+        let delay = self.draw_delay(self.options.max_verification_delay);
+        self.schedule_on_node(node, delay, NodeEvent::Verified(batch, connections));
+    }
+
+    pub(crate) fn handle_verified(
+        &mut self,
+        node: NodeId,
+        batch: PlannedBatch,
+        connections: Option<Vec<ConnectionId>>,
+    ) {
+        self.call_ordering(node, |ordering, now| match connections {
+            Some(connections) => {
+                ordering.handle_input(now, OrderingInput::Submit(batch, connections))
+            }
+            None => _ = ordering.submit_forwarded_batch(now, &batch),
         });
     }
 
@@ -87,10 +131,6 @@ impl Cluster {
     pub(crate) fn handle_batch(&mut self, node: NodeId, checked: CheckedBatch) {
         let CheckedBatch { batch, verified } = checked;
         self.add_simplex_batch(node, &batch);
-        self.call_ordering(node, |ordering, now| {
-            let planned =
-                PlannedBatch::new(&ordering.get_batch_context(now), verified, Some(&batch));
-            ordering.submit_forwarded_batch(now, &planned)
-        });
+        self.plan_batch(node, verified, Some(&batch), None);
     }
 }

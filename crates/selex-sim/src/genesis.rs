@@ -66,6 +66,9 @@ pub struct Options {
     pub max_clock_skew_ms: u64,
     /// The longest way of an event between a coordinator's two halves.
     pub max_exchange_delay: Duration,
+    /// The longest time for which a coordinator's other threads have a batch of requests. Unless it is
+    /// zero, the batches of different shards and entry replicas overtake each other, and blocks too.
+    pub max_verification_delay: Duration,
     pub agreement: AgreementKind,
     pub history_retention: HistoryRetention,
     pub hardware: Hardware,
@@ -97,6 +100,7 @@ impl Options {
             predictor: Predictor::Absent,
             max_clock_skew_ms: 0,
             max_exchange_delay: Duration::from_micros(200),
+            max_verification_delay: Duration::ZERO,
             agreement: AgreementKind::Model,
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,

@@ -127,6 +127,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         keyed_share: 0.2,
         predictor: PREDICTORS[(seed / 3) as usize % PREDICTORS.len()],
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
+        max_verification_delay: Duration::from_millis([0, 1, 30][(seed / 3 % 3) as usize]),
         max_exchange_delay: Duration::from_micros(if random.random() { 200 } else { 30_000 }),
         // These states are so small that substitutes would otherwise never wait.
         tuning: Tuning {

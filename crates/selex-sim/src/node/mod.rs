@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_protocol::coordinator::{
-    ConnectionId, Input, Job, OrderingHalf, OrderingInput, TrackingHalf, VerifiedRequest,
+    ConnectionId, Input, Job, OrderingHalf, OrderingInput, PlannedBatch, TrackingHalf,
+    VerifiedRequest,
 };
 use selex_types::{
     AbortVoteState, HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey,
@@ -47,6 +48,8 @@ pub(crate) enum NodeEvent {
     Submitted(crate::client::Submitted),
     Batch(crate::forwarding::CheckedBatch),
     FlushEntryQueue,
+    /// With the connection of each request, unless it was forwarded.
+    Verified(PlannedBatch, Option<Vec<ConnectionId>>),
     DeliverBlocks,
     Simplex(SimplexEvent),
     FinishJob(Job),
@@ -272,6 +275,9 @@ impl Cluster {
             NodeEvent::OrderingInput(input) => self.handle_ordering_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
             NodeEvent::Batch(batch) => self.handle_batch(node, batch),
+            NodeEvent::Verified(batch, connections) => {
+                self.handle_verified(node, batch, connections)
+            }
             NodeEvent::FlushEntryQueue => self.flush_entry_queue(node),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::Simplex(event) => self.handle_simplex_event(node, event),

@@ -152,3 +152,41 @@ fn proposals_omit_forwarded_requests_unless_a_voter_lacks_their_batches() {
     let (_, missed_count) = measure_cluster(true);
     assert!((1..=5).contains(&missed_count), "{missed_count} proposals waited for a fetch");
 }
+
+/// The oracle compares each replica's replies and checkpoint roots with one serial execution.
+#[test]
+fn results_do_not_depend_on_how_shards_and_verifiers_interleave() {
+    let faults = [
+        None,
+        Some(FaultyEntry::Equivocate),
+        Some(FaultyEntry::Withhold(ReplicaSet::single(ReplicaId(1)))),
+    ];
+    for (agreement, fault) in
+        AGREEMENTS.into_iter().flat_map(|kind| faults.map(|fault| (kind, fault)))
+    {
+        let max_verification_delay = 30 * MILLISECOND;
+        let mut cluster = Cluster::start(Options {
+            agreement,
+            max_verification_delay,
+            checkpoint_interval_ms: 50,
+            ..Options::new(1)
+        });
+        cluster.run_for(SECOND);
+        let entry = cluster.get_entry_replica().unwrap();
+        fault.inspect(|&fault| cluster.add_behavior(entry, fault));
+        for index in 0..600u64 {
+            let (client, operation) = (
+                ClientId(1 + index as u32 % 3),
+                Operation { cost_us: 50, ..Operation::write(ObjectId(index % 7)) },
+            );
+            cluster.submit_with_key(client, operation, &index.to_string());
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.wait_for_all_answers();
+        assert!(
+            cluster.get_submissions().iter().all(|write| write.get_result().is_ok()),
+            "{agreement:?}, {fault:?}"
+        );
+        cluster.wait_until_settled();
+    }
+}

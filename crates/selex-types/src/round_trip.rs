@@ -57,6 +57,24 @@ impl<T: Copy + Ord + Add<Duration, Output = T>> RoundTripEstimator<T> {
         }
     }
 
+    /// Does what [`Self::record_sample`] does for a sender whose own messages may have formed a queue.
+    /// The sample can raise a known estimate only while its window `is_minimal`. Returns whether it has.
+    pub fn record_loaded_sample(
+        &mut self,
+        sent_at: T,
+        round_trip: Duration,
+        is_minimal: bool,
+    ) -> bool {
+        let previous = self.estimate;
+        if is_minimal || previous.is_zero() {
+            self.record_sample(sent_at, round_trip);
+        } else {
+            self.candidate = None;
+            self.record_upper_bound(round_trip);
+        }
+        self.estimate > previous
+    }
+
     /// Records a message that was answered `round_trip` after `sent_at`.
     pub fn record_sample(&mut self, sent_at: T, round_trip: Duration) {
         let now = sent_at + round_trip;

@@ -22,7 +22,6 @@
 
 mod admission;
 mod announcer;
-mod base_round_trip;
 mod checkpointer;
 mod clock;
 mod common_checkpoint;

@@ -9,17 +9,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::timing::STALL_TIMEOUT;
-use selex_types::{Heartbeat, LocalTime, PeerMessage};
-
-use super::base_round_trip::{BaseRoundTrip, RoundTripKind};
+use selex_types::{Heartbeat, LocalTime, PeerMessage, RoundTripEstimator};
 
 /// The window without any prompt acknowledgement.
 const INITIAL_WINDOW_BYTES: usize = 8 << 10;
 /// The same for `CONGESTION_TTL` after a late echo. What seems lost is then probably in a queue.
 const CONGESTED_WINDOW_BYTES: usize = 512;
 const CONGESTION_TTL: Duration = Duration::from_secs(5);
-/// How far each echo can raise the base round trip.
-const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(1);
 /// An acknowledgement is prompt if it takes at most this much longer than the base round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
@@ -87,7 +83,7 @@ struct Window {
 pub(crate) struct RepeatWindows {
     /// [`Heartbeat::sent_at_us`] of the peer's last heartbeat.
     echo_us: u64,
-    base_round_trip: BaseRoundTrip,
+    round_trip: RoundTripEstimator,
     congested_until: LocalTime,
     windows: [Window; RepeatKind::COUNT],
 }
@@ -105,16 +101,14 @@ impl RepeatWindows {
             return;
         }
         let round_trip = now.duration_since(echoed_at);
-        // The base must not follow a queue that the repeats themselves have caused.
-        let is_small = |window: &Window| window.unacknowledged.total_bytes < INITIAL_WINDOW_BYTES;
-        let max_step =
-            if self.windows.iter().all(is_small) { BASE_ROUND_TRIP_STEP } else { Duration::ZERO };
-        match self.base_round_trip.record_sample(round_trip, max_step, MAX_QUEUE_DELAY, now) {
-            RoundTripKind::Timely => {}
-            RoundTripKind::Late => self.congested_until = now + CONGESTION_TTL,
-            RoundTripKind::NewBase => self.congested_until = now,
-        }
+        let has_risen =
+            self.round_trip.record_loaded_sample(echoed_at, round_trip, now < self.congested_until);
         let max_delay = self.get_max_prompt_delay();
+        if round_trip > max_delay {
+            self.congested_until = now + CONGESTION_TTL;
+        } else if has_risen {
+            self.congested_until = now;
+        }
         for window in &mut self.windows {
             while let Some((sent_at, byte_count)) =
                 window.unacknowledged.pop_if(|sent_at| sent_at < echoed_at)
@@ -143,7 +137,7 @@ impl RepeatWindows {
     }
 
     fn get_max_prompt_delay(&self) -> Duration {
-        self.base_round_trip.get_estimate() + MAX_QUEUE_DELAY
+        self.round_trip.get_estimate() + MAX_QUEUE_DELAY
     }
 }
 

@@ -12,9 +12,8 @@
 
 use std::time::Duration;
 
-use selex_types::LocalTime;
-
-use crate::coordinator::base_round_trip::{BaseRoundTrip, RoundTripKind};
+use selex_types::timing::PROGRESS_TIMEOUT;
+use selex_types::{LocalTime, RoundTripEstimator, Window};
 
 /// The limit is the sum of the final blocks' sizes, each of which decays with this time constant from its
 /// proposal on. On a saturated link, blocks then become final after about 0.6 of this time.
@@ -24,18 +23,10 @@ const INITIAL_BYTES: usize = 64 << 10;
 const MIN_BYTES: usize = 8 << 10;
 /// A block can raise the base delay only if neither its size nor the limit at its proposal exceeds this.
 const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
-/// Keeps the old blocks that a replica applies after an outage from counting as timely. Twice the ordering
-/// delay, which one outage does not raise, applies if it is longer.
-const MAX_BASE_DELAY: Duration = Duration::from_secs(3);
-/// A round trip that exceeds the base round trip by this much halves the least limit.
-const MAX_LINK_QUEUE_DELAY: Duration = Duration::from_millis(500);
-/// What any other round trip restores of the least limit. There are at least four per second.
-const RECOVERY_STEP_BYTES: usize = 256;
-/// How far each round trip can raise the base round trip.
-const BASE_ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
+/// What a timely round trip restores of the least limit. There are at least four per second.
+const RECOVERY_STEP_BYTES: u64 = 256;
 const FORWARDING_DIVISOR: usize = 4;
 
-#[derive(Default)]
 pub(super) struct ByteWindow {
     /// The limit at `updated_at`.
     byte_count: usize,
@@ -45,11 +36,26 @@ pub(super) struct ByteWindow {
     /// Until then, the limit exceeds `MAX_SAMPLE_BYTES`.
     large_until: LocalTime,
     /// The round trip of a quorum without a queue.
-    base_round_trip: BaseRoundTrip,
-    /// How far the least limit is below `INITIAL_BYTES`.
-    reduction_bytes: usize,
-    /// `reduction_bytes` after the last timely round trip.
-    timely_reduction_bytes: usize,
+    round_trip: RoundTripEstimator,
+    /// The least limit, and its value after the last timely round trip.
+    least: Window,
+    timely_least: Window,
+}
+
+impl Default for ByteWindow {
+    fn default() -> Self {
+        let (byte_count, updated_at, base_delay, large_until, round_trip) = Default::default();
+        let least = Window::new(INITIAL_BYTES as u64, MIN_BYTES as u64);
+        Self {
+            byte_count,
+            updated_at,
+            base_delay,
+            large_until,
+            round_trip,
+            least,
+            timely_least: least,
+        }
+    }
 }
 
 impl ByteWindow {
@@ -68,7 +74,8 @@ impl ByteWindow {
         // A vote waits for one or two log writes, so delays without queueing vary by that factor.
         self.base_delay = self.base_delay.min(delay * 2);
         if is_sample && prevents_growth {
-            self.base_delay = delay.min(MAX_BASE_DELAY.max(ordering_delay * 2));
+            // The old blocks that a replica applies after an outage must not count as timely.
+            self.base_delay = delay.min(PROGRESS_TIMEOUT.max(ordering_delay * 2));
         }
         if sum > MAX_SAMPLE_BYTES {
             let ratio = sum as f64 / MAX_SAMPLE_BYTES as f64;
@@ -78,22 +85,27 @@ impl ByteWindow {
         self.updated_at = now;
     }
 
+    /// A round trip with a long wait in a link's queue halves the least limit. If that does not shorten
+    /// the round trips, the route has become longer.
     pub fn record_round_trip(&mut self, round_trip: Duration, now: LocalTime) {
-        let base = &mut self.base_round_trip;
-        match base.record_sample(round_trip, BASE_ROUND_TRIP_STEP, MAX_LINK_QUEUE_DELAY, now) {
-            RoundTripKind::Timely => {
-                self.reduction_bytes = self.reduction_bytes.saturating_sub(RECOVERY_STEP_BYTES);
-                self.timely_reduction_bytes = self.reduction_bytes;
-            }
-            RoundTripKind::Late => {
-                self.reduction_bytes = INITIAL_BYTES - (self.get_least_bytes() / 2).max(MIN_BYTES);
-            }
-            RoundTripKind::NewBase => self.reduction_bytes = self.timely_reduction_bytes,
+        let has_risen = self.round_trip.record_loaded_sample(
+            now - round_trip,
+            round_trip,
+            self.least.is_minimal(),
+        );
+        if round_trip > self.round_trip.get_estimate() + DECAY_TIME / 2 {
+            return self.least.shrink_to(self.least.get_limit() / 2);
         }
+        if has_risen {
+            self.least = self.timely_least;
+        }
+        self.least
+            .grow_to((self.least.get_limit() + RECOVERY_STEP_BYTES).min(INITIAL_BYTES as u64));
+        self.timely_least = self.least;
     }
 
     fn get_least_bytes(&self) -> usize {
-        INITIAL_BYTES - self.reduction_bytes
+        self.least.get_limit() as usize
     }
 
     /// Returns the size from which a proposer adds no request to its block.
@@ -112,7 +124,11 @@ impl ByteWindow {
     /// Returns the limit on the pooled requests that this replica has forwarded. Their batches share the
     /// links with blocks and votes, so it is a part of the limit on blocks, and 0 after a link had a queue.
     pub fn get_forwarding_bytes(&self, now: LocalTime) -> usize {
-        if self.reduction_bytes > 0 { 0 } else { self.get_limit_bytes(now) / FORWARDING_DIVISOR }
+        if self.get_least_bytes() < INITIAL_BYTES {
+            0
+        } else {
+            self.get_limit_bytes(now) / FORWARDING_DIVISOR
+        }
     }
 
     fn get_limit_bytes(&self, now: LocalTime) -> usize {

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{
     AbortVote, Block, BlockPayload, EncodedValue, LocalTime, Report, RequestId, Signed, StartNonce,
     Timestamp,
@@ -28,8 +29,6 @@ use crate::coordinator::state::demotion::is_report_effective;
 /// A client is heavy while it has more than the window divided by this, per unit of its weight, or
 /// more than the window for low priorities, which suffices to use the spare capacity.
 const HEAVY_CLIENT_DIVISOR: u64 = 16;
-/// Heavy clients get the normal window once only they have had requests in it for this long.
-const HEAVY_CLIENT_DELAY: Duration = Duration::from_secs(2);
 /// A request that has waited this long is overdue, like an urgent one.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 const MAX_REPORTS_PER_REPORTER: usize = 2;
@@ -256,7 +255,7 @@ impl Admission {
                 || pooled_us() + self.arrivals.get_account_load(account).cost_us > window_cost_us
         };
         if !self.backlog.check_all_accounts(is_heavy) {
-            self.heavy_clients_limited_until = context.now + HEAVY_CLIENT_DELAY;
+            self.heavy_clients_limited_until = context.now + GRACE_PERIOD;
         }
     }
 

@@ -87,6 +87,14 @@ pub(super) struct Tag {
 }
 
 impl Tag {
+    /// Returns this tag with the position of `vacated`, that of a request with `demand`, if that is earlier.
+    pub fn move_to(self, vacated: Self, demand: Demand) -> Self {
+        let lead =
+            |tag: Self| u64::from(tag.is_urgent) * (URGENCY_LEAD_NS / u64::from(demand.weight));
+        let virtual_start = (vacated.virtual_start + lead(vacated)).saturating_sub(lead(self));
+        Self { virtual_start: virtual_start.min(self.virtual_start), ..self }
+    }
+
     /// Returns the earlier tag of an urgent request. The flow's later tags still include the request.
     pub fn to_urgent(self, demand: Demand) -> Self {
         let lead = if self.is_urgent { 0 } else { URGENCY_LEAD_NS / u64::from(demand.weight) };
@@ -284,17 +292,22 @@ impl FairQueue {
         if demand.is_urgent { tag.to_urgent(demand) } else { tag }
     }
 
-    pub fn remove_request(&mut self, demand: Demand, tag: Tag) {
+    /// Removes a request with `tag`. One that `is_served` counts against its client's share. Any other
+    /// returns the last position of its flow.
+    pub fn remove_request(&mut self, demand: Demand, tag: Tag, is_served: bool) {
         self.timeouts.remove_request(demand.timeout, demand.get_normal_time_ns());
         let flows = self.flows.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
-        if demand.hot_object.is_some() {
-            flows[0].next_start =
-                flows[0].next_start.max(class.virtual_time) + demand.get_virtual_duration();
+        let duration = demand.get_virtual_duration();
+        if !is_served {
+            let next_start = &mut flows[demand.get_flow_index()].next_start;
+            *next_start = next_start.saturating_sub(duration);
+        } else if demand.hot_object.is_some() {
+            flows[0].next_start = flows[0].next_start.max(class.virtual_time) + duration;
         }
         // A request that passes a blocked one may have a late tag. A jump to that tag would put
         // other clients' next requests behind all blocked ones.
-        let latest = class.virtual_time + demand.get_virtual_duration();
+        let latest = class.virtual_time + u64::from(is_served) * duration;
         class.virtual_time = tag.virtual_start.clamp(class.virtual_time, latest);
         let (flow, total) =
             (&mut flows[demand.get_flow_index()], &mut class.usages[demand.get_flow_index()]);

@@ -42,6 +42,11 @@ impl Lanes {
         }
     }
 
+    /// Returns the last request of `lane`.
+    pub fn find_tail(&self, lane: Lane) -> Option<usize> {
+        self.lanes.get(&lane)?.last_key_value().map(|(_, &index)| index)
+    }
+
     pub fn contains(&self, lane: Lane) -> bool {
         self.lanes.contains_key(&lane)
     }

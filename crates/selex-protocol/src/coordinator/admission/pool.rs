@@ -302,7 +302,23 @@ impl Pool {
         }
     }
 
+    /// Removes a request that a block has ordered.
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
+        self.remove_request(digest, true)
+    }
+
+    /// Removes a request that will not be ordered. The last one of its lane gets its position, or a client
+    /// whose oldest requests expire would never have its turn.
+    pub fn discard(&mut self, digest: Digest) -> Option<PooledRequest> {
+        let pooled = self.remove_request(digest, false)?;
+        let lane = pooled.get_lane(pooled.demand.hot_object);
+        if let Some(index) = self.lanes.find_tail(lane) {
+            self.replace_tag(index, self.requests[index].tag.move_to(pooled.tag, pooled.demand));
+        }
+        Some(pooled)
+    }
+
+    fn remove_request(&mut self, digest: Digest, is_served: bool) -> Option<PooledRequest> {
         let index = self
             .by_digest
             .remove(&digest, |index| self.requests[index].request.digest == digest)?;
@@ -315,7 +331,7 @@ impl Pool {
             self.timely_normal_time_ns -= pooled.demand.get_normal_time_ns();
         }
         self.timers.remove(pooled.timer, index);
-        self.queue.remove_request(pooled.demand, pooled.tag);
+        self.queue.remove_request(pooled.demand, pooled.tag, is_served);
         if pooled.demand.is_client_backlogged {
             for object in pooled.request.get_declared_plan().iter_writes() {
                 subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
@@ -417,16 +433,20 @@ impl Pool {
 
     /// Moves an urgent request ahead in the fair order, so that what was admitted is also served.
     fn promote_request(&mut self, index: usize) {
+        let pooled = &self.requests[index];
+        let deadline = pooled.request.get_deadline();
+        self.replace_tag(index, pooled.tag.to_urgent(pooled.demand));
+        self.set_timer(index, deadline);
+    }
+
+    fn replace_tag(&mut self, index: usize, tag: Tag) {
         let pooled = &mut self.requests[index];
-        let tag = pooled.tag.to_urgent(pooled.demand);
         if let State::Ranked(awaited_object) = pooled.state {
             let lane = pooled.get_lane(awaited_object);
             self.lanes.remove(lane, pooled.tag);
             self.lanes.insert(lane, tag, index);
         }
         pooled.tag = tag;
-        let deadline = pooled.request.get_deadline();
-        self.set_timer(index, deadline);
     }
 
     /// Returns the tag and the index of each unranked request, in fair order.
@@ -580,7 +600,6 @@ mod tests {
 
     /// See journal/bugs/K18-client-at-its-reply-quota.md.
     #[test]
-    #[should_panic(expected = "ordered requests are from client 0")]
     fn client_keeps_its_share_while_its_oldest_requests_expire() {
         let (mut pool, mut numbers) = (Pool::default(), 0..);
         let mut insert_for_client = |pool: &mut Pool, client: u32| {
@@ -592,7 +611,7 @@ mod tests {
         let mut ordered_count = 0;
         for step in 0..1000 {
             // Client 0 replaces an expired request, and each other client an ordered one.
-            pool.remove(backlog[step]);
+            pool.discard(backlog[step]);
             backlog.push(insert_for_client(&mut pool, 0));
             let mut first = None;
             pool.visit_requests(|pooled| {

@@ -296,7 +296,7 @@ impl Admission {
 
     /// Removes a request from the pool, and answers its subscribers.
     fn drop_request(&mut self, outbox: &mut Outbox, digest: Digest, disposition: &Disposition) {
-        let pooled = self.pool.remove(digest).expect("the request is pooled");
+        let pooled = self.pool.discard(digest).expect("the request is pooled");
         count_refusal(outbox, &pooled.request, disposition);
         for (connection, has_polled) in pooled.subscribers.0 {
             self.answer_connection(outbox, connection, has_polled, digest, disposition);

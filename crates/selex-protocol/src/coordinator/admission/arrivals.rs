@@ -182,10 +182,15 @@ impl Arrivals {
 
     /// Lists the arrivals of the session whose latest one is `last`, oldest first.
     pub fn list_session(&self, last: Option<ArrivalNumber>) -> Vec<ArrivalNumber> {
-        let numbers = std::iter::successors(last, |&number| self.get_slot(number)?.previous);
-        let mut numbers: Vec<_> = numbers.filter(|&number| self.get(number).is_some()).collect();
+        let numbers = self.iter_session(last).filter(|&number| self.get(number).is_some());
+        let mut numbers: Vec<_> = numbers.collect();
         numbers.reverse();
         numbers
+    }
+
+    /// Iterates from `last` back over the numbers of its session, of which some may have left.
+    pub fn iter_session(&self, last: Option<ArrivalNumber>) -> impl Iterator<Item = ArrivalNumber> {
+        std::iter::successors(last, |&number| self.get_slot(number)?.previous)
     }
 
     pub fn list_all(&self) -> Vec<ArrivalNumber> {

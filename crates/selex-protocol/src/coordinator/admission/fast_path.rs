@@ -6,20 +6,22 @@
 
 use std::time::Duration;
 
-use selex_types::{ClientRecord, Now, RequestId, Revision, prefetch};
+use selex_types::{ClientRecord, Digest, Now, Request, RequestId, Revision, prefetch};
 
 use super::arrivals::{Arrival, ArrivalNumber};
 use super::fairness::{CLASS_BURST_NS, CLIENT_BURST_NS, Class, Load, Timeout};
 use super::known_sessions::Sender;
 use super::pool::compute_urgency_time;
 use super::requests::find_new_request_client;
-use super::{Admission, PlannedBatch, PlannedRequest};
+use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest};
 use crate::coordinator::ConnectionId;
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::Group;
 
 /// Bounds the time for moving all arrivals to the pool.
 const MAX_ARRIVAL_COUNT: usize = 32_768;
+/// A longer search among the arrivals would cost more than moving them.
+const MAX_SEARCH_LENGTH: usize = 8;
 /// All sessions are forgotten at this count.
 const MAX_SESSION_COUNT: usize = 1 << 17;
 
@@ -146,6 +148,19 @@ impl Admission {
     pub(super) fn forget_sessions(&mut self, context: &Context) {
         self.pool_all_arrivals(context);
         self.sessions = Default::default();
+    }
+
+    /// Returns the attempt `request`, which has `digest`, if it is one of its session's latest arrivals.
+    pub(super) fn find_recent_arrival(
+        &self,
+        digest: Digest,
+        request: &Request,
+    ) -> Option<(ArrivalNumber, &SharedRequest)> {
+        let numbers = self.arrivals.iter_session(self.sessions.get(request.body.id)?.last_arrival);
+        let mut arrivals = numbers
+            .take(MAX_SEARCH_LENGTH)
+            .filter_map(|number| Some((number, &self.arrivals.get(number)?.request)));
+        arrivals.find(|(_, known)| known.digest == digest && known.is_same_attempt(request))
     }
 
     /// Call it before looking for the request `id` in the pool.

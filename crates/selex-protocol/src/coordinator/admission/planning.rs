@@ -248,6 +248,10 @@ impl Admission {
                     (Cow::Owned(request), digest)
                 }
             };
+            if let Some((number, arrival)) = self.find_recent_arrival(digest, &request) {
+                *found = Some((arrival.clone(), Origin::Arrival(number)));
+                continue;
+            }
             self.pool_session_arrivals(context, request.body.id);
             *found = self
                 .pool

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use selex_service::Service;
 use selex_types::{
-    BatchOffset, DecodeError, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
+    BatchOffset, Command, DecodeError, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
     ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, append_encoded, decode,
-    decode_prefix,
+    decode_prefix, encode,
 };
 
 use super::arrivals::ArrivalNumber;
@@ -104,8 +104,12 @@ pub fn decode_batch(
             decode_prefix(&mut remaining)?;
         let offset = bytes.len() - remaining.len();
         let request: Request = decode_prefix(&mut remaining)?;
-        let (digest, encoding) =
-            (request.compute_digest(), bytes.slice(offset..bytes.len() - remaining.len()));
+        let encoding = match request.body.command {
+            // A request's length affects the replicated state, so no field of a command may vary it.
+            Command::Admin(_) => encode(&request),
+            _ => bytes.slice(offset..bytes.len() - remaining.len()),
+        };
+        let digest = request.compute_digest();
         if let Ok(planned) = PlannedRequest::from_parts(service, request, digest, encoding) {
             let source = BatchOffset { batch: batch.get_id(), offset: offset as u32 };
             let route = Some(Route { source, reply_address });

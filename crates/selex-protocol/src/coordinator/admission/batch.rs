@@ -1,4 +1,4 @@
-//! Verified requests in one immutable array, which all later stages share (journal/ordering-per-batch.md).
+//! Verified requests in one immutable array, which all later stages share (journal/ordering-fast-path.md).
 //!
 //! The thread that checks the signatures builds it, and does there what needs no current state. The
 //! ordering half then reads consecutive memory, and neither allocates nor writes a request. Whatever

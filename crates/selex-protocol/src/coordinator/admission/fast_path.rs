@@ -1,5 +1,5 @@
 //! Admits the usual request without the pool: the next one of a known session, while the queue is too
-//! short for a refusal (journal/ordering-per-batch.md).
+//! short for a refusal (journal/ordering-fast-path.md).
 //!
 //! Such a request becomes an arrival. It moves to the pool once it has to wait, or once a poll, a repeat
 //! or any other exception concerns its session. Moving refuses nothing, and keeps the order of a session.

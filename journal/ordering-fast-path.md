@@ -22,8 +22,6 @@ By my count there were about 140 per request, in four passes. Reading the reques
 **A wrong guess.** I had estimated 10 to 20 ns per hash table operation, and so built design 1 first. It kept an entry per request in a slab and two indexes, which with the session lookup were 2 µs of a follower.
 The chains and the other sums by key were 1.3 µs, and the leader's second session lookup, without a prefetch, over 1 µs. These shares come from the profile; the parts of design 2 were not timed one by one. Design 3 shows no gain beyond the noise.
 
-BOXFIGURES
-
 ## The design
 
 | Part | What it replaces | Why it is safe |
@@ -34,7 +32,8 @@ BOXFIGURES
 | Voters find a request by its offset in a batch | Decoding and hashing each block | They compare the bytes, and decode whatever differs |
 | The sum of each block's longest chain, over 4,096 hashed slots | The tables of chains and of tables' writes | It is an upper bound. At 20 ms, or when a limit is below it, all writes enter those tables |
 
-A proposer takes arrivals in their order if all fit, or while no client exceeds its burst, where the fair order was the same. Otherwise they all move to the pool.
+A proposer takes arrivals in their order if all fit, or while no client exceeds its burst, where the fair order was the same. Otherwise only the sessions beyond their burst move to the pool, and the other arrivals
+pass them. If even those do not fit, all move. I first let the heavy client go first and reserved space for the arrivals, which more than doubled their p99 in the simulator: the order within a block matters.
 A request that retains a batch of over four times the size of its run is copied, so refused requests cannot multiply the memory of ordered ones.
 
 **Behaviour that changed.** A waiting request of the pool now precedes the arrivals in a block that has space for both. A chain under 10 ms has no measured speed.
@@ -51,6 +50,6 @@ A thread for admission: it would need a copy of the sessions, and admission is n
 
 ## What to do next
 
-1. **Overload still takes the pool,** at about the earlier cost plus a copy. It starts when the queue exceeds an eighth of a request's lifetime, or when a client beyond its burst meets a full window. Moving only that client would keep the others on the fast path.
+1. **An overload by many clients still takes the pool,** at about the earlier cost plus a copy. It starts when the queue exceeds an eighth of a request's lifetime. Refusing in the fast path would keep a cluster at its capacity then.
 2. Applying a request is now half of the time: a record behind a hash table and an `Arc`, its session, its replies, and three atomic operations. Records in one array, with the latest session inline, would save two dependent misses, but a checkpoint would then copy all changed records at once.
 3. Each reply's slot is allocated on this thread, and usually freed here too.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use selex_types::{BatchId, BatchOffset, LocalTime, Timestamp, prefetch};
+use selex_types::{BatchId, BatchOffset, LocalTime, RequestId, Timestamp, prefetch};
 
 use super::SharedRequest;
 use super::backlog::AccountIndex;
@@ -191,6 +191,12 @@ impl Arrivals {
     /// Iterates from `last` back over the numbers of its session, of which some may have left.
     pub fn iter_session(&self, last: Option<ArrivalNumber>) -> impl Iterator<Item = ArrivalNumber> {
         std::iter::successors(last, |&number| self.get_slot(number)?.previous)
+    }
+
+    /// Lists the requests that have [`Arrival::exceeds_burst`].
+    pub fn list_excess_requests(&self) -> Vec<RequestId> {
+        let excess = self.iter_from(self.first).filter(|(_, arrival)| arrival.exceeds_burst);
+        excess.take(self.excess_count).map(|(_, arrival)| arrival.request.request.body.id).collect()
     }
 
     pub fn list_all(&self) -> Vec<ArrivalNumber> {

@@ -170,12 +170,24 @@ pub(super) struct FairQueue {
 }
 
 impl FairQueue {
-    /// Returns an upper bound of [`Self::estimate_wait_s`] for a request of `class` after the pool has
-    /// got further normal requests with `added_ns`.
-    pub fn compute_wait_bound_s(&self, class: Class, added_ns: u64, speed: f64) -> f64 {
-        let usages = self.classes[..=class as usize].iter().flat_map(|class| &class.usages);
-        let time_ns = added_ns + usages.map(|usage| usage.time_ns).sum::<u64>();
-        MAX_PASSING_FACTOR * 1e-9 * time_ns as f64 / speed
+    /// Returns an upper bound of [`Self::estimate_wait_s`] for a normal request of `client` that waits for
+    /// no hot object.
+    pub fn compute_wait_bound_s(&self, client: ClientId, arrivals: Load, speed: f64) -> f64 {
+        let classes = self.classes[..=Class::Normal as usize].iter();
+        let time_ns = arrivals.time_ns + classes.map(|class| class.usages[0].time_ns).sum::<u64>();
+        MAX_PASSING_FACTOR * 1e-9 * (time_ns as f64 - self.get_passed_ns(client) as f64) / speed
+    }
+
+    pub fn has_longest_flow(&self, client: ClientId) -> bool {
+        self.longest_flow.is_some_and(|(longest, _)| longest == client)
+    }
+
+    /// Returns the time of the longest flow, unless `client` has it. One client cannot fill the normal
+    /// window while others have requests, whatever its weight.
+    fn get_passed_ns(&self, client: ClientId) -> u64 {
+        self.longest_flow
+            .filter(|&(longest, _)| longest != client)
+            .map_or(0, |(_, time_ns)| time_ns)
     }
 
     pub fn shrink_if_sparse(&mut self) {
@@ -196,13 +208,18 @@ impl FairQueue {
     }
 
     /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of
-    /// estimated time per unit of time. An urgent one passes the requests with longer timeouts.
-    pub fn estimate_wait_s(&self, demand: Demand, speed: f64) -> f64 {
+    /// estimated time per unit of time. An urgent one passes the requests with longer timeouts. Each of the
+    /// `arrivals` counts as a normal flow.
+    pub fn estimate_wait_s(&self, demand: Demand, arrivals: Load, speed: f64) -> f64 {
+        let peers = if demand.class == Class::Normal { arrivals } else { Load::default() };
         let (earlier, class) =
             (&self.classes[..demand.class as usize], &self.classes[demand.class as usize]);
         let usages = &class.usages[..=demand.get_flow_index()];
-        let class_ns = usages.iter().map(|usage| usage.time_ns).sum::<u64>() as f64;
-        let class_weight = usages.iter().map(|usage| usage.weight).sum::<u64>() as f64;
+        let class_ns =
+            (peers.time_ns + usages.iter().map(|usage| usage.time_ns).sum::<u64>()) as f64;
+        let class_weight = (peers.request_count as u64
+            + usages.iter().map(|usage| usage.weight).sum::<u64>())
+            as f64;
 
         let flow = self.get_flows(demand)[demand.get_flow_index()];
         // While its flow drains, every other flow gets at most its share.
@@ -217,13 +234,11 @@ impl FairQueue {
             let earlier_ns = class_ns - self.timeouts.sum_longer_time_ns(demand.timeout) as f64;
             return (MAX_PASSING_FACTOR * earlier_ns).max(lead_ns) / speed / 1e9;
         }
-        // One client cannot fill the normal window while others have requests, whatever its weight.
-        let passed_ns = self
-            .longest_flow
-            .filter(|&(client, _)| demand.class == Class::Normal && client != demand.client)
-            .map_or(0, |(_, time_ns)| time_ns);
+        let passed_ns =
+            u64::from(demand.class == Class::Normal) * self.get_passed_ns(demand.client);
         let busy_ns = MAX_PASSING_FACTOR * (class_ns - passed_ns as f64);
-        let earlier_ns: u64 = earlier.iter().map(|class| class.usages[0].time_ns).sum();
+        let earlier_ns = earlier.iter().map(|class| class.usages[0].time_ns).sum::<u64>()
+            + u64::from(demand.class == Class::Low) * arrivals.time_ns;
         (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns).min(busy_ns)) / speed / 1e9
     }
 

@@ -67,7 +67,7 @@ impl Admission {
             (self.arrivals.get_load(), self.arrivals.get_account_load(session.sender.account));
         let pooled_load = self.pool.queue.get_client_load(body.id.client, Class::Normal);
         let is_within_limits = total.request_count < MAX_ARRIVAL_COUNT
-            && self.compute_wait_bound_s(context, Class::Normal) < max_wait_s
+            && self.compute_wait_bound_s(context, body.id.client) < max_wait_s
             // Its client's requests could all write one object.
             && u128::from(pooled_load.cost_us) <= context.config.tuning.window.as_micros()
             && (pooled_load.cost_us + account_load.cost_us) as f64 <= max_wait_s * 1e6
@@ -175,6 +175,14 @@ impl Admission {
 
     pub(super) fn pool_all_arrivals(&mut self, context: &Context) {
         self.pool_arrivals(context, self.arrivals.list_all());
+    }
+
+    /// Moves the sessions of which an arrival exceeds a burst.
+    pub(super) fn pool_excess_arrivals(&mut self, context: &Context) {
+        self.arrivals
+            .list_excess_requests()
+            .into_iter()
+            .for_each(|id| self.pool_session_arrivals(context, id));
     }
 
     /// Moves the arrivals that need a timer, or that would retain their batches for long.

@@ -43,6 +43,15 @@ pub(crate) struct ProposalContents {
     pub abort_votes: Vec<Signed<AbortVote>>,
 }
 
+/// Which pooled requests one visit takes.
+#[derive(Clone, Copy, PartialEq)]
+enum PoolVisit {
+    All,
+    WithoutLowPriority,
+    /// Only administrators' commands. Overdue requests that are blocked reserve their objects.
+    Reservations,
+}
+
 impl Admission {
     /// Returns a block at `time` that follows `ancestors`, the blocks not yet applied, unless it
     /// would be empty. It becomes the last unapplied block.
@@ -95,25 +104,18 @@ impl Admission {
             return BlockBuilder::default();
         }
         let limits = self.compute_limits(context, block_time);
-        // The fair order matters only if a limit may end the block, and beyond a burst.
-        let mut waiting = self.arrivals.get_unproposed_load();
-        waiting += self.pool.get_waiting_load(Class::Normal);
-        if !limits.has_space(&self.backlog, waiting)
-            && (self.arrivals.exceeds_burst()
-                || self.pool.queue.exceeds_burst(limits.speed.max(1.0)))
-        {
-            self.pool_all_arrivals(context);
-        }
-        self.backlog.begin_block();
+        let first_visit = self.separate_heavy_clients(context, &limits);
         let mut selection = Selection::new(limits);
+        self.backlog.begin_block();
         if self.arrivals.iter_unvisited().next().is_none() {
-            self.visit_pool(context, &mut selection, Class::Low);
-        } else if self.visit_pool(context, &mut selection, Class::Normal)
+            self.visit_pool(context, &mut selection, PoolVisit::All);
+        } else if self.visit_pool(context, &mut selection, first_visit)
             && let Some(blocked) = self.visit_arrivals(context, &mut selection)
         {
             blocked.iter().for_each(|&id| self.pool_session_arrivals(context, id));
-            if !blocked.is_empty() || self.pool.get_waiting_load(Class::Low).request_count > 0 {
-                self.visit_pool(context, &mut selection, Class::Low);
+            let has_low_priority = self.pool.get_waiting_load(Class::Low).request_count > 0;
+            if first_visit == PoolVisit::Reservations || has_low_priority || !blocked.is_empty() {
+                self.visit_pool(context, &mut selection, PoolVisit::All);
             }
         }
         if SharedRequest::detach_short_runs(&mut selection.builder.requests) {
@@ -122,18 +124,36 @@ impl Admission {
         selection.builder
     }
 
-    /// Visits the pooled requests through `last_class`. Returns whether the block may have more.
+    /// Moves the arrivals to the pool that need the fair order. Returns the part of the pool that
+    /// precedes the others. The order matters only if a limit may end the block, and beyond a burst.
+    fn separate_heavy_clients(&mut self, context: &Context, limits: &Limits) -> PoolVisit {
+        let mut waiting = self.arrivals.get_unproposed_load();
+        waiting += self.pool.get_waiting_load(Class::Normal);
+        if limits.has_space(&self.backlog, waiting)
+            || !(self.arrivals.exceeds_burst()
+                || self.pool.queue.exceeds_burst(limits.speed.max(1.0)))
+        {
+            return PoolVisit::WithoutLowPriority;
+        }
+        self.pool_excess_arrivals(context);
+        if !limits.has_space(&self.backlog, self.arrivals.get_unproposed_load()) {
+            self.pool_all_arrivals(context);
+        }
+        PoolVisit::Reservations
+    }
+
+    /// Returns whether the block may have further requests.
     fn visit_pool(
         &mut self,
         context: &Context,
         selection: &mut Selection,
-        last_class: Class,
+        extent: PoolVisit,
     ) -> bool {
         let Self { pool, backlog, costs, recent_reads, .. } = self;
         let mut is_open = true;
         pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
-            if demand.class > last_class {
+            if demand.class == Class::Low && extent != PoolVisit::All {
                 return Visit::Stop;
             } else if backlog.is_marked_proposed(request.digest) {
                 return Visit::Withdraw;
@@ -149,6 +169,12 @@ impl Admission {
                 is_overdue: pooled.is_urgent()
                     || context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE,
             };
+            if extent == PoolVisit::Reservations && demand.class == Class::Normal {
+                let obstacle = candidate
+                    .is_overdue
+                    .then(|| selection.find_obstacle(context, backlog, costs, &candidate));
+                return obstacle.flatten().unwrap_or(Visit::SkipLane);
+            }
             let decision =
                 selection.visit_request(context, (backlog, costs, recent_reads), &candidate);
             is_open = !matches!(decision, Visit::Stop);

@@ -154,7 +154,7 @@ impl Selection {
     }
 
     /// Returns the decision on `candidate` if it must wait for its objects or for its client's share.
-    fn find_obstacle(
+    pub fn find_obstacle(
         &mut self,
         context: &Context,
         backlog: &mut Backlog,

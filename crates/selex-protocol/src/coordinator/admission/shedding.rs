@@ -42,7 +42,7 @@ impl Demand {
 }
 
 impl Admission {
-    /// Moves the arrivals to the pool if the wait of `request` could depend on them.
+    /// Moves the arrivals to the pool if the queue has become too long for further ones like `request`.
     pub(super) fn compute_demand(
         &mut self,
         context: &Context,
@@ -54,18 +54,20 @@ impl Admission {
             RequestPriority::Normal => Class::Normal,
             RequestPriority::Low => Class::Low,
         };
-        if self.arrivals.get_load().request_count > 0
-            && self.compute_wait_bound_s(context, class)
-                >= self.compute_min_wait_limit_s(context, request)
-        {
-            self.pool_all_arrivals(context);
-        }
         let demand = self.create_demand(
             context,
             request,
             (class, record.profile.weight.max(1)),
             context.block_clock,
         );
+        if self.arrivals.get_load().request_count > 0
+            && demand.get_normal_time_ns() > 0
+            && !self.pool.queue.has_longest_flow(demand.client)
+            && self.compute_wait_bound_s(context, demand.client)
+                >= self.compute_min_wait_limit_s(context, request)
+        {
+            self.pool_all_arrivals(context);
+        }
         let is_urgent = demand.get_normal_time_ns() > 0
             && self.pool.queue.timeouts.sum_longer_time_ns(demand.timeout) > 0
             && self.is_wait_too_long(context, request, demand);
@@ -102,11 +104,11 @@ impl Admission {
         }
     }
 
-    /// Returns the most seconds for which other requests could delay a new one of `class`.
-    pub(super) fn compute_wait_bound_s(&self, context: &Context, class: Class) -> f64 {
+    /// Returns the most seconds for which other requests could delay a usual one of `client`.
+    pub(super) fn compute_wait_bound_s(&self, context: &Context, client: ClientId) -> f64 {
         self.pool.queue.compute_wait_bound_s(
-            class,
-            self.arrivals.get_load().time_ns,
+            client,
+            self.arrivals.get_load(),
             self.get_speed(context),
         )
     }
@@ -148,7 +150,9 @@ impl Admission {
                 self.pool.get_write_cost_us(object).min(queue.estimate_chain_wait_us(demand));
             (cost_us as f64 / self.backlog.get_chains().get_speed(object).max(1.0)) as u64
         });
-        queue.estimate_wait_s(demand, self.get_speed(context)).max(chain_us as f64 / 1e6)
+        queue
+            .estimate_wait_s(demand, self.arrivals.get_load(), self.get_speed(context))
+            .max(chain_us as f64 / 1e6)
     }
 
     fn get_speed(&self, context: &Context) -> f64 {

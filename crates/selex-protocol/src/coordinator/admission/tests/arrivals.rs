@@ -248,3 +248,18 @@ fn arrivals_expire_and_give_way_to_another_client_like_pooled_requests() {
     fixture.advance_clock(80 * MILLISECOND);
     assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
 }
+
+#[test]
+fn backlog_of_one_client_keeps_no_other_off_the_fast_path() {
+    let mut fixture = create_fixture();
+    fixture.admission.heavy_clients_limited_until = LocalTime(u64::MAX);
+    for number in 1..5 {
+        // The pool holds as many costly requests of `BUSY` as it admits.
+        fixture.request_count = 1000 * number;
+        assert!(fixture.submit_writes(BUSY, 1000 * number..1000 * number + 900) < 900);
+        fixture.forward_numbers(OTHER, [number]);
+        fixture.submit_writes(BUSY, [1000 * number + 999]);
+        assert!(fixture.propose_block().contains(&number));
+        assert_eq!(fixture.count_arrivals_and_pooled().0, number as usize);
+    }
+}

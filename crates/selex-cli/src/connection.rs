@@ -54,7 +54,10 @@ impl CallerArguments {
     ) -> anyhow::Result<ClientKey> {
         Ok(match (&self.name, &self.key_file) {
             (None, Some(path)) => ClientKey::load(path)?,
-            (name, _) => directory.load_client_key(name.as_deref().unwrap_or(default_name))?,
+            (Some(name), _) => directory.load_client_key(name)?,
+            (None, None) => directory.load_client_key(default_name).with_context(|| {
+                format!("without --as or --key-file, this command calls as `{default_name}`")
+            })?,
         })
     }
 
@@ -124,8 +127,13 @@ impl AdministratorArguments {
     }
 
     fn load_key(&self) -> anyhow::Result<ClientKey> {
-        let default_path = self.cluster.get_directory().get_client_key_path(ADMINISTRATOR_NAME);
-        Ok(ClientKey::load(self.key_file.as_ref().unwrap_or(&default_path))?)
+        match &self.key_file {
+            Some(path) => Ok(ClientKey::load(path)?),
+            None => (self.cluster.get_directory().load_client_key(ADMINISTRATOR_NAME)).context(
+                "this command needs an administrator's key; run it on the administrator's machine, \
+                 or pass --key-file",
+            ),
+        }
     }
 }
 

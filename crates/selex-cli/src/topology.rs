@@ -7,9 +7,10 @@ use selex_replica::Topology;
 
 #[derive(clap::Args)]
 pub struct TopologyArguments {
-    /// Replicas on this machine: 3f + 1, to tolerate f faulty ones
-    #[arg(long, default_value_t = 10, value_name = "N")]
-    replicas: usize,
+    /// Replicas on this machine: 3f + 1, to tolerate f faulty ones [default: 10, or for `restore`,
+    /// as many as the backup's cluster had]
+    #[arg(long, value_name = "N")]
+    replicas: Option<usize>,
     /// Separate worker processes per replica; with 0, each replica is one process
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     workers: usize,
@@ -26,10 +27,11 @@ pub struct TopologyArguments {
 }
 
 impl TopologyArguments {
-    pub fn create_topology(&self) -> anyhow::Result<Topology> {
+    pub fn create_topology(&self, default_replica_count: usize) -> anyhow::Result<Topology> {
+        let replica_count = self.replicas.unwrap_or(default_replica_count);
         let topology = match &self.hosts {
             Some(path) => Topology::load_host_list(path),
-            None => Topology::create_local(self.replicas, self.workers, self.first_port),
+            None => Topology::create_local(replica_count, self.workers, self.first_port),
         };
         Ok(Topology { standby_count: self.standbys, ..topology? })
     }

@@ -77,6 +77,15 @@ pub enum OperationError {
     DatasetUnavailable { content: selex_types::DatasetContent, timeout: Duration },
     #[error("{path} is locked by another archiver; stop that one or use another directory")]
     ArchiveLocked { path: PathBuf },
+    #[error(
+        "cannot continue the archive {path}: it is of cluster {actual}, not {expected}; use a new \
+         directory"
+    )]
+    ForeignArchive {
+        path: PathBuf,
+        actual: selex_types::ClusterId,
+        expected: selex_types::ClusterId,
+    },
     #[error("GAP IN THE ARCHIVE: requests {first} to {last} are missing before {path}")]
     MissingRecords { first: Sequence, last: Sequence, path: PathBuf },
     #[error(

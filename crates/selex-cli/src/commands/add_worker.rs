@@ -68,7 +68,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let path = directory.path().display();
     println!(
-        "Created {}. Move it, with a copy of cluster.toml, to its machine.",
+        "Created {}. Move it, with a copy of cluster.toml, to its machine.\n\
+         Its worker.toml has the default data_directory and cache_bytes, not those of a host list.",
         directory.get_process_path(process).display()
     );
     println!("Start it with: selex worker --cluster {path} --replica {replica} --worker {id}");

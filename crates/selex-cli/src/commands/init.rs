@@ -8,6 +8,8 @@ use selex_types::limits::MAX_BUCKET_COUNT;
 
 use crate::connection::ClusterArgument;
 use crate::topology::{TopologyArguments, print_next_steps};
+
+const DEFAULT_REPLICA_COUNT: usize = 10;
 use crate::{Application, Import};
 
 #[derive(clap::Args)]
@@ -31,7 +33,7 @@ pub struct Arguments<A: Application> {
 }
 
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
-    let mut topology = arguments.topology.create_topology()?;
+    let mut topology = arguments.topology.create_topology(DEFAULT_REPLICA_COUNT)?;
     topology.bucket_count = arguments.buckets;
     let directory = arguments.cluster.get_directory();
     let (description, load_command) = if let Some(import) = arguments.import {

@@ -104,7 +104,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             "Replica {replica} has a new key from epoch {epoch} on. The old one counts for nothing."
         );
         println!(
-            "Start it on its machine with: selex replica --cluster {output} --replica {replica}"
+            "Copy {output}/cluster.toml and its own replica-* directory to each new machine.\n\
+             With empty data directories and without `selex load`, start the coordinator and each \
+             separate worker:\n  \
+             selex replica --cluster {output} --replica {replica}\n  \
+             selex worker --cluster {output} --replica {replica} --worker ID"
         );
         Ok(())
     })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use selex_client::{ClusterStatus, Health, ReplicaReport};
+use selex_client::{ClusterStatus, Health, ReplicaReport, ReplicaState};
 use selex_types::{Demotion, Progress, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
@@ -68,6 +68,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_disk_warning).try_for_each(print_line)?;
     status.replicas.iter().flat_map(format_drains).try_for_each(print_line)?;
+    explain_repair(status).into_iter().try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -162,6 +163,17 @@ fn format_drains(report: &ReplicaReport) -> impl Iterator<Item = String> {
     })
 }
 
+/// After a start of the whole cluster, the summary counts every replica as faulty.
+fn explain_repair(status: &ClusterStatus) -> Option<&'static str> {
+    let is_repairing = |report: &ReplicaReport| {
+        report.state == ReplicaState::Repairing && report.unrecovered_bucket_count.is_none()
+    };
+    status.replicas.iter().any(is_repairing).then_some(
+        "A repairing replica counts as faulty until its disks are proven current. That is normal \
+         after a start.",
+    )
+}
+
 fn format_row(report: &ReplicaReport) -> Vec<String> {
     let mut row = vec![report.replica.to_string(), report.describe_state()];
     if let Some(status) = &report.status {
@@ -208,6 +220,19 @@ mod tests {
         let status = ClusterStatus::compare_reports(reports);
         assert!(format_membership_warning(&status, 0).unwrap().contains("cluster.toml"));
         assert_eq!(format_membership_warning(&status, 3), None);
+    }
+
+    #[test]
+    fn only_a_repairing_replica_is_explained() {
+        let mut status = ClusterStatus::compare_reports(vec![Ok(ReplicaStatus::default()); 4]);
+        status.replicas.iter_mut().for_each(|report| report.state = ReplicaState::Healthy);
+        assert_eq!(explain_repair(&status), None);
+        status.replicas[1].state = ReplicaState::Repairing;
+        status.replicas[1].unrecovered_bucket_count = None;
+        assert!(explain_repair(&status).unwrap().contains("normal after a start"));
+        // A replica that only moves buckets between its workers is not faulty.
+        status.replicas[1].unrecovered_bucket_count = Some(0);
+        assert_eq!(explain_repair(&status), None);
     }
 
     #[test]

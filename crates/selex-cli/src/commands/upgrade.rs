@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, SupportedVersions, VersionStatus};
+use selex_types::{AdminCommand, Revision, SupportedVersions, VersionStatus};
 
 use super::logic::check_support;
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
@@ -96,7 +96,9 @@ pub(super) fn describe_versions(status: &ClusterStatus) -> Option<String> {
     let revision = find_revision(status)?;
     let mut text = format!("Revision {revision} is in force.");
     let newest = iter_versions(status).map(|versions| versions.coordinator.max_revision).max()?;
-    if newest > revision {
+    if newest > revision && newest <= Revision::CURRENT as u8 {
+        text += &format!(" The next request puts revision {newest} in force.");
+    } else if newest > revision {
         let count = iter_versions(status).filter(|it| it.common_revision >= newest).count();
         text += &match status.replicas.len() {
             total if count < total => {
@@ -168,5 +170,9 @@ mod tests {
         );
         assert!(describe([(4, 5); 4]).ends_with("ready for `selex upgrade activate 5`."));
         assert_eq!(describe([(5, 5); 4]), "Revision 5 is in force.");
+        assert_eq!(
+            describe([(3, 4); 4]),
+            "Revision 3 is in force. The next request puts revision 4 in force."
+        );
     }
 }

@@ -72,7 +72,7 @@ impl Archiver {
         }
         let paths = list_history_files(directory)?;
         let checkpoint = match paths.last() {
-            Some(path) => resume_archive(cluster, path)?,
+            Some(path) => resume_archive(cluster, directory, path)?,
             None => start_archive(cluster, directory, &handle).await?,
         };
         let position = HistoryPosition::from_manifest(&checkpoint.manifest);
@@ -205,13 +205,24 @@ async fn start_archive(
 }
 
 /// The last file was verified when it was written, so its membership is trusted.
-fn resume_archive(cluster: &RemoteCluster, last_path: &Path) -> Result<CheckpointHeader> {
+fn resume_archive(
+    cluster: &RemoteCluster,
+    directory: &Path,
+    last_path: &Path,
+) -> Result<CheckpointHeader> {
     let mut reader = HistoryReader::open(last_path)?;
     while reader.read_link()?.is_some() {}
     let header = reader.header;
     let membership = header.checkpoint.membership();
     let result = verify_trust(&header.checkpoint, cluster.id(), membership);
-    result.map_err(|error| OperationError::invalid_file(last_path, error))?;
+    result.map_err(|error| match ClusterDirectory::new(directory).load_cluster() {
+        Ok(own) if own.id != cluster.id() => OperationError::ForeignArchive {
+            path: directory.into(),
+            actual: own.id,
+            expected: cluster.id(),
+        },
+        _ => OperationError::invalid_file(last_path, error),
+    })?;
     cluster.adopt_membership(membership);
     Ok(header.checkpoint)
 }

@@ -64,7 +64,8 @@ fn replica_is_replaced_under_load() {
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();
     workspace.wait_until_healthy();
-    workspace.run_command("replace --replica 1 --output new");
+    let output = workspace.run_command("replace --replica 1 --output new");
+    assert!(output.contains("selex worker --cluster new --replica 1 --worker ID"), "{output}");
     let _replacement = workspace.start_process("replica --cluster new --replica 1");
     deposits.wait_for_progress();
     workspace.wait_for_status("the new epoch", |status| {

@@ -100,6 +100,10 @@ fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() 
     );
     let _cluster = workspace.start_cluster();
     assert_state_continues(&workspace, &deposit);
+    workspace.assert_error(
+        "archive --output archive",
+        "cannot continue the archive archive: it is of cluster",
+    );
 }
 
 #[test]
@@ -300,9 +304,8 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
     drop(cluster);
     destroy_replicas(&workspace);
 
-    workspace.run_command(
-        "restore --backup backup --source-cluster source --replicas 4 --accept-loss-after 0",
-    );
+    workspace.run_command("restore --backup backup --source-cluster source --accept-loss-after 0");
+    assert_eq!(workspace.get_directory().load_cluster().unwrap().membership.members.len(), 4);
     let _cluster = workspace.start_cluster();
     let as_of_release_0_1: String =
         stored.split_inclusive('\n').filter(|line| !line.starts_with("cluster = ")).collect();

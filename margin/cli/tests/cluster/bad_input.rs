@@ -30,6 +30,15 @@ fn init_refuses_bad_arguments_and_existing_clusters() {
 }
 
 #[test]
+fn missing_default_key_names_the_flags_that_select_another() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    fs::remove_dir_all(workspace.get_path("cluster/clients")).unwrap();
+    let expected = "without --as or --key-file, this command calls as `clearing-house-0`";
+    workspace.assert_error("call get_market", expected);
+    workspace.assert_error("drain --replica 0", "needs an administrator's key");
+}
+
+#[test]
 fn replica_refuses_bad_configuration() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let assert_error_after_edit = |path: &str, old: &str, new: &str, expected_message: &str| {

@@ -51,8 +51,9 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         rollback,
         topology,
     } = arguments;
-    let ((backup, archive), topology) =
-        (recovery.open_sources(&backup_path)?, topology.create_topology()?);
+    let (backup, archive) = recovery.open_sources(&backup_path)?;
+    let source_replica_count = backup.checkpoint().snapshot.control().membership.members.len();
+    let topology = topology.create_topology(source_replica_count)?;
     let (directory, key_source) = (cluster.get_directory(), recovery.source.get_directory());
     // Every refusal must come before a replay that may take hours.
     drop(StagingDirectory::create(directory.path())?);

@@ -2,7 +2,7 @@
 //! it would reach 250 requests a second, and on the threads of f + 1 replicas 750.
 
 use selex_faults::Faults;
-use selex_sim::Predictor;
+use selex_sim::{Hardware, Operation, Predictor};
 
 use crate::*;
 
@@ -67,6 +67,24 @@ fn chain_is_spread_over_the_workers_of_a_replica() {
     // One worker of each replica could execute 2,500 requests a second.
     let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 4, 4);
     assert!(measure_chain(&mut cluster, 3000, 0).accepted_per_second > 2850.0);
+}
+
+/// Another client's requests keep the window of the chain's client short, as price updates do.
+#[test]
+fn new_chain_beside_another_client_reaches_its_rate_within_a_second() {
+    let hardware = Hardware { one_way_delay: Duration::from_micros(600), ..Hardware::UNLIMITED };
+    let predictor = Predictor::AssumingSuccess;
+    let options = Options { predictor, worker_count: 2, thread_count: 8, ..Options::new(3) };
+    let mut cluster =
+        Cluster::start(Options { hardware, bucket_count: 256, cache_bytes: 64 << 20, ..options });
+    cluster.run_for(SECOND);
+    for key in ["first", "second"] {
+        cluster.submit_with_key(OTHER_CLIENT, Operation::write(ObjectId(9)), key);
+        cluster.run_chain(CLIENT, OBJECT, 5000, SECOND / 2, 0);
+    }
+    let submissions = cluster.get_submissions().iter();
+    let waiting_count = submissions.filter(|it| it.get_latency().is_none()).count();
+    assert!(waiting_count < 800, "{waiting_count} requests wait");
 }
 
 #[test]

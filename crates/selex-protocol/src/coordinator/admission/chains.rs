@@ -16,6 +16,8 @@ use crate::RandomHashMap;
 
 /// The time constant of a chain's speed.
 const SPEED_AVERAGING_TIME: Duration = Duration::from_millis(100);
+/// A new chain counts as if it had been serial for this share of that time, since updates lag.
+const INITIAL_WEIGHT: f64 = 0.1;
 /// A slower chain stays on its object's maintainers. It could not use more threads, and each move
 /// costs a round of receipts and fetches.
 const MIN_SPREAD_SPEED: f64 = 1.7;
@@ -56,6 +58,9 @@ struct Chain {
     end_us: u64,
     unfinished_count: usize,
     speed: f64,
+    /// The share of the average's weight that lies within the chain's life. The rest does not count,
+    /// so a new chain shows its speed at once.
+    weight: f64,
 }
 
 impl Chains {
@@ -74,7 +79,11 @@ impl Chains {
                 Some(link) if self.chains[link.chain_index].end_us == link.finish_us => {
                     link.chain_index
                 }
-                _ => self.chains.insert(Chain { end_us: wait_us, speed, ..Chain::default() }),
+                link => {
+                    let weight =
+                        link.map_or(INITIAL_WEIGHT, |it| self.chains[it.chain_index].weight);
+                    self.chains.insert(Chain { end_us: wait_us, speed, weight, ..Chain::default() })
+                }
             };
             let chain = &mut self.chains[chain_index];
             chain.end_us += cost_us;
@@ -103,7 +112,7 @@ impl Chains {
         }
         let chain = &mut self.chains[link.chain_index];
         chain.finished_us = chain.finished_us.max(link.finish_us);
-        chain.speed += cost_us as f64 / SPEED_AVERAGING_TIME.as_micros() as f64;
+        chain.speed += cost_us as f64 / SPEED_AVERAGING_TIME.as_micros() as f64 / chain.weight;
         chain.unfinished_count -= 1;
         if chain.unfinished_count == 0 {
             self.chains.remove(link.chain_index);
@@ -118,15 +127,23 @@ impl Chains {
     pub fn update_speeds(&mut self, now: LocalTime) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         let factor = (-elapsed.div_duration_f64(SPEED_AVERAGING_TIME)).exp();
-        self.chains.iter_mut().for_each(|(_, chain)| chain.speed *= factor);
+        for (_, chain) in &mut self.chains {
+            let remaining_weight = chain.weight * factor;
+            chain.weight = remaining_weight + (1.0 - factor);
+            chain.speed *= remaining_weight / chain.weight;
+        }
     }
 
     /// Takes over the speeds that `previous` has measured for the same objects.
     pub fn copy_speeds(&mut self, previous: &Self) {
         self.updated_at = previous.updated_at;
         for (&object, write) in &self.writes {
-            let speed = &mut self.chains[write.link.chain_index].speed;
-            *speed = speed.max(previous.get_speed(object));
+            let chain = &mut self.chains[write.link.chain_index];
+            let earlier =
+                previous.writes.get(&object).map(|it| &previous.chains[it.link.chain_index]);
+            if let Some(earlier) = earlier.filter(|earlier| earlier.speed >= chain.speed) {
+                (chain.speed, chain.weight) = (earlier.speed, earlier.weight);
+            }
         }
     }
 
@@ -136,11 +153,23 @@ impl Chains {
         write.map_or(0.0, |write| self.chains[write.link.chain_index].speed)
     }
 
+    /// Returns the highest speed of the ordinary objects that `plan` writes, and at least 1.
+    fn get_write_speed(&self, plan: &Plan) -> f64 {
+        let objects = plan.iter_writes().filter(|object| object.is_ordinary());
+        objects.map(|object| self.get_speed(object)).fold(1.0, f64::max)
+    }
+
     /// Returns 0 if the writes of `plan` follow a serial chain or none, and up to 1 for a parallel one.
     pub fn get_parallel_share(&self, plan: &Plan) -> f64 {
-        let objects = plan.iter_writes().filter(|object| object.is_ordinary());
-        let speed = objects.map(|object| self.get_speed(object)).fold(1.0, f64::max);
-        ((speed - 1.0) / (MIN_SPREAD_SPEED - 1.0)).min(1.0)
+        ((self.get_write_speed(plan) - 1.0) / (MIN_SPREAD_SPEED - 1.0)).min(1.0)
+    }
+
+    /// Returns the share of the cluster's time that the chain of `plan` leaves unused, if each
+    /// `cost_us` of it takes `time_ns` of that time.
+    pub fn get_idle_share(&self, plan: &Plan, cost_us: u64, time_ns: u64) -> f64 {
+        let used_share =
+            self.get_write_speed(plan) * time_ns as f64 / (1000 * cost_us.max(1)) as f64;
+        (1.0 - used_share).max(0.0)
     }
 
     /// Returns the [`selex_types::SelectionHints::chain_segments`] of the request that was added last,
@@ -231,6 +260,22 @@ mod tests {
             }
             assert!(expected_wait_ms.contains(&(chains.get_wait_us(&plan) / 1000)));
             assert_eq!(chains.compute_segment(&plan, 3) > 0, is_spread);
+        }
+    }
+
+    #[test]
+    fn new_chain_shows_its_speed_within_a_third_of_the_averaging_time() {
+        for (interval_us, expected_speeds) in [(4000, 0.9..1.1), (1333, 2.0..3.0)] {
+            let (mut chains, plan) = (Chains::default(), create_write(&[1]));
+            let links = Vec::from_iter((0..100).flat_map(|_| chains.add_request(&plan, 4000).1));
+            for (link, time_us) in
+                links.into_iter().zip((interval_us..33_000).step_by(interval_us as usize))
+            {
+                chains.update_speeds(LocalTime(time_us));
+                chains.finish_write(&plan, 4000, link);
+            }
+            let speed = chains.get_speed(ObjectId(1));
+            assert!(expected_speeds.contains(&speed), "the speed is {speed}");
         }
     }
 

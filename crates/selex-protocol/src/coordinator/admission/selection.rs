@@ -176,9 +176,17 @@ impl Selection {
         let chain_limit_us = match class {
             Class::Normal if is_heavy => {
                 // A parallel chain's requests stay in the backlog while they wait for their
-                // predecessors, without a thread. That wait must not make the chain serial again.
-                let share = backlog.get_chains().get_parallel_share(plan);
-                let added_ns = SEGMENT_TIME.mul_f64(share * scale).as_nanos() as u64;
+                // predecessors, without a thread. That wait must not make the chain serial again, and
+                // it delays other clients only as far as the chain keeps the threads busy.
+                let (chains, mut added_ns) = (backlog.get_chains(), 0);
+                let share = chains.get_parallel_share(plan);
+                if share > 0.0 {
+                    let time_ns = costs.estimate_time_ns(candidate.client, request);
+                    let idle_share =
+                        chains.get_idle_share(plan, request.get_charged_cost_us(), time_ns);
+                    let idle_ns = normal.time_ns.saturating_sub(heavy.time_ns) as f64 * idle_share;
+                    added_ns = (share * idle_ns.max(SEGMENT_TIME.as_nanos() as f64 * scale)) as u64;
+                }
                 if backlog.get_normal_time_ns() >= heavy.time_ns + added_ns {
                     return Some(Visit::SkipLane);
                 }

@@ -76,7 +76,9 @@ impl RequestTracker {
     ) {
         let stored = &self.log[sequence];
         let anchor = stored.assignment.get_anchor(context.config.replica);
-        let Some(worker) = worker.or_else(|| self.loads.choose_worker(context, anchor)) else {
+        let is_spread = stored.assignment.is_spread;
+        let Some(worker) = worker.or_else(|| self.loads.assign_worker(context, anchor, is_spread))
+        else {
             return;
         };
         if context.config.parameters.execution == ExecutionMode::Replay {

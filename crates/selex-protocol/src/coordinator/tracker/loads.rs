@@ -1,12 +1,15 @@
 //! Chooses the worker for a task, and limits redundant executions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use selex_types::{LocalTime, WorkerId, WorkerInfo};
+use selex_types::{BucketId, LocalTime, WorkerId, WorkerInfo};
 
 use crate::coordinator::Context;
 use crate::coordinator::state::Anchor;
+
+/// How many segments of spread chains keep their workers.
+const RECENT_SEGMENT_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct WorkerLoads {
@@ -19,6 +22,8 @@ pub(super) struct WorkerLoads {
     hedge_tokens_us: i64,
     /// The cost of the substitutes that started despite a backlog, and are not yet paid for.
     substitute_debt_us: u64,
+    /// The worker of each recent segment, by its anchor's bucket. The newest is first.
+    segment_workers: VecDeque<(BucketId, WorkerId)>,
 }
 
 impl WorkerLoads {
@@ -35,6 +40,31 @@ impl WorkerLoads {
         let (shortest_us, least_loaded) = waits.min()?;
         // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
         Some(if wait_us > shortest_us * 5 / 4 + penalty_us { least_loaded } else { owner.id })
+    }
+
+    /// Like [`Self::choose_worker`], except that a segment of a chain that `is_spread` goes to the
+    /// worker that has the least load at its start. Every worker must fetch its inputs anyway.
+    pub fn assign_worker(
+        &mut self,
+        context: &Context,
+        anchor: Anchor,
+        is_spread: bool,
+    ) -> Option<WorkerId> {
+        if !is_spread {
+            return self.choose_worker(context, anchor);
+        }
+        let is_current = |&&(bucket, worker): &&(BucketId, WorkerId)| {
+            bucket == anchor.bucket
+                && context.workers.iter_active_infos().any(|info| info.id == worker)
+        };
+        if let Some(&(_, worker)) = self.segment_workers.iter().find(is_current) {
+            return Some(worker);
+        }
+        let worker =
+            context.workers.iter_active_infos().min_by_key(|info| self.get_wait_us(info))?.id;
+        self.segment_workers.truncate(RECENT_SEGMENT_COUNT - 1);
+        self.segment_workers.push_front((anchor.bucket, worker));
+        Some(worker)
     }
 
     /// Returns the worker for a hedge of `cost_us` and charges it, if the budget and the worker's
@@ -134,8 +164,6 @@ impl WorkerLoads {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::BucketId;
-
     use super::*;
     use crate::coordinator::testing::create_context;
 
@@ -154,6 +182,19 @@ mod tests {
             });
             assert_eq!(stays, expected);
         }
+    }
+
+    #[test]
+    fn segment_stays_on_the_worker_that_had_the_least_load_at_its_start() {
+        let (context, mut loads) = (create_context(2), WorkerLoads::default());
+        let workers = [1, 1, 1, 2, 2, 1, 3].map(|index| {
+            let anchor =
+                Anchor { bucket: BucketId(index), penalty_us: u32::MAX, ..Anchor::default() };
+            let worker = loads.assign_worker(&context, anchor, true).unwrap();
+            loads.add_load(worker, 4000);
+            worker.0
+        });
+        assert_eq!(workers, [0, 0, 0, 1, 1, 0, 1]);
     }
 
     #[test]

@@ -111,7 +111,7 @@ impl RequestTracker {
         }
         let Some(task) = definition.create_task(TaskMode::Execute) else { return };
         self.discard_speculation(context, outbox, sequence);
-        let worker = self.loads.choose_worker(context, anchor);
+        let worker = self.loads.assign_worker(context, anchor, assignment.is_spread);
         let max_queue = context.config.tuning.max_speculation_queue;
         let Some(worker) =
             worker.filter(|&worker| self.loads.has_queue_within(context, worker, max_queue))

@@ -1,7 +1,7 @@
 //! A service's copy-on-write view of one object.
 
 use std::convert::identity;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{Access, Dataset, Digest, Object, ObjectId, Page, Revision};
@@ -135,18 +135,12 @@ impl ObjectView {
         if self.written_pages.is_empty() && self.byte_count == self.input.len() {
             return self.input;
         }
-        let mut written_pages = self.written_pages.into_iter().peekable();
-        let pages = (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| {
-            match written_pages.next_if(|(written_index, _)| *written_index == index) {
-                Some((_, bytes)) => {
-                    let page = Page::new(bytes.into_boxed_slice().into());
-                    self.input.pages().get(index).into_iter().fold(page, Page::with_predecessor)
-                }
-                None => self.input.pages()[index].clone(),
-            }
+        let changes = self.written_pages.into_iter().map(|(index, bytes)| {
+            let page = Page::new(bytes.into_boxed_slice().into());
+            (index, self.input.pages().get(index).into_iter().fold(page, Page::with_predecessor))
         });
-        Object::from_pages(Arc::from_iter(pages))
-            .expect("resize keeps page lengths and the size valid")
+        let object = self.input.replace_pages(self.byte_count.div_ceil(PAGE_BYTES), changes);
+        object.expect("resize keeps page lengths and the size valid")
     }
 
     /// Returns whether the contents are not known yet, in which case it records the call.

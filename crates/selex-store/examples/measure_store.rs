@@ -41,7 +41,7 @@ fn load_random_object(
 }
 
 fn change_pages(object: &Object) -> Object {
-    let (mut pages, mut random) = (object.pages().to_vec(), rand::rng());
+    let (mut pages, mut random) = (Vec::from_iter(object.pages().iter().cloned()), rand::rng());
     for _ in 0..random.random_range(1..=3) {
         let index = random.random_range(0..pages.len());
         pages[index] = Page::new(generate_bytes(pages[index].bytes().len()));

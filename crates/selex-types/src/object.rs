@@ -5,6 +5,7 @@
 
 mod delta;
 mod delta_encoding;
+mod page_list;
 
 use std::sync::{Arc, LazyLock};
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 pub use self::delta::*;
+pub use self::page_list::PageList;
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use crate::{Dataset, Digest, Page};
 
@@ -28,8 +30,7 @@ pub enum ObjectError {
 /// The contents of one object version. Cloning is cheap.
 #[derive(Clone)]
 pub struct Object {
-    /// `None` if there are none, so that threads share no reference count for empty objects.
-    pages: Option<Arc<[Page]>>,
+    pages: PageList,
     byte_count: usize,
     digest: Digest,
     dataset: Option<Arc<Dataset>>,
@@ -41,11 +42,32 @@ pub fn compute_object_digest(page_digests: &[Digest]) -> Digest {
 }
 
 impl Object {
-    pub fn from_pages(pages: impl Into<Arc<[Page]>>) -> Result<Self, ObjectError> {
-        let pages = pages.into();
+    pub fn from_pages(pages: Vec<Page>) -> Result<Self, ObjectError> {
+        Self::from_list(
+            PageList::default().replace_pages(pages.len(), pages.into_iter().enumerate()),
+        )
+    }
+
+    /// Returns an object of `page_count` pages: `changes`, whose indexes ascend, and elsewhere those
+    /// of this one.
+    ///
+    /// # Panics
+    ///
+    /// If neither has one of the pages.
+    pub fn replace_pages(
+        &self,
+        page_count: usize,
+        changes: impl Iterator<Item = (usize, Page)>,
+    ) -> Result<Self, ObjectError> {
+        Self::from_list(self.pages.replace_pages(page_count, changes))
+    }
+
+    fn from_list(pages: PageList) -> Result<Self, ObjectError> {
+        let page_count = pages.len();
+        let mut page_digests = SmallVec::<[Digest; 4]>::with_capacity(page_count);
         let mut byte_count = 0;
         for (index, page) in pages.iter().enumerate() {
-            let minimum = if index + 1 == pages.len() { 1 } else { PAGE_BYTES };
+            let minimum = if index + 1 == page_count { 1 } else { PAGE_BYTES };
             if !(minimum..=PAGE_BYTES).contains(&page.bytes().len()) {
                 return Err(ObjectError::InvalidPageLength {
                     index,
@@ -53,17 +75,12 @@ impl Object {
                 });
             }
             byte_count += page.bytes().len();
+            page_digests.push(page.digest());
         }
         if byte_count > MAX_SHARED_OBJECT_BYTES {
             return Err(ObjectError::TooLarge { byte_count });
         }
-        let page_digests: SmallVec<[Digest; 4]> = pages.iter().map(Page::digest).collect();
-        Ok(Self {
-            pages: (byte_count > 0).then_some(pages),
-            byte_count,
-            digest: compute_object_digest(&page_digests),
-            dataset: None,
-        })
+        Ok(Self { pages, byte_count, digest: compute_object_digest(&page_digests), dataset: None })
     }
 
     /// Splits `bytes` into pages without copying them.
@@ -85,8 +102,8 @@ impl Object {
         self.digest
     }
 
-    pub fn pages(&self) -> &[Page] {
-        self.pages.as_deref().unwrap_or_default()
+    pub fn pages(&self) -> &PageList {
+        &self.pages
     }
 
     pub fn len(&self) -> usize {

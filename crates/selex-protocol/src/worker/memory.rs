@@ -8,6 +8,7 @@
 use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
+use selex_types::limits::PAGE_BYTES;
 use selex_types::{Digest, Object, ObjectId, ObjectVersion, Sequence};
 
 use crate::RandomHashMap;
@@ -38,17 +39,15 @@ impl Weighter<ObjectId, (Sequence, Object)> for MemoryWeighter {
 
 /// Returns the memory that `object` takes besides an `older` version, whose pages it shares.
 pub fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
-    let overhead_bytes = ENTRY_OVERHEAD_BYTES + object.pages().len() * PAGE_OVERHEAD_BYTES;
     // The pages of a small object are not read, since they are rarely in the CPU's cache.
-    let Some(older_pages) = older.map(Object::pages).filter(|_| object.pages().len() > 1) else {
-        return (overhead_bytes + object.len()) as u64;
+    let page_bytes = match older.filter(|_| object.len() > PAGE_BYTES) {
+        Some(older) => {
+            object.pages().iter_changed(older.pages()).map(|page| page.bytes().len()).sum()
+        }
+        None => object.len(),
     };
-    let pages = object.pages().iter().enumerate();
-    let added = pages.filter(|(index, page)| {
-        older_pages.get(*index).is_none_or(|older| older.digest() != page.digest())
-    });
-    let page_bytes: usize = added.map(|(_, page)| page.bytes().len()).sum();
-    (overhead_bytes + page_bytes) as u64
+    (ENTRY_OVERHEAD_BYTES + object.len().div_ceil(PAGE_BYTES) * PAGE_OVERHEAD_BYTES + page_bytes)
+        as u64
 }
 
 pub struct Memory {

@@ -142,17 +142,17 @@ impl Object {
         if delta.pages.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
             return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
         }
-        let is_sent = Vec::from_iter(delta.pages.iter().map(Option::is_some));
-        let contents = delta.pages.into_iter().enumerate().filter_map(|(index, page)| {
-            let bytes = page?.apply_to(self.pages().get(index));
-            Some(bytes.ok_or(ObjectError::MissingBasePage { index }))
-        });
-        let mut sent_pages = Page::hash_all(contents.collect::<Result<_, _>>()?).into_iter();
-        let mut pages = Vec::with_capacity(is_sent.len());
-        for (index, is_sent) in is_sent.into_iter().enumerate() {
-            let page = if is_sent { sent_pages.next() } else { self.pages().get(index).cloned() };
-            pages.push(page.ok_or(ObjectError::MissingBasePage { index })?);
+        let (page_count, mut indexes, mut contents) = (delta.pages.len(), Vec::new(), Vec::new());
+        for (index, page) in delta.pages.into_iter().enumerate() {
+            let (base, error) = (self.pages.get(index), ObjectError::MissingBasePage { index });
+            match page {
+                Some(page) => {
+                    contents.push(page.apply_to(base).ok_or(error)?);
+                    indexes.push(index);
+                }
+                None => _ = base.ok_or(error)?,
+            }
         }
-        Self::from_pages(pages)
+        self.replace_pages(page_count, indexes.into_iter().zip(Page::hash_all(contents)))
     }
 }

@@ -279,7 +279,7 @@ fn price_update_after_a_start_writes_only_the_header_and_its_quote() {
     let previous = fixture.objects[&MARKET_OBJECT].clone();
     fixture.set_price(4_999, 101);
     let current = &fixture.objects[&MARKET_OBJECT];
-    let pages = previous.pages().iter().zip(current.pages());
+    let pages = previous.pages().iter().zip(current.pages().iter());
     assert_eq!(pages.filter(|(old, new)| old.bytes() != new.bytes()).count(), 2);
     assert_eq!(current.len(), previous.len());
     assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);

@@ -51,7 +51,7 @@ pub fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
 }
 
 pub struct Memory {
-    /// Each with its part of `output_bytes`.
+    /// The outputs and the versions that they have displaced, each with its part of `output_bytes`.
     outputs: RandomHashMap<ObjectVersion, (Object, u64)>,
     output_bytes: u64,
     output_limit_bytes: u64,
@@ -120,13 +120,17 @@ impl Memory {
 
     pub fn insert_output(&mut self, key: ObjectVersion, object: Object) {
         if key.version > self.stable_sequence {
-            // A pinned predecessor already counts for the pages that both have.
+            // The output displaces its input, which a substitute expects to get from the executors.
             let cached = self.get_cache(key.object).peek(&key.object);
-            let pinned = cached.filter(|&&(version, _)| {
-                version < key.version
-                    && self.outputs.contains_key(&ObjectVersion { version, ..key })
-            });
-            let byte_count = count_added_bytes(&object, pinned.map(|(_, older)| older));
+            let input = cached.filter(|(version, _)| *version < key.version).cloned();
+            let byte_count = count_added_bytes(&object, input.as_ref().map(|(_, input)| input));
+            if let Some((version, input)) = input {
+                self.outputs.entry(ObjectVersion { version, ..key }).or_insert_with(|| {
+                    let input_bytes = count_added_bytes(&input, None);
+                    self.output_bytes += input_bytes;
+                    (input, input_bytes)
+                });
+            }
             let replaced = self.outputs.insert(key, (object.clone(), byte_count));
             self.output_bytes = self.output_bytes + byte_count - replaced.map_or(0, |it| it.1);
         }
@@ -185,14 +189,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn outputs_stay_until_their_release_and_count_shared_pages_once() {
+    fn outputs_and_their_inputs_stay_until_their_release_and_count_shared_pages_once() {
         let mut memory = Memory::new(1 << 20);
         let create_key =
             |version| ObjectVersion { object: ObjectId(1), version: Sequence(version) };
         let object = Object::from_bytes(vec![1; 100_000].into()).unwrap();
-        [1, 2, 3]
-            .into_iter()
-            .for_each(|version| memory.insert_output(create_key(version), object.clone()));
+        memory.insert_cached(create_key(1), object.clone());
+        memory.insert_output(create_key(2), object.clone());
+        memory.insert_output(create_key(3), object);
         let list_present = |memory: &Memory| {
             [1, 2, 3].map(|version| memory.peek_version(create_key(version), None).is_some())
         };

@@ -26,15 +26,13 @@ use selex_types::{
 };
 
 use super::copy_window::{CopyWindow, WaitingRequest};
-use super::sent_requests::{RequestKind, SentRequest, SentRequests};
+use super::sent_requests::{MIN_OVERDUE_AGE, RequestKind, SentRequest, SentRequests};
 use super::sources::{Sources, is_announced};
 use super::{Context, LoadId, LoadPurpose, Peer};
 use crate::HashMap;
 
 /// A version is reported as unavailable after fetching for this long, even within the first round.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
-/// Each timeout doubles the next, up to this, so that a large object is not sent by every source.
-const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(400);
 const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// A smaller delta that arrives after its acquisition has ended is not worth a load of its base.
 const MIN_LATE_DELTA_PAGE_COUNT: usize = 4;
@@ -225,7 +223,8 @@ impl ObjectFetcher {
             asked: Vec::new(),
             fetch_ids: BTreeMap::new(),
             byte_count: 0,
-            timeout: Backoff::new(timeout.min(MAX_DOUBLED_TIMEOUT), MAX_DOUBLED_TIMEOUT),
+            // Each timeout doubles the next, so that a large object is not sent by every source.
+            timeout: Backoff::new(timeout.min(MIN_OVERDUE_AGE), MIN_OVERDUE_AGE),
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
             waits_for_queued_copies: false,
@@ -621,7 +620,7 @@ impl ObjectFetcher {
             acquisition.stage = Stage::Asking { fetch_id, source, expires_at: deadline };
             // These sources are probably down, so their long timeouts run concurrently.
             if self.sources.is_avoided(source) {
-                deadline = deadline.min(now + MAX_DOUBLED_TIMEOUT);
+                deadline = deadline.min(now + MIN_OVERDUE_AGE);
             }
         } else {
             // What repair cannot find has usually been superseded and pruned everywhere.

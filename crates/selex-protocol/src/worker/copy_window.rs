@@ -10,15 +10,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::LocalTime;
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
 
 use super::sent_requests::{MIN_OVERDUE_AGE, RequestKind};
 
 const INITIAL_LIMIT: usize = 2;
-/// A slower copy halves the limit, if that many copies of its size exceed [`MIN_WINDOW_BYTES`].
-const MAX_LATENCY: Duration = Duration::from_secs(2);
+/// A copy that takes over [`GRACE_PERIOD`] halves the limit, if that many copies of its size exceed this.
 const MIN_WINDOW_BYTES: usize = 1 << 20;
-/// While all copies are small, a response raises the limit by one more for each such time in a round trip.
-const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct WaitingRequest {
     pub fetch_id: u64,
@@ -77,7 +75,7 @@ impl CopyWindow {
 
     /// Records a delta with `byte_count` bytes of pages that arrived `latency` after its request.
     pub fn record_delta(&mut self, byte_count: usize, latency: Duration) {
-        if latency > MAX_LATENCY && (INITIAL_LIMIT + 1) * byte_count > MIN_WINDOW_BYTES {
+        if latency > GRACE_PERIOD && (INITIAL_LIMIT + 1) * byte_count > MIN_WINDOW_BYTES {
             self.limits_deltas = true;
         } else if latency < MIN_OVERDUE_AGE {
             self.limits_deltas = false;
@@ -103,10 +101,11 @@ impl CopyWindow {
         let Some(sent_at) = self.send_times.remove(&fetch_id) else { return };
         *min_latency = now.duration_since(sent_at).min(*min_latency);
         self.max_copy_bytes = self.max_copy_bytes.max(byte_count);
-        if now > sent_at + MAX_LATENCY && (self.limit + 1) * byte_count > MIN_WINDOW_BYTES {
+        if now > sent_at + GRACE_PERIOD && (self.limit + 1) * byte_count > MIN_WINDOW_BYTES {
             self.limit = self.limit.div_ceil(2);
         } else if !self.waiting.is_empty() {
-            let interval_count = min_latency.div_duration_f64(GROWTH_INTERVAL) as usize;
+            // While all copies are small, the limit rises by one more for each interval in a round trip.
+            let interval_count = min_latency.div_duration_f64(POLL_INTERVAL) as usize;
             let copy_count = MIN_WINDOW_BYTES.checked_div(self.max_copy_bytes).unwrap_or(0);
             self.limit += 1 + interval_count.min(copy_count.saturating_sub(self.limit));
         }

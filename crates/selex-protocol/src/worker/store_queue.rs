@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{BucketId, DiskSpace, LocalTime, PersistJobId, PersistPriority, WorkerEvent};
 
 use super::budget::Budget;
@@ -10,8 +11,6 @@ use super::{Action, Context, StoreOperation, StoreResult, VersionWrite};
 
 /// Syncing after this many copied bytes keeps the sync that a checkpoint waits for short.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
-/// Deleted bytes return to the file system at a sync, which a checkpoint usually brings earlier.
-const DELETION_SYNC_DELAY: Duration = Duration::from_secs(5);
 /// How long a finished job waits for others to share its sync, and also how many times the duration
 /// of the last sync, so that syncs take a small part of a slow disk's time.
 const MIN_SYNC_DELAY: Duration = Duration::from_millis(30);
@@ -116,7 +115,8 @@ impl<T> StoreQueue<T> {
             Completion::Deletion
         };
         self.submit(context, operation, completion);
-        self.schedule_sync(context.now + DELETION_SYNC_DELAY);
+        // Deleted bytes return to the file system at a sync, which a checkpoint usually brings earlier.
+        self.schedule_sync(context.now + PROGRESS_TIMEOUT);
     }
 
     /// Reports `job` as persisted after a sync that follows all writes so far. Versions that were

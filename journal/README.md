@@ -106,6 +106,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | File | Subject |
 |---|---|
 | [appended-entries](appended-entries.md) | Tables that append their entries, so that a fetch carries insertions instead of pages, a day's keys, the worker's overhead, and longer segments of hot chains |
+| [worker-data-flow](worker-data-flow.md) | The allocator, deltas from the first changed byte, batched fetches, the store's index, and the start of a hot account |
 | [page-diffs](page-diffs.md) | Where the bytes of a keyed write go: diffs of pages, a smaller key index, and staggered checkpoints |
 | [result-proofs](result-proofs.md) | The proof of one result, and the evidence of a demotion |
 | [history-tree](history-tree.md) | A Merkle tree for each chunk of the history, and its readers at 200,000 requests/s |

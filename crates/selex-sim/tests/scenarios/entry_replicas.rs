@@ -109,12 +109,20 @@ fn entry_replica_cannot_make_others_repeat_a_reply() {
 
 #[test]
 fn request_passes_f_censoring_entry_replicas_in_a_row() {
-    let (mut cluster, entry) = start_settled_cluster(3, AgreementKind::Model);
-    for step in 0..3 {
-        let censor = FaultyEntry::Withhold(cluster.get_replicas());
-        cluster.add_behavior(ReplicaId((entry.0 + step) % 10), censor);
+    let (mut cluster, _) = start_settled_cluster(3, AgreementKind::Model);
+    let (mut censors, write) = (ReplicaSet::EMPTY, Operation::write(OBJECT));
+    let first = cluster.submit_operation(CLIENT, write);
+    // Each new entry replica censors before the request has reached it.
+    while censors.len() < 3 {
+        let entry = cluster.get_entry_replica().unwrap();
+        if censors.insert(entry) {
+            cluster.add_behavior(entry, FaultyEntry::Withhold(cluster.get_replicas()));
+        }
+        assert!(cluster.get_submission(first).result.is_none(), "{censors:?} did not censor");
+        cluster.run_for(MILLISECOND / 100);
     }
     let latency = measure_writes(&mut cluster, 100);
+    let latency = latency.max(cluster.wait_for_answer(first).get_latency().unwrap());
     assert!(latency < 250 * MILLISECOND, "{latency:?}");
 }
 

@@ -55,6 +55,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [tracking-and-worker-overhead](tracking-and-worker-overhead.md) | The CPU time per request of the tracking thread and the worker |
 | [compact-receipts](compact-receipts.md) | Receipts in one buffer per peer, with 16-byte digests |
 | [tracking-per-block](tracking-per-block.md) | One array of descriptors per block, and what causes long log syncs, hedges and replays |
+| [encoded-outcomes](encoded-outcomes.md) | Outcomes as slices, tasks in batches, bytes by message, the tail, and the rates of feeds and the archive |
+| [useful-hedges](useful-hedges.md) | Hedging only if the hedge probably wins, and no replays for slow persist jobs |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
 | [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |

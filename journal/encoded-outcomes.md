@@ -34,7 +34,10 @@ commit also has the [new hedge delay](useful-hedges.md), and counters for the ne
 | The protocol thread then, µs per request | 28.9, 25.0, 27.8 | 21.1, 21.9, 22.6 |
 | Jobs | 4.4, 3.1, 3.8 | 4.3, 3.1, 3.4 |
 
-The changes were not measured apart. The lower network figure is probably mostly that of the hedges' receipts and fetches.
+The changes were not measured apart. The lower network figure probably comes from the hedges' receipts and fetches, and the shorter header.
+
+`measure_coordinator` with ten replicas ran both builds side by side on a machine with a load average above 100. The median replica's tracking half took 3.1, 3.5 and 4.2 µs per request before, and 2.2, 2.4 and 3.2 after.
+The later build also has the ordering half's rebuild, and a changed harness. **The three budgets were not measured on real threads,** and a gain of 30% would leave the tracking thread near 4 µs. The jobs' time has not measurably fallen.
 
 ## Bytes
 

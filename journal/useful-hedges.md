@@ -40,4 +40,6 @@ The runs are those of [encoded outcomes](encoded-outcomes.md#results), which has
 
 Neither commit had a replay there. On a shared machine that accepted only 4,000 of 6,000 requests/s, the new code had 4.05 executions, no substitute and one replay for 82,000 requests (one run).
 
+On the simulator's overloaded links of 1 Mbit/s, there are still about 2,500 hedges and 2,000 substitutes for 3,500 requests. Receipts come in bursts seconds apart there, so the histogram is probably often empty.
+
 **Not measured:** the p99 with stalled workers. A longer delay covers the start of a stall later, by up to the tail of the ordinary lags.

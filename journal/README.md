@@ -174,6 +174,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [request-path-second-figures](request-path-second-figures.md) | The later speed changes, measured together: no higher saturated rate, and better short timeouts |
 | [ordering-per-batch](ordering-per-batch.md) | Vectorized signature checks, and fewer passes on the serial thread |
 | [ordering-fast-path](ordering-fast-path.md) | Ordering the usual request without the pool and its tables |
+| [signatures-without-avx512](signatures-without-avx512.md) | Longer batches instead of own curve arithmetic, and compressed headers of forwarded requests |
 | [rolling-upgrades](rolling-upgrades.md) | Negotiated wire versions, and a command that activates a revision |
 | [incremental-backups](incremental-backups.md) | Backups that fetch only changed pages, and loads of one share |
 | [parallel-start](parallel-start.md) | Opening the stores on all cores |

@@ -56,7 +56,8 @@ pub(crate) struct Oracle {
     initial_keys: BTreeMap<ClientId, PublicKey>,
     records: BTreeMap<Sequence, Record>,
     final_requests: BTreeMap<Digest, FinalRequest>,
-    digests_by_payload: BTreeMap<(Timestamp, Bytes), Digest>,
+    /// A request for a reserved key has its predecessor's payload, and a block may repeat that one.
+    digests_by_payload: BTreeMap<(Timestamp, Bytes, Option<Digest>), Digest>,
     /// By block time.
     block_digests: BTreeMap<Timestamp, Digest>,
     latest_block_time: Timestamp,
@@ -166,7 +167,8 @@ impl Oracle {
         for (index, request) in requests.into_iter().enumerate() {
             let digest = request.compute_digest();
             if let Command::Service(payload) = &request.body.command {
-                self.digests_by_payload.insert((block.time, payload.clone()), digest);
+                let key = request.body.get_idempotency_key().map(|key| key.0);
+                self.digests_by_payload.insert((block.time, payload.clone(), key), digest);
             }
             let is_in_time = request.body.get_deadline().is_some_and(|time| block.time <= time);
             let entry = self.final_requests.entry(digest);
@@ -228,7 +230,10 @@ impl Oracle {
                 *location = None;
             }
         }
-        let digest = self.digests_by_payload.get(&(task.time, task.payload.clone())).copied();
+        let digest = self
+            .digests_by_payload
+            .get(&(task.time, task.payload.clone(), task.idempotency_key))
+            .copied();
         self.record_request(sequence, digest.expect("a task's payload is in a final block"));
         let record = self.records.entry(sequence).or_default();
         let is_late = record.task.is_none() && sequence <= self.modeled_sequence;

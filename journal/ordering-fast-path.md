@@ -22,6 +22,25 @@ By my count there were about 140 per request, in four passes. Reading the reques
 **A wrong guess.** I had estimated 10 to 20 ns per hash table operation, and so built design 1 first. It kept an entry per request in a slab and two indexes, which with the session lookup were 2 µs of a follower.
 The chains and the other sums by key were 1.3 µs, and the leader's second session lookup, without a prefetch, over 1 µs. These shares come from the profile; the parts of design 2 were not timed one by one. Design 3 shows no gain beyond the noise.
 
+## Whole processes
+
+87e3f8b4 against a8324328, which also has other changes to verification, tracking and the client. Three alternating runs on the measuring machine, under `perf record`, with an eighth of the replies checked and no violation.
+
+```sh
+benchmarks/request_path.py coordinator --rates 50000 --duration-s 4 --seed 90417 --shard 0/8 --set=state.portfolio_count=100000
+```
+
+| | 87e3f8b4 | a8324328 |
+|---|---|---|
+| Ordering thread, µs per request | 11.1, 7.7, 7.9 | 6.7, 6.7, 6.7 |
+| of which in the kernel | 10 to 12% | 17 to 20% |
+| Whole coordinator, µs per request | 92.7, 63.6, 65.6 | 63.4, 64.6, 64.7 |
+| p99, ms | 2,491, 146, 99 | 90, 70, 56 |
+| Stolen time, s | 47, 0.7, 0.7 | 10, 1.7, 0.7 |
+
+**The gain is 14%, and the goal of 3 µs is missed by far.** No replica's thread differed from the mean by over 5%. The pool and the chains have left the profile, but wake-ups now take about 1.2 µs, and no other function has 5%.
+I infer that at this rate the batches are so short that costs per round dominate, which the in-process program does not have. I did not measure their lengths, nor a higher rate, nor the in-process program of 87e3f8b4 under the same load.
+
 ## The design
 
 | Part | What it replaces | Why it is safe |
@@ -40,7 +59,7 @@ A request that retains a batch of over four times the size of its run is copied,
 A block is not predicted if under a 32nd of its requests are long enough to gain.
 
 **Not built.** A separate array of compact descriptors: the sequential reads that it would shorten were 5% of the time. A follower without any work per request before the final block: the rule on padding and the limits per client need one look at each request.
-A thread for admission: it would need a copy of the sessions, and admission is now under a third of the time.
+A thread for admission: it would need a copy of the sessions, and would leave the largest part, applying a block, unchanged.
 
 ## Related changes
 
@@ -50,6 +69,7 @@ A thread for admission: it would need a copy of the sessions, and admission is n
 
 ## What to do next
 
-1. **An overload by many clients still takes the pool,** at about the earlier cost plus a copy. It starts when the queue exceeds an eighth of a request's lifetime. Refusing in the fast path would keep a cluster at its capacity then.
-2. Applying a request is now half of the time: a record behind a hash table and an `Arc`, its session, its replies, and three atomic operations. Records in one array, with the latest session inline, would save two dependent misses, but a checkpoint would then copy all changed records at once.
-3. Each reply's slot is allocated on this thread, and usually freed here too.
+1. Count the thread's rounds and the batches' lengths, and measure at 150,000 requests/s on separate machines. If the costs per round do not shrink there, limit its wake-ups as `coalescing` does for a shared thread, and move the encoding and compression of its own batches to another thread.
+2. **An overload by many clients still takes the pool,** at about the earlier cost plus a copy. It starts when the queue exceeds an eighth of a request's lifetime. Refusing in the fast path would keep a cluster at its capacity then.
+3. Applying a request is now about half of the time in the in-process program: a record behind a hash table and an `Arc`, its session, its replies, and three atomic operations. Records in one array, with the latest session inline, would save two dependent misses, but a checkpoint would then copy all changed records at once.
+4. Each reply's slot is allocated on this thread, and usually freed here too.

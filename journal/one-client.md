@@ -72,7 +72,20 @@ Both commits have the benchmark's changes to the weight and the counting. They p
 
 The host withheld 13 s from the second run of this client, and at most 2.4 s from the others. Offered 60,000/s, one `Client` got about 45,000/s with both. Its requests then waited in the replicas' pools, for up to 0.7 s.
 
+Three later runs had c3eef112, with the fix for late calls and the replicas' changes, and seed 7714. **The host withheld 276, 169 and 61 s from them**, and they have no baseline, so they prove no gain.
+
+| | Runs |
+|---|---|
+| One `Client` | The first two fell behind at 45,000/s. The third accepted 44,650/s with a p99 of 65 ms, and 51,200 of 60,000/s |
+| One gateway, calls/s | 26,900, 28,300, 41,900 |
+| Python's `AsyncClient` with 500 concurrent reads, unchecked: calls/s; µs per call | 11,600, 14,900, 13,500; 123, 109, 118 |
+| Accepted within 100 ms at load 3; at load 10 | 380, 1,344, 934; 156, 1,079, 274 |
+
+**Neither 60,000 calls/s nor the target at load 10 is shown.** The generator's p99 send delay was still over 100 ms, so late calls may not have been its only cause.
+Its two cores also ask ten replicas for the time about 2,000 times a second.
+
 ## Next
 
+0. Repeat load 10 on a quiet host, and with the generator on its own machine.
 1. Let the entry replica relay the executors' authenticated replies. That turns f + 1 packets and their acknowledgements into one, which is the only large gain left for thousands of firms.
 2. Acknowledge ranges of replies, so that one slow request does not hold a light client's quota.

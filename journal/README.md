@@ -90,6 +90,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [write-pacing](write-pacing.md) | Pacing the writes of busy connections, and rare heartbeats on idle ones |
 | [containers-and-service-users](containers-and-service-users.md) | Read-only configuration, PID 1, file owners, idle HTTP connections and the shared cache |
 | [slow-links](slow-links.md) | Why a restart behind slow links queued repeated responses |
+| [congested-refills](congested-refills.md) | One window per source, and why a replica on a congested link executes the writes of its buckets |
 | [reply-credit](reply-credit.md) | One `Client` and one gateway at high rates, and one timeout for connections |
 | [retention-limit](retention-limit.md) | What happens to the replies that killed programs leave |
 | [rig](rig.md) | What limits the request rate on separate machines |

@@ -106,3 +106,7 @@ This was the only option tried, and slow links were not tested with real process
 
 A later review kept the window, since [appended entries](../appended-entries.md) shrink only the deltas of tables. All 80 seeds passed by then, but other changes had altered the simulator's draws, so seed 22 is still not explained.
 One weakness remains: any fast delta ends the limit, even a small one, and the window itself makes deltas fast.
+
+## One source at a time
+
+A refill now [asks one source for each object](../congested-refills.md), and the expected failure is a regular test.

@@ -65,3 +65,7 @@ So on real processes, the fetches of tasks keep the link saturated, and executin
 
 The first run with D had an earlier build of the same rule. At 120 KB/s, or at 70 KB/s without a stopped replica, no call failed.
 A delay would have to apply only to tasks that other replicas can certify. Canceling an assigned task as soon as its request is certified might do that, and was not tried.
+
+## The fix
+
+A congested replica now [executes the writes of its buckets](../congested-refills.md), and the expected failure is a regular test.

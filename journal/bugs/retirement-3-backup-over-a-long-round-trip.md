@@ -9,3 +9,5 @@
 **Fix.** The window counts the successes of 2 s plus three times the fastest download, so it grows at any round trip. Its limit is 4,096 objects or an estimated 256 MiB, and was 64 objects.
 
 **Test.** `backup_fills_a_link_with_a_round_trip_of_two_seconds`. `scrub` is unchanged, and stays under [commands-11](commands-11-status-over-a-slow-link.md).
+
+The window now uses the shared `RoundTripEstimator`, and counts the successes of 2 s plus two round trips.

@@ -330,6 +330,9 @@ pub enum WorkerEvent {
     /// Whether workers of f + 1 other replicas are connected to this one's fetch address. It is sent
     /// at each change, and true is the initial value.
     Reachable(bool),
+    /// Checkpoints supersede versions that are still queued on the worker's link. It is sent at each
+    /// such checkpoint.
+    Congested,
     /// What the worker's build implements. It answers each [`WorkerCommand::Directory`].
     Versions(crate::SupportedVersions),
     /// A stored version of this object was damaged and has been removed.

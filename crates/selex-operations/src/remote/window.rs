@@ -1,30 +1,26 @@
-//! Limits concurrent downloads to what the link delivers in about two seconds plus a few round trips.
+//! Limits concurrent downloads to what the link delivers in [`GRACE_PERIOD`] plus two round trips.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
+use selex_types::RoundTripEstimator;
+use selex_types::timing::GRACE_PERIOD;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 const MIN_DOWNLOAD_COUNT: usize = 4;
 pub(super) const MAX_DOWNLOAD_COUNT: usize = 4096;
-/// As many downloads may run as have succeeded in this time plus `ROUND_TRIP_COUNT` round trips.
-const TARGET_DELAY: Duration = Duration::from_secs(2);
-/// More than one, so that the window grows at any round trip.
-const ROUND_TRIP_COUNT: u32 = 3;
 
 #[derive(Default)]
 struct Usage {
     running_count: usize,
     /// Newest first.
     success_times: VecDeque<Instant>,
-    /// The time of the fastest download.
-    round_trip: Option<Duration>,
+    round_trip: RoundTripEstimator<Instant>,
 }
 
 impl Usage {
     fn has_capacity(&self) -> bool {
-        let period = TARGET_DELAY + ROUND_TRIP_COUNT * self.round_trip.unwrap_or_default();
+        let period = self.round_trip.get_timeout(GRACE_PERIOD);
         self.running_count < MIN_DOWNLOAD_COUNT
             || self.success_times.get(self.running_count).is_some_and(|it| it.elapsed() < period)
     }
@@ -55,8 +51,8 @@ impl Window {
         let started_at = Instant::now();
         let value = download.await?;
         self.usage.send_modify(|usage| {
-            let duration = started_at.elapsed();
-            usage.round_trip = Some(usage.round_trip.map_or(duration, |it| it.min(duration)));
+            let is_minimal = usage.running_count <= MIN_DOWNLOAD_COUNT;
+            usage.round_trip.record_loaded_sample(started_at, started_at.elapsed(), is_minimal);
             usage.success_times.push_front(Instant::now());
             usage.success_times.truncate(MAX_DOWNLOAD_COUNT);
         });

@@ -62,7 +62,7 @@ impl Announcer {
                 stable_height: context.state.base.position().height,
                 maintained_sequence: context.maintained_sequence,
                 is_ready: context.is_ready() && context.workers.has_owners(),
-                is_draining: context.is_draining,
+                declines_tasks: context.declines_tasks(),
                 load_us: context.mean_load_us,
                 ordering_delay_ms: ordering_delay.as_millis() as u32,
                 recovery,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
     BucketId, ControlState, LocalTime, LogicVersion, Now, Placement, Position, PublicKey, Quorums,
     ReplicaSet, Sequence, Snapshot, Timestamp,
@@ -50,6 +51,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// The coordinator is about to stop, so it leads no term, forwards no request and is no executor.
     pub is_draining: bool,
+    /// When a worker last sent [`selex_types::WorkerEvent::Congested`].
+    pub congested_at: Option<LocalTime>,
     /// The mean cost of the tasks inside this replica's workers.
     pub mean_load_us: u32,
     /// The last applied block was recent, and this process's start nonce is ordered.
@@ -87,6 +90,7 @@ impl Context {
             has_state: true,
             is_voting: false,
             is_draining: false,
+            congested_at: None,
             mean_load_us: 0,
             is_caught_up: false,
             state,
@@ -117,6 +121,16 @@ impl Context {
 
     pub fn has_all_workers(&self) -> bool {
         self.config.expected_workers.iter().all(|&worker| self.workers.contains(worker))
+    }
+
+    /// Returns whether this replica's buckets change faster than its link carries the pages.
+    pub fn is_congested(&self) -> bool {
+        self.congested_at.is_some_and(|time| self.now < time + STALL_TIMEOUT)
+    }
+
+    /// Returns whether proposers should avoid this replica.
+    pub fn declines_tasks(&self) -> bool {
+        self.is_draining || self.is_congested()
     }
 
     /// Returns every replica but this one.

@@ -15,18 +15,22 @@
 //! A marker asks for a version that does not exist, so its response is small, and follows the earlier
 //! one unless that was lost. Only then is the request sent, usually with a new base. Timeouts treat
 //! both as one request, so a faulty source gains no time. The same holds for a request for a copy that
-//! waits for its source's [`CopyWindow`].
+//! waits for its [`SourceWindow`].
+//!
+//! A refill needs many copies, each of which may take seconds. So the worker then asks one source at a
+//! time for each object, and a request for a copy times out only if the link shows no progress.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use selex_types::timing::{GRACE_PERIOD, OPERATION_TIMEOUT, POLL_INTERVAL};
 use selex_types::{
     Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectId,
-    ObjectVersion, Sequence, WorkerAddress, WorkerEvent, update_average,
+    ObjectVersion, ReplicaSet, Sequence, WorkerAddress, WorkerEvent, update_average,
 };
 
-use super::copy_window::{CopyWindow, WaitingRequest};
 use super::sent_requests::{MIN_OVERDUE_AGE, RequestKind, SentRequest, SentRequests};
+use super::source_window::{SharedLink, SourceWindow, WaitingRequest};
 use super::sources::{Sources, is_announced};
 use super::{Context, LoadId, LoadPurpose, Peer};
 use crate::HashMap;
@@ -96,6 +100,8 @@ struct Acquisition {
     has_skipped_broadcast: bool,
     /// See [`ObjectFetcher::wait_for_queued_copies`].
     waits_for_queued_copies: bool,
+    /// See [`ObjectFetcher::must_yield_to_refill`].
+    has_yielded: bool,
 }
 
 impl Acquisition {
@@ -134,8 +140,14 @@ pub struct ObjectFetcher {
     acquisitions: BTreeMap<ObjectVersion, Box<Acquisition>>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     requests: SentRequests,
-    copy_windows: BTreeMap<WorkerAddress, CopyWindow>,
-    min_copy_latency: Duration,
+    windows: BTreeMap<WorkerAddress, SourceWindow>,
+    link: SharedLink,
+    /// Repair was fetching versions until [`GRACE_PERIOD`] before this time.
+    refilling_until: LocalTime,
+    /// When the latest response with pages arrived.
+    delivered_at: LocalTime,
+    /// The latest request that was answered with pages before it was overdue.
+    max_timely_id: u64,
     /// Large deltas without an acquisition, with their expected digests, by the load of their base.
     late_deltas: HashMap<LoadId, (Digest, ObjectDelta)>,
     next_fetch_id: u64,
@@ -150,8 +162,11 @@ impl ObjectFetcher {
             acquisitions: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             requests: SentRequests::default(),
-            copy_windows: BTreeMap::new(),
-            min_copy_latency: Duration::MAX,
+            windows: BTreeMap::new(),
+            link: SharedLink::default(),
+            refilling_until: LocalTime(0),
+            delivered_at: LocalTime(0),
+            max_timely_id: 0,
             late_deltas: HashMap::default(),
             next_fetch_id: 0,
             mean_bytes: INITIAL_MEAN_BYTES,
@@ -160,12 +175,86 @@ impl ObjectFetcher {
     }
 
     pub fn set_directory(&mut self, directory: Directory) {
-        self.copy_windows.retain(|&source, _| is_announced(&directory, source));
+        self.windows.retain(|&source, _| is_announced(&directory, source));
         self.sources.set_directory(directory);
     }
 
     pub fn sources_mut(&mut self) -> &mut Sources {
         &mut self.sources
+    }
+
+    pub fn record_repair_state(&mut self, now: LocalTime, is_fetching: bool) {
+        if is_fetching {
+            self.refilling_until = now + GRACE_PERIOD;
+        }
+    }
+
+    /// Records that a stable checkpoint has superseded a version that was being acquired. Returns
+    /// whether the sources of most replicas are congested, which shows that this worker's link is.
+    pub fn record_superseded_acquisition(&mut self, now: LocalTime) -> bool {
+        if !self.link.is_behind(now) {
+            self.windows.values_mut().for_each(|window| window.is_congested = false);
+        }
+        self.link.superseded_at = Some(now);
+        let all: ReplicaSet = self.windows.keys().map(|source| source.replica).collect();
+        let congested = self.windows.iter().filter(|(_, window)| window.is_congested);
+        let congested: ReplicaSet = congested.map(|(source, _)| source.replica).collect();
+        2 * congested.len() > all.len()
+    }
+
+    /// See [`SharedLink::is_behind`].
+    pub fn is_behind(&self, now: LocalTime) -> bool {
+        self.link.is_behind(now)
+    }
+
+    /// See [`SourceWindow::record_pages`].
+    pub fn record_pages(
+        &mut self,
+        source: WorkerAddress,
+        byte_count: usize,
+        latency: Duration,
+        now: LocalTime,
+    ) {
+        self.delivered_at = now;
+        self.windows.entry(source).or_default().record_pages(byte_count, latency, &self.link, now);
+    }
+
+    /// Returns whether requests to `source` use its window even if they have a base.
+    pub fn limits_deltas(&self, source: WorkerAddress) -> bool {
+        self.windows.get(&source).is_some_and(|window| window.limits_deltas)
+    }
+
+    /// Returns whether `acquisition` needs a copy during a refill.
+    fn is_refill_copy(&self, now: LocalTime, acquisition: &Acquisition) -> bool {
+        acquisition.base.is_none() && now < self.refilling_until
+    }
+
+    /// Returns whether the request `fetch_id` probably waits for this worker's link, so that asking
+    /// another source would only add a duplicate to that queue.
+    fn is_waiting_for_link(&self, now: LocalTime, fetch_id: u64) -> bool {
+        self.requests.get(fetch_id).is_some_and(|request| {
+            self.max_timely_id < fetch_id
+                && !self.sources.is_avoided(request.source)
+                && now < request.sent_at.max(self.delivered_at) + GRACE_PERIOD
+        })
+    }
+
+    /// Returns whether a copy that only a task needs waits once, because a refill fills the link. Other
+    /// replicas usually execute that task meanwhile, and a stable checkpoint cancels it.
+    fn must_yield_to_refill(
+        &self,
+        now: LocalTime,
+        key: ObjectVersion,
+        acquisition: &Acquisition,
+    ) -> bool {
+        let is_overdue = |fetch_id| {
+            self.requests.get(fetch_id).is_some_and(|request| request.is_overdue(now))
+                && self.is_waiting_for_link(now, fetch_id)
+        };
+        self.is_refill_copy(now, acquisition)
+            && key.object.is_ordinary()
+            && !(acquisition.waits_for_queued_copies || acquisition.has_yielded)
+            && self.windows.values().filter_map(SourceWindow::get_first_fetch_id).any(is_overdue)
     }
 
     /// Identifiers follow the clock, so a response to an earlier process matches no request.
@@ -228,6 +317,7 @@ impl ObjectFetcher {
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
             waits_for_queued_copies: false,
+            has_yielded: false,
         });
         // The disk rarely has a version that other workers have just produced.
         let is_recent = !producers.is_empty() && !producers.contains(&self.sources.own_address);
@@ -313,10 +403,18 @@ impl ObjectFetcher {
             acquisition.base.get_or_insert(object);
         }
         if acquisition.stage == Stage::Loading(id) {
-            if acquisition.waits_for_queued_copies && acquisition.base.is_none() {
+            if acquisition.waits_for_queued_copies
+                && acquisition.base.is_none()
+                && !self.is_refill_copy(context.now, &acquisition)
+            {
                 self.adopt_queued_copies(context.now, key, &mut acquisition);
             }
-            self.request_from_next_source(context, key, &mut acquisition);
+            if self.must_yield_to_refill(context.now, key, &acquisition) {
+                (acquisition.stage, acquisition.has_yielded) = (Stage::Backoff, true);
+                acquisition.stage_deadline = Some(context.now + GRACE_PERIOD);
+            } else {
+                self.request_from_next_source(context, key, &mut acquisition);
+            }
         }
         self.insert_acquisition(key, acquisition);
     }
@@ -339,11 +437,14 @@ impl ObjectFetcher {
         let latency = context.now.duration_since(sent_at);
         self.sources.record_progress(source, fetch_id, context.now, latency);
         let byte_count = delta.as_ref().map_or(0, ObjectDelta::count_bytes);
-        if matches!(kind, RequestKind::Delta(_)) && delta.is_some() {
-            self.copy_windows.entry(source).or_default().record_delta(byte_count, latency);
+        if delta.is_some() && kind != RequestKind::Marker {
+            self.record_pages(source, byte_count, latency, context.now);
+            if latency < MIN_OVERDUE_AGE {
+                self.max_timely_id = self.max_timely_id.max(fetch_id);
+            }
         }
-        if let Some(window) = self.copy_windows.get_mut(&source) {
-            window.record_response(fetch_id, byte_count, &mut self.min_copy_latency, context.now);
+        if let Some(window) = self.windows.get_mut(&source) {
+            window.record_response(fetch_id, byte_count, &mut self.link, context.now);
         }
         if kind == RequestKind::Marker {
             return self.send_deferred_request(context, key, source, Some(fetch_id));
@@ -455,7 +556,7 @@ impl ObjectFetcher {
     /// Returns the identifier and the version of a request for which the window of `source` has
     /// capacity. Call [`Self::resume_request`] for it.
     pub fn pop_waiting_request(&mut self, source: WorkerAddress) -> Option<(u64, ObjectVersion)> {
-        let window = self.copy_windows.get_mut(&source).filter(|window| window.has_capacity())?;
+        let window = self.windows.get_mut(&source).filter(|window| window.has_capacity())?;
         loop {
             let WaitingRequest { fetch_id, is_requeued } = window.waiting.pop_front()?;
             let Some(&SentRequest { key, .. }) = self.requests.get(fetch_id) else { continue };
@@ -478,8 +579,13 @@ impl ObjectFetcher {
             if let Some(SentRequest { kind: RequestKind::Marker | RequestKind::Unsent, .. }) =
                 latest
             {
-                let kind = self.select_request_kind(context.now, key, &acquisition, source);
-                self.replace_request(context, key, &mut acquisition, source, kind);
+                if self.find_sending_source(context.now, key.object, &acquisition).is_some() {
+                    acquisition.asked.retain(|&other| other != source);
+                    self.request_from_next_source(context, key, &mut acquisition);
+                } else {
+                    let kind = self.select_request_kind(context.now, key, &acquisition, source);
+                    self.replace_request(context, key, &mut acquisition, source, kind);
+                }
             }
             self.insert_acquisition(key, acquisition);
         }
@@ -490,7 +596,7 @@ impl ObjectFetcher {
     fn is_queued(&self, source: WorkerAddress, fetch_id: u64, now: LocalTime) -> bool {
         let sent_id = match self.requests.get(fetch_id) {
             Some(SentRequest { kind: RequestKind::Unsent, .. }) => {
-                self.copy_windows.get(&source).and_then(CopyWindow::get_last_fetch_id)
+                self.windows.get(&source).and_then(SourceWindow::get_last_fetch_id)
             }
             _ => Some(fetch_id),
         };
@@ -538,7 +644,7 @@ impl ObjectFetcher {
 
     /// Treats the requests to `source` as misses.
     pub fn handle_unreachable(&mut self, context: &mut Context, source: WorkerAddress) {
-        self.copy_windows.remove(&source);
+        self.windows.remove(&source);
         for fetch_id in self.requests.list_fetch_ids(source) {
             self.sources.get_ranking(false).record_failure(source, context.now);
             let key = self.requests.remove(fetch_id).key;
@@ -579,6 +685,13 @@ impl ObjectFetcher {
         acquisition: &mut Acquisition,
     ) {
         match acquisition.stage {
+            Stage::Asking { fetch_id, expires_at, .. }
+                if self.is_refill_copy(context.now, acquisition)
+                    && context.now < expires_at + OPERATION_TIMEOUT
+                    && self.is_waiting_for_link(context.now, fetch_id) =>
+            {
+                acquisition.stage_deadline = Some(context.now + POLL_INTERVAL);
+            }
             Stage::Asking { source, expires_at, .. } => {
                 acquisition.round_deadline = Some(expires_at);
                 self.sources.get_ranking(acquisition.is_repair).record_failure(source, context.now);
@@ -615,7 +728,10 @@ impl ObjectFetcher {
         }
         let mut deadline = now + self.get_timeout(acquisition);
         let Acquisition { producers, asked, .. } = &*acquisition;
-        if let Some(source) = self.sources.find_source(now, key, producers, asked) {
+        let sending = self.find_sending_source(now, key.object, acquisition);
+        if let Some(source) =
+            sending.or_else(|| self.sources.find_source(now, key, producers, asked))
+        {
             let fetch_id = self.send_request_or_marker(context, key, acquisition, source);
             acquisition.stage = Stage::Asking { fetch_id, source, expires_at: deadline };
             // These sources are probably down, so their long timeouts run concurrently.
@@ -642,6 +758,23 @@ impl ObjectFetcher {
             acquisition.stage = Stage::Broadcasting;
         }
         acquisition.stage_deadline = Some(deadline);
+    }
+
+    /// During a refill, returns a source that is probably sending the base that `acquisition` lacks, and
+    /// that it has not asked.
+    fn find_sending_source(
+        &self,
+        now: LocalTime,
+        object: ObjectId,
+        acquisition: &Acquisition,
+    ) -> Option<WorkerAddress> {
+        if !self.is_refill_copy(now, acquisition) {
+            return None;
+        }
+        let (_, request) = self.requests.iter_in_transit(object).find(|&(fetch_id, request)| {
+            !acquisition.asked.contains(&request.source) && self.is_waiting_for_link(now, fetch_id)
+        })?;
+        Some(request.source)
     }
 
     fn send_request_or_marker(
@@ -685,13 +818,11 @@ impl ObjectFetcher {
     ) -> u64 {
         let fetch_id = self.allocate_fetch_id(context.now);
         let is_limited = match kind {
-            RequestKind::Delta(_) => {
-                self.copy_windows.get(&source).is_some_and(|window| window.limits_deltas)
-            }
+            RequestKind::Delta(_) => self.limits_deltas(source),
             _ => matches!(kind, RequestKind::Copy(_)),
         };
         if is_limited {
-            let window = self.copy_windows.entry(source).or_default();
+            let window = self.windows.entry(source).or_default();
             // This bounds the queue of a silent source.
             while window
                 .waiting

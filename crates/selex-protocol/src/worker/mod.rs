@@ -15,15 +15,13 @@
 //! | `memory` | own outputs and the cache |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
 //! | `sent_requests` | the unanswered requests of `acquisition` |
-//! | `copy_window` | limits the unanswered requests for whole objects at each source |
+//! | `source_window` | limits the unanswered requests at each source |
 //! | `sources` | which worker to ask next, and how long to wait for it |
 //!
 //! Bytes reach a task or the disk only from an own execution or through `acquisition` or `patching`.
 
 mod acquisition;
 mod budget;
-mod copy_window;
-mod fetch_window;
 mod interface;
 mod memory;
 mod missing_inputs;
@@ -36,6 +34,7 @@ mod result_batch;
 mod scheduler;
 mod sent_requests;
 mod serving;
+mod source_window;
 mod sources;
 mod speculation;
 mod store_queue;
@@ -223,7 +222,11 @@ impl Worker {
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
                 self.predictor.remove_requests_through(context, sequence);
-                self.persister.supersede_versions(context, &changes);
+                if self.persister.supersede_versions(context, &changes)
+                    && self.fetcher.record_superseded_acquisition(context.now)
+                {
+                    context.outbox.report_event(WorkerEvent::Congested);
+                }
                 let has_losses = !context.lost.is_empty();
                 for &key in changes.iter().filter(|_| has_losses) {
                     let superseded = ObjectVersion { version: Sequence(0), ..key }..key;

@@ -29,7 +29,8 @@ pub struct PatchFetcher {
 }
 
 impl PatchFetcher {
-    /// Requests the pages of `entry` whose digests differ from `base`. Returns false without a source.
+    /// Requests the pages of `entry` whose digests differ from `base`. Returns false without a source,
+    /// or if the request must use the source's window.
     pub fn request_patch(
         &mut self,
         context: &mut Context,
@@ -39,6 +40,7 @@ impl PatchFetcher {
         base: Vec<Digest>,
     ) -> bool {
         let source = fetcher.sources_mut().find_source(context.now, entry.key(), producers, &[]);
+        let source = source.filter(|&source| !fetcher.limits_deltas(source));
         source.map(|source| self.send_request(context, fetcher, source, entry, base)).is_some()
     }
 
@@ -75,10 +77,12 @@ impl PatchFetcher {
         let PatchRequest { entry, base, source, sent_at, .. } =
             self.requests.remove(&fetch_id).expect("the request is pending");
         let Some(delta) = delta else { return (entry.key(), None) };
+        let latency = context.now.duration_since(sent_at);
+        fetcher.record_pages(source, delta.count_bytes(), latency, context.now);
         let sources = fetcher.sources_mut();
         let patch = ObjectPatch::verify(&base, delta, entry.digest);
         if let Some(patch) = &patch {
-            sources.record_response(source, true, context.now.duration_since(sent_at));
+            sources.record_response(source, true, latency);
             context.outbox.counters.fetch_count += 1;
             context.outbox.counters.fetched_bytes += patch.count_changed_bytes() as u64;
         } else {

@@ -4,8 +4,8 @@
 //! a presence check. If it is missing, it is patched from an older version, or acquired and written.
 //! One sync completes all jobs whose entries are done.
 //!
-//! The maintainer's lane writes changed pages, in proportion to the requests, so its [`FetchWindow`]
-//! shrinks only on a saturated link.
+//! The maintainer's lane writes changed pages, in proportion to the requests, so only the sources'
+//! windows limit it.
 //! The others may copy whole objects. They share one budget for fetches and one for writes, in strict
 //! order of priority, and each but the standby's may always have a few entries in flight, so that it
 //! finishes at any speed.
@@ -22,13 +22,15 @@ use selex_types::{
 
 use super::acquisition::ObjectFetcher;
 use super::budget::{Budget, MAX_WINDOW_BYTES};
-use super::fetch_window::{FetchWindow, MAX_ACQUISITION_COUNT, MIN_ACQUISITION_COUNT};
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
 use super::superseded::{JobNumber, SupersededVersions};
 use super::{Context, LoadId, LoadPurpose, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
+/// The floor and the limit of each lane's concurrent acquisitions.
+const MIN_ACQUISITION_COUNT: usize = 2;
+const MAX_ACQUISITION_COUNT: usize = 512;
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
 /// A further search gets no answer until it is repeated.
 const MAX_SEARCH_LOAD_COUNT: usize = 256;
@@ -106,7 +108,6 @@ pub struct Persister {
     /// Indexed by [`PersistPriority`].
     lanes: [Lane; PersistPriority::ALL.len()],
     acquiring: HashMap<ObjectVersion, Vec<Entry>>,
-    maintainer_window: FetchWindow,
     fetch_budget: Budget,
     /// The assumed size of a version that is being acquired.
     mean_bytes: usize,
@@ -133,7 +134,6 @@ impl Persister {
             next_job: JobNumber(0),
             lanes: Default::default(),
             acquiring: HashMap::default(),
-            maintainer_window: FetchWindow::default(),
             fetch_budget: Budget::new(TARGET_FETCH_DELAY),
             mean_bytes: MIN_ENTRY_BYTES,
             repair_bytes_per_second: repair_bytes_per_second.max(1),
@@ -188,17 +188,15 @@ impl Persister {
         self.finish_entry(now, job);
     }
 
-    /// Counts older versions of these objects as persisted.
-    pub fn supersede_versions(&mut self, context: &mut Context, keys: &[ObjectVersion]) {
+    /// Counts older versions of these objects as persisted. Returns whether one was being acquired.
+    pub fn supersede_versions(&mut self, context: &mut Context, keys: &[ObjectVersion]) -> bool {
         if self.jobs.is_empty() {
-            return;
+            return false;
         }
         keys.iter().for_each(|&key| self.superseded.record_stable_version(key));
         let version_count = self.acquiring.len();
         self.finish_superseded_acquisitions(context);
-        if self.acquiring.len() < version_count {
-            self.maintainer_window.record_superseded_acquisition(context.now);
-        }
+        self.acquiring.len() < version_count
     }
 
     pub fn prune_versions(&mut self, context: &mut Context, sequence: Sequence) {
@@ -463,16 +461,15 @@ impl Persister {
 
     pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         self.mean_bytes = fetcher.get_mean_bytes().max(MIN_ENTRY_BYTES);
-        let acquiring_count = self.lanes[PersistPriority::Maintainer as usize].acquiring_count;
-        let queueing_delay = fetcher.sources_mut().get_queueing_delay();
-        self.maintainer_window.update_limit(context.now, acquiring_count, queueing_delay);
+        let repair = &self.lanes[PersistPriority::Repair as usize];
+        fetcher.record_repair_state(context.now, repair.acquiring_count + repair.missing.len() > 0);
         while let Some((fetch_id, request)) = self.patch_fetcher.pop_expired(context.now, fetcher) {
             self.handle_patch(request.key, None);
             fetcher.adopt_request(fetch_id, request);
         }
         self.submit_patches(context);
         for priority in PersistPriority::ALL {
-            while let Some(entry) = self.pop_startable_entry(context.now, priority) {
+            while let Some(entry) = self.pop_startable_entry(context.now, fetcher, priority) {
                 if let Some(entry) = self.finish_without_fetch(context, entry) {
                     self.start_acquisition(context, fetcher, entry);
                 }
@@ -557,9 +554,15 @@ impl Persister {
         }
     }
 
-    fn pop_startable_entry(&mut self, now: LocalTime, priority: PersistPriority) -> Option<Entry> {
+    fn pop_startable_entry(
+        &mut self,
+        now: LocalTime,
+        fetcher: &ObjectFetcher,
+        priority: PersistPriority,
+    ) -> Option<Entry> {
         let has_entry = !self.lanes[priority as usize].missing.is_empty();
-        let is_suspended = priority == PersistPriority::Standby && self.is_preempted(priority);
+        let is_suspended = priority == PersistPriority::Standby
+            && (self.is_preempted(priority) || fetcher.is_behind(now));
         let can_start =
             has_entry && !is_suspended && self.can_fetch(priority) && self.can_write(priority);
         let lane = &mut self.lanes[priority as usize];
@@ -585,7 +588,7 @@ impl Persister {
     fn can_fetch(&self, priority: PersistPriority) -> bool {
         let count = self.lanes[priority as usize].acquiring_count;
         let has_capacity = if priority == PersistPriority::Maintainer {
-            count * self.mean_bytes < MAX_WINDOW_BYTES && self.maintainer_window.has_capacity(count)
+            count * self.mean_bytes < MAX_WINDOW_BYTES
         } else {
             !self.is_preempted(priority)
                 && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())

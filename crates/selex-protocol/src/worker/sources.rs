@@ -45,9 +45,6 @@ pub struct Sources {
     searched_buckets: BucketSet,
     /// Indexed by whether the fetch is for repair.
     rankings: [PeerRanking<WorkerAddress>; 2],
-    /// Has the responses of both, so that it is current whichever is in use.
-    combined_ranking: PeerRanking<WorkerAddress>,
-    min_latency: Duration,
     progress: BTreeMap<WorkerAddress, SourceProgress>,
 }
 
@@ -66,8 +63,6 @@ impl Sources {
             former_owners: BTreeMap::new(),
             progress: BTreeMap::new(),
             rankings: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(create_ranking),
-            min_latency: STALL_TIMEOUT,
-            combined_ranking: create_ranking(MIN_REPAIR_TIMEOUT),
         }
     }
 
@@ -86,10 +81,7 @@ impl Sources {
             .zip(&directory.workers)
             .for_each(|(owners, workers)| owners.set_workers(workers));
         let is_announced = |source| is_announced(&directory, source);
-        self.rankings
-            .iter_mut()
-            .chain([&mut self.combined_ranking])
-            .for_each(|ranking| ranking.retain_peers(is_announced));
+        self.rankings.iter_mut().for_each(|ranking| ranking.retain_peers(is_announced));
         self.progress.retain(|&source, _| is_announced(source));
         self.searched_buckets = BucketSet::default();
         self.cluster = Some((directory, placement));
@@ -220,15 +212,6 @@ impl Sources {
     /// Records the latency of a response that has a version, also a late one.
     pub fn record_response(&mut self, source: WorkerAddress, is_repair: bool, latency: Duration) {
         self.get_ranking(is_repair).record_response(source, latency);
-        self.combined_ranking.record_response(source, latency);
-        self.min_latency = self.min_latency.min(latency);
-    }
-
-    /// Returns an estimate of how long responses are queued. On a fast link, a minority of the
-    /// replicas cannot raise it.
-    pub fn get_queueing_delay(&self) -> Duration {
-        // Without a queue, the timeout is up to three round trips.
-        self.combined_ranking.get_timeout().saturating_sub(3 * self.min_latency)
     }
 
     pub fn get_ranking(&mut self, is_repair: bool) -> &mut PeerRanking<WorkerAddress> {
@@ -264,24 +247,5 @@ mod tests {
             }
         }
         assert_eq!(ranking.get_timeout(), MIN_FOREGROUND_TIMEOUT);
-    }
-
-    #[test]
-    fn neither_one_slow_replica_nor_a_long_round_trip_counts_as_a_queue() {
-        for (latencies_ms, has_queue) in
-            [([1, 1, 9000], false), ([2000; 3], false), ([1, 9000, 9000], true)]
-        {
-            let create_address =
-                |replica| WorkerAddress { replica: ReplicaId(replica), worker: WorkerId(0) };
-            let mut sources = Sources::new(create_address(0));
-            for (replica, latency_ms) in (1..).zip(latencies_ms).cycle().take(90) {
-                sources.record_response(
-                    create_address(replica),
-                    false,
-                    Duration::from_millis(latency_ms),
-                );
-            }
-            assert_eq!(sources.get_queueing_delay() > MIN_REPAIR_TIMEOUT, has_queue);
-        }
     }
 }

@@ -11,21 +11,6 @@ use crate::slow_ordering::{
 use crate::stalls::expire_watchdogs;
 use crate::*;
 
-/// See journal/bugs/record6-1-changed-pages-saturate-a-refill.md.
-#[test]
-#[should_panic(expected = "has incomplete buckets after 150 s")]
-fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
-    [200_000, 150_000].into_iter().for_each(crate::repair::refill_small_objects_under_write_load);
-}
-
-/// See journal/bugs/K27-stalled-repair.md.
-#[test]
-#[should_panic(expected = "times its share")]
-fn refill_on_a_slow_link_fetches_little_more_than_its_share() {
-    let ratio = crate::repair::measure_refill_under_keyed_writes();
-    assert!(ratio < 1.5, "the replica fetched {ratio:.1} times its share");
-}
-
 /// See journal/bugs/leads-5-new-request-after-start.md.
 #[test]
 #[should_panic(expected = "the intact object gives Err(ObjectLost")]

@@ -352,24 +352,34 @@ fn refill_of_an_outdated_disk_finishes_under_write_load() {
 }
 
 /// Wipes a replica under 90 writes of small objects per second, which favor 60 of the 200.
-pub fn refill_small_objects_under_write_load(bytes_per_second: u64) {
-    let options = Options { mean_object_bytes: Some(30_000), object_count: 200, ..Options::new(1) };
+fn refill_small_objects_under_write_load(seed: u64, bytes_per_second: u64, timeout_s: u32) {
+    let options =
+        Options { seed, mean_object_bytes: Some(30_000), object_count: 200, ..Options::new(1) };
     let (mut cluster, replica) = (Cluster::start(options), ReplicaId(0));
     cluster.wait_for_checkpoint();
     cluster.set_link_speed(replica, bytes_per_second);
     restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
     let objects = (0..).flat_map(|index| [index % 200, index % 60]).map(ObjectId);
-    write_until_refilled(&mut cluster, replica, objects, 90, 150);
+    write_until_refilled(&mut cluster, replica, objects, 90, timeout_s);
 }
 
 #[test]
 fn refill_finishes_if_changed_pages_nearly_fill_the_link() {
-    refill_small_objects_under_write_load(400_000);
+    refill_small_objects_under_write_load(Options::new(1).seed, 400_000, 150);
 }
 
-/// Wipes one of seven replicas under keyed writes of large objects, on a link of 800 KB/s. Returns
-/// the bytes that it fetches until it is refilled, as a multiple of its share of those objects.
-pub fn measure_refill_under_keyed_writes() -> f64 {
+/// The changed pages of the replica's buckets need about 300 KB/s.
+#[test]
+fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
+    for seed in 1..=3 {
+        refill_small_objects_under_write_load(seed, 200_000, 75);
+        refill_small_objects_under_write_load(seed, 150_000, 75);
+    }
+}
+
+/// Wipes one of seven replicas under keyed writes of large objects, on a link of 800 KB/s.
+#[test]
+fn refill_on_a_slow_link_fetches_little_more_than_its_share() {
     let timeout_s = 80;
     let (mean_object_bytes, object_count) = (Some(1_000_000), 42);
     let options = Options { mean_object_bytes, object_count, ..Options::new(2) };
@@ -385,15 +395,17 @@ pub fn measure_refill_under_keyed_writes() -> f64 {
         index >= 200 && cluster.get_status(replica).incomplete_bucket_count == 0
     });
     assert!(is_refilled, "replica {replica} has incomplete buckets after {timeout_s} s");
-    let maintained = (0..object_count)
-        .filter(|&number| cluster.get_maintainers(ObjectId(number)).contains(replica));
-    let share_bytes = maintained.count() * 1_000_000;
-    cluster.get_status(replica).worker_counters.fetched_bytes as f64 / share_bytes as f64
-}
-
-#[test]
-fn refill_of_large_objects_finishes_under_keyed_writes() {
-    measure_refill_under_keyed_writes();
+    let share_bytes: u64 = (cluster.get_stable_snapshot().iter_objects())
+        .filter(|entry| {
+            entry.object.is_shared() || cluster.get_maintainers(entry.object).contains(replica)
+        })
+        .map(|entry| entry.size_class.get_byte_count())
+        .sum();
+    let fetched_bytes = cluster.get_status(replica).worker_counters.fetched_bytes;
+    assert!(
+        2 * fetched_bytes < 3 * share_bytes,
+        "the replica fetched {fetched_bytes} bytes for a share of {share_bytes}"
+    );
 }
 
 #[test]

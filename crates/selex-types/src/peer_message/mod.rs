@@ -86,8 +86,8 @@ pub struct Heartbeat {
     /// buckets. No version up to it depends on a substitute.
     pub maintained_sequence: Sequence,
     pub is_ready: bool,
-    /// The sender is about to stop, and should get no requests.
-    pub is_draining: bool,
+    /// The sender is about to stop, or its link is congested, so it should get no requests.
+    pub declines_tasks: bool,
     /// The mean cost of the tasks inside the sender's workers, over about the last second.
     pub load_us: u32,
     /// The ordering delay that the sender has measured.

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | A worker stalls | Its requests are hedged at once, within a budget |
 //! | A worker's receipts are often overdue | Each of its requests gets a substitute |
-//! | That holds for most of a replica's workers, or it is silent or drains | This replica's blocks avoid it |
+//! | That holds for most of a replica's workers, or it is silent or declines tasks | This replica's blocks avoid it |
 //! | Proof of a fault, or a long silence | A report. f + 1 of them demote it, which moves data |
 //!
 //! None of them affects what a replica accepts as true.
@@ -90,7 +90,7 @@ impl Suspicion {
 enum Evidence {
     Recovering,
     Failing,
-    Draining,
+    Declining,
     Demotion,
     Proof,
     Silence,
@@ -178,7 +178,9 @@ impl FailureDetector {
                     Some(Evidence::Proof)
                 }
                 _ if demoted.contains(replica) => Some(Evidence::Demotion),
-                _ if context.peers.get_heartbeat(replica).is_draining => Some(Evidence::Draining),
+                _ if context.peers.get_heartbeat(replica).declines_tasks => {
+                    Some(Evidence::Declining)
+                }
                 Some(WorkerHealth::Failing) => Some(Evidence::Failing),
                 Some(WorkerHealth::Recovering) => Some(Evidence::Recovering),
                 _ => None,

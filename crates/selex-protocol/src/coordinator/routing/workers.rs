@@ -130,6 +130,7 @@ impl TrackingHalf {
             WorkerEvent::Reachable(is_reachable) => {
                 context.workers.set_reachable(worker, is_reachable)
             }
+            WorkerEvent::Congested => context.congested_at = Some(context.now),
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }

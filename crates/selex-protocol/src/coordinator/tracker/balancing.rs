@@ -72,7 +72,7 @@ impl RequestTracker {
         let median_us = errors_us.get(errors_us.len() / 2).copied().unwrap_or(0.0);
         let compute_correction = |replica: ReplicaId| match replica {
             _ if suspicion.avoided.contains(replica) => AVOID_REPLICA,
-            _ if replica == context.config.replica && context.is_draining => AVOID_REPLICA,
+            _ if replica == context.config.replica && context.declines_tasks() => AVOID_REPLICA,
             _ if observed.contains(replica) => {
                 let correction_us = (compute_error_us(replica) - median_us) / CORRECTION_DAMPING;
                 (correction_us as i32).min(AVOID_REPLICA - 1)

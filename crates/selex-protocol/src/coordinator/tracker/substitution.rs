@@ -30,8 +30,9 @@ impl RequestTracker {
         timeout_count: u32,
     ) {
         let stored = &self.log[sequence];
-        // Peers count on no draining replica, so another takes its turn until a timeout.
-        if stored.execution != Execution::NotStarted || (context.is_draining && timeout_count == 0)
+        // Peers count on no replica that declines tasks, so another takes its turn until a timeout.
+        if stored.execution != Execution::NotStarted
+            || (context.declines_tasks() && timeout_count == 0)
         {
             return;
         }

@@ -13,6 +13,16 @@ use crate::coordinator::descriptor::{BlockDescriptors, SharedDescriptor};
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::{Context, Outbox};
 
+/// Returns whether `stored` writes an ordinary object, and this replica maintains all that it names.
+fn is_own_write(context: &Context, stored: &StoredRequest) -> bool {
+    let (placement, plan) = (&context.state.placement, &stored.request.plan);
+    plan.iter_writes().any(|object| object.is_ordinary())
+        && stored.assignment.anchors.iter().all(|anchor| {
+            let maintainers = placement.get_maintainers(anchor.bucket, ReplicaSet::EMPTY);
+            maintainers.contains(context.config.replica)
+        })
+}
+
 impl RequestTracker {
     /// Stores the requests of a final block, each with one of `calls`.
     pub fn store_block(
@@ -114,6 +124,9 @@ impl RequestTracker {
             if !is_confirmed {
                 self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
             }
+        } else if context.is_congested() && is_own_write(context, &self.log[sequence]) {
+            // That saves fetching its pages. Each version that arrives starts a chain of such tasks.
+            self.start_execution(context, outbox, sequence, Purpose::Replay, None);
         } else {
             self.escalate_request(context, outbox, sequence, 0);
         }

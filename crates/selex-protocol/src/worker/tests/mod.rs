@@ -1,11 +1,11 @@
 //! Scenarios for one worker of a four-replica cluster. The test plays the coordinator and the peers.
 
-mod copy_window;
 mod fetching;
 mod persistence;
 mod prediction;
 mod scheduling;
 mod serving;
+mod source_window;
 mod speculation;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -443,3 +443,13 @@ fn search_loads_no_copy_while_its_release_is_queued() {
     harness.send_command(WorkerCommand::FindVersion(search));
     assert!(harness.disk.contains_key(&key));
 }
+
+#[test]
+fn refill_asks_a_second_source_only_after_a_period_without_progress() {
+    let mut harness = Harness::new();
+    harness.send_command(create_job(1, PersistPriority::Repair, &[create_key(1, 2)]));
+    harness.advance_ms(1900);
+    let first = harness.take_only_request();
+    harness.advance_ms(150);
+    assert_ne!(harness.take_only_request().source, first.source);
+}

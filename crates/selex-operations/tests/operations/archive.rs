@@ -143,7 +143,7 @@ async fn archiver_reports_a_gap_a_second_archiver_and_another_cluster() {
     drop(archiver);
     let other = MockCluster::start(Behavior::Correct).await;
     let result = Archiver::open(&other.connect(), directory.path()).await;
-    assert!(matches!(result, Err(OperationError::InvalidFile { .. })));
+    assert!(matches!(result, Err(OperationError::ForeignArchive { .. })));
 }
 
 #[tokio::test]

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use selex_types::Window;
+
 /// A maintainer's acquisitions, and its unwritten bytes, have this limit in place of a budget.
 pub const MAX_WINDOW_BYTES: usize = 32 << 20;
 
@@ -13,17 +15,18 @@ pub struct Budget {
     target_delay: Duration,
     /// The latency without queueing: the least so far.
     base_latency: Duration,
-    window_bytes: usize,
+    /// In bytes.
+    window: Window,
 }
 
 impl Budget {
     /// Returns a budget that keeps the queueing delay near `target_delay`.
     pub fn new(target_delay: Duration) -> Self {
-        Self { target_delay, base_latency: Duration::MAX, window_bytes: 0 }
+        Self { target_delay, base_latency: Duration::MAX, window: Window::new(0, 0) }
     }
 
     pub fn has_capacity(&self, in_flight_bytes: usize) -> bool {
-        in_flight_bytes < self.window_bytes
+        !self.window.is_full(in_flight_bytes as u64)
     }
 
     /// Records that `byte_count` of `in_flight_bytes` took `latency`. One window of timely work adds
@@ -35,11 +38,12 @@ impl Budget {
         latency: Duration,
     ) {
         self.base_latency = self.base_latency.min(latency);
+        let (limit, byte_count) = (self.window.get_limit(), byte_count as u64);
         if latency > self.base_latency + self.target_delay {
-            self.window_bytes = self.window_bytes.saturating_sub(byte_count / 2);
-        } else if 2 * in_flight_bytes >= self.window_bytes {
+            self.window.shrink_to(limit.saturating_sub(byte_count / 2));
+        } else if 2 * in_flight_bytes as u64 >= limit {
             // An unused window is untested, and its first burst would fill the queues.
-            self.window_bytes = (self.window_bytes + byte_count / 4).min(MAX_WINDOW_BYTES);
+            self.window.grow_to((limit + byte_count / 4).min(MAX_WINDOW_BYTES as u64));
         }
     }
 }
@@ -55,7 +59,7 @@ mod tests {
     fn measure_delay(budget: &mut Budget, bytes_per_second: f64) -> Duration {
         let mut delay = Duration::ZERO;
         for _ in 0..10_000 {
-            let in_flight_bytes = budget.window_bytes.max(OBJECT_BYTES);
+            let in_flight_bytes = (budget.window.get_limit() as usize).max(OBJECT_BYTES);
             delay = Duration::from_secs_f64(in_flight_bytes as f64 / bytes_per_second);
             budget.record_completion(
                 OBJECT_BYTES,

@@ -5,3 +5,12 @@
 On 32 cores, the load generator and four replicas saturate the machine near 50,000 requests/s, so no thread's own limit shows. Which limit comes first when each of ten
 coordinators has eight cores to itself: a serial thread, the signatures, the workers or the network? That decides where the redesign must go.
 The smallest cluster that answers it has 10 coordinators, 10 machines of workers and 4 of load generators, each with eight cores.
+
+87e3f8b4 saturated at 70,000 to 90,000 requests/s with shared connections, in single runs whose replies were not checked. At 95,000/s, a coordinator spent 11 µs per request on signatures, 6.4 on tracking, 6.3 on ordering and 3.6 each on jobs and agreement.
+Ordering rose to 9 to 11 µs once a backlog formed. A worker's protocol thread took 65 µs per execution. The jobs were starved on their one core, so checkpoints aged to 8 s and replicas were demoted without a fault.
+With separate connections, the four generators' machines failed near 40,000/s, because their network is a tunnel in user space, whose thread was fully busy at about 10,000 requests/s.
+
+## The second question
+
+After the rebuild of both halves, the verifier and the client, what rate does the rig sustain from 3,000 connected firms, without faults and with three? And how far is its latency from that of the bare messages?
+That takes 20 machines for workers, and 30 of four cores for generators.

@@ -3,6 +3,7 @@
 import copy
 import random
 from functools import cache
+from operator import itemgetter
 
 import pytest
 
@@ -55,6 +56,11 @@ def generate_history() -> History:
 
     for _ in range(500):
         append_call(*operations.generate_operation())
+    # The random operations may include no close-out that moves a position.
+    trades = (call.operation for call in history.calls if is_applied(call, "clear_trade"))
+    portfolio, destination = itemgetter("buyer", "seller")(list(trades)[-1])
+    close_out = {"operation": "close_out", "portfolio": portfolio, "destination": destination}
+    append_call(HOUSE, close_out)
     # A real run ends with a read of every portfolio.
     portfolio = find_applied_trade(history).operation["portfolio"]
     append_call(HOUSE, {"operation": "get_margin", "portfolio": portfolio})
@@ -71,9 +77,13 @@ def list_violation_kinds(history: History) -> set[str]:
     return {line.partition(":")[0] for line in violations}
 
 
+def is_applied(call: Call, operation_name: str) -> bool:
+    is_named = call.operation["operation"] == operation_name
+    return bool(is_named and call.outcomes[0].get("status") == "applied")
+
+
 def find_applied_trade(history: History) -> Call:
-    trades = (call for call in history.calls if call.operation["operation"] == "book_trade")
-    return next(call for call in trades if call.outcomes[0].get("status") == "applied")
+    return next(call for call in history.calls if is_applied(call, "book_trade"))
 
 
 def append_abandoned_trade(history: History, failure: str, lateness_s: int) -> None:

@@ -102,6 +102,8 @@ pub struct RequestSample {
     pub state: RequestState,
     pub was_refused: bool,
     pub names_hot_object: bool,
+    /// It has failed only because its reply arrived after its timeout.
+    pub has_late_reply: bool,
 }
 
 /// How a request ended.

@@ -325,6 +325,7 @@ impl RequestSender {
             },
             was_refused,
             names_hot_object: request.names_hot_object,
+            has_late_reply: is_late && accepted_at.is_some(),
         }
     }
 }

@@ -114,6 +114,8 @@ pub struct Report {
     pub unanswered_count: u64,
     /// Requests with a timeout that were refused, expired or timed out.
     pub failed_count: u64,
+    /// The failed requests that got a reply after their timeout. The checker compares those replies too.
+    pub late_reply_count: u64,
     pub stage_ms: StageReport,
     pub activity_ms: ActivityReport,
     pub check: CheckReport,
@@ -166,56 +168,58 @@ impl Report {
         let get_per_request =
             |name| compute_ratio(counters.get_combined_total(name), mix_count) as u64;
         let send_delays = Waits::from_durations(requests.iter().map(|sample| sample.send_delay_us));
-        let mut report =
-            Self {
-                workload: run.workload.name.clone(),
-                seed: run.workload.seed,
-                execution: run.execution,
-                pinned: run.is_pinned,
-                connected_client_count: recording.connected_client_count,
-                sleeping_executions: counters.get_total("worker_sleeping_execution_count") > 0,
-                roofline_per_s: run.roofline_per_s,
-                measured_cost_ms: compute_ratio(
-                    counters.get_total("execution_cpu_us"),
-                    execution_count,
-                ) / 1e3,
-                sent_count: requests.len() as u64,
-                accepted_count,
-                unanswered_count: requests.len() as u64 - accepted_count - failed_count,
-                failed_count,
-                activity_ms: ActivityReport::compute(&recording.statuses, WHOLE_RUN),
-                stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
-                check: CheckReport::default(),
-                errors: recording.errors.clone(),
-                executions_per_request: compute_ratio(execution_count, mix_count),
-                cross_object_share: compute_ratio(
-                    counters.get_total("cross_object_request_count"),
-                    ordered_count,
-                ),
-                network_bytes_per_request: get_per_request("network_sent_bytes"),
-                disk_bytes_per_request: get_per_request("disk_written_bytes"),
-                fetched_bytes_per_request: compute_ratio(
-                    counters.get_total("worker_fetched_bytes"),
-                    mix_count,
-                ) as u64,
-                capacity: recording.capacity,
-                polled_share: compute_ratio(recording.polled_count, accepted_count),
-                wrong_answer_count: recording.wrong_answer_count,
-                send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
-                generator_cpu_s: convert_to_s(
-                    recording.generator_samples.iter().map(|sample| sample.cpu_us).sum(),
-                ),
-                phases: Vec::from_iter(
-                    recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
-                ),
-                faults: Vec::from_iter(recording.faults.iter().map(|(fault, is_injected)| {
+        let mut report = Self {
+            workload: run.workload.name.clone(),
+            seed: run.workload.seed,
+            execution: run.execution,
+            pinned: run.is_pinned,
+            connected_client_count: recording.connected_client_count,
+            sleeping_executions: counters.get_total("worker_sleeping_execution_count") > 0,
+            roofline_per_s: run.roofline_per_s,
+            measured_cost_ms: compute_ratio(
+                counters.get_total("execution_cpu_us"),
+                execution_count,
+            ) / 1e3,
+            sent_count: requests.len() as u64,
+            accepted_count,
+            unanswered_count: requests.len() as u64 - accepted_count - failed_count,
+            failed_count,
+            late_reply_count: requests.iter().filter(|sample| sample.has_late_reply).count() as u64,
+            activity_ms: ActivityReport::compute(&recording.statuses, WHOLE_RUN),
+            stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
+            check: CheckReport::default(),
+            errors: recording.errors.clone(),
+            executions_per_request: compute_ratio(execution_count, mix_count),
+            cross_object_share: compute_ratio(
+                counters.get_total("cross_object_request_count"),
+                ordered_count,
+            ),
+            network_bytes_per_request: get_per_request("network_sent_bytes"),
+            disk_bytes_per_request: get_per_request("disk_written_bytes"),
+            fetched_bytes_per_request: compute_ratio(
+                counters.get_total("worker_fetched_bytes"),
+                mix_count,
+            ) as u64,
+            capacity: recording.capacity,
+            polled_share: compute_ratio(recording.polled_count, accepted_count),
+            wrong_answer_count: recording.wrong_answer_count,
+            send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
+            generator_cpu_s: convert_to_s(
+                recording.generator_samples.iter().map(|sample| sample.cpu_us).sum(),
+            ),
+            phases: Vec::from_iter(
+                recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
+            ),
+            faults: Vec::from_iter(
+                recording.faults.iter().map(|(fault, is_injected)| {
                     FaultReport::compute(recording, fault, *is_injected)
-                })),
-                counters,
-                replicas: ReplicaReport::compute_all(recording, run.replica_count),
-                minutes: MinuteReport::compute_all(recording),
-                seconds: SecondReport::compute_all(recording),
-            };
+                }),
+            ),
+            counters,
+            replicas: ReplicaReport::compute_all(recording, run.replica_count),
+            minutes: MinuteReport::compute_all(recording),
+            seconds: SecondReport::compute_all(recording),
+        };
         if run.workload.cost.sleep && execution_count > 0 && !report.sleeping_executions {
             report.errors.push("cost.sleep is set, but no worker has --sleeping-executions".into());
         }

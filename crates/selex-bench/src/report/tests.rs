@@ -19,6 +19,7 @@ fn create_request(scheduled_s: f64, wait_ms: u32) -> RequestSample {
         state: RequestState::Accepted,
         was_refused: false,
         names_hot_object: false,
+        has_late_reply: false,
     }
 }
 

@@ -27,7 +27,7 @@ pub enum ChangedPage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BasePage {
     pub digest: Digest,
-    /// [`Page::get_used_bytes`], or 0 to exclude [`ChangedPage::Appended`], or [`Self::UNSTATED_BYTES`].
+    /// [`Page::get_used_bytes`], or 0 to exclude [`ChangedPage::Appended`], or `UNSTATED_BYTES`.
     pub used_bytes: u16,
 }
 

@@ -184,7 +184,8 @@ fn requests_that_time_out_are_accounted_for() {
         ["sent_count", "accepted_count", "failed_count"].map(|name| report[name].as_u64().unwrap());
     assert!(failed_count > 0 && accepted_count + failed_count == sent_count, "{report:#}");
     assert!(report["phases"][0]["failure_p99_ms"].as_f64().unwrap() > 0.0);
-    assert_eq!(report["check"]["checked_count"], accepted_count);
+    let late_reply_count = report["late_reply_count"].as_u64().unwrap();
+    assert_eq!(report["check"]["checked_count"], accepted_count + late_reply_count);
 }
 
 #[test]

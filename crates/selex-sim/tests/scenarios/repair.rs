@@ -266,6 +266,12 @@ fn repair_finishes_after_a_congested_link_while_replicas_are_stopped() {
     }
 }
 
+/// In this run, a worker owns a bucket only briefly, and writes its changes ahead of a checkpoint.
+#[test]
+fn temporary_owner_releases_what_it_has_written_ahead() {
+    selex_sim::run_seed(5523);
+}
+
 /// One object takes 12 s on the link, which is longer than the maximum timeout of a fetch.
 #[test]
 fn repair_finishes_on_a_link_on_which_every_fetch_times_out() {
@@ -374,6 +380,7 @@ fn refill_finishes_if_pages_change_faster_than_the_link_carries_them() {
     for seed in 1..=3 {
         refill_small_objects_under_write_load(seed, 200_000, 75);
         refill_small_objects_under_write_load(seed, 150_000, 75);
+        refill_small_objects_under_write_load(seed, 80_000, 150);
     }
 }
 

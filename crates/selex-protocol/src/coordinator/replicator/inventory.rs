@@ -245,11 +245,17 @@ impl Inventory {
         PersistJobId(self.job_count)
     }
 
+    /// Records that `worker` is going to write versions for `job`, so that a later release deletes them.
+    pub fn record_holder(&mut self, job: Job, worker: WorkerId) {
+        let holders = &mut self.buckets[job.bucket.index()].holders;
+        let claim = holders.entry(worker).or_insert(Some(job.height));
+        *claim = claim.map(|known| known.max(job.height));
+    }
+
     /// Adds a job that `worker` is going to run. Votes up to its checkpoint may count on that worker.
     pub fn open_job(&mut self, job: Job, worker: WorkerId) -> PersistJobId {
+        self.record_holder(job, worker);
         let (id, state) = (self.allocate_job_id(), &mut self.buckets[job.bucket.index()]);
-        let claim = state.holders.entry(worker).or_insert(Some(job.height));
-        *claim = claim.map(|known| known.max(job.height));
         self.job_buckets.insert(id, job.bucket);
         if job.priority == PersistPriority::Repair {
             assert!(

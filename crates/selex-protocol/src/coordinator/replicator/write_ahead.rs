@@ -116,6 +116,7 @@ impl Replicator {
             let entries: Vec<ObjectEntry> = versions.into_iter().filter_map(find_entry).collect();
             let job =
                 Job { bucket, span, priority: PersistPriority::Maintainer, height: cut.height };
+            self.inventory.record_holder(job, owner);
             let open = OpenJob { id: self.inventory.allocate_job_id(), owner, job };
             self.send_entries(context, outbox, open, entries, Some(log));
         }

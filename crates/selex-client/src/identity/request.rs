@@ -10,7 +10,7 @@ use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT};
 use selex_types::{
     CallProgress, ClientMessage, ClusterId, Command, Digest, IdempotencyKey, Request, RequestId,
-    RequestNumber, RequestOptions, RequestTerms, Timestamp, decode, encode,
+    RequestNumber, RequestOptions, RequestPriority, RequestTerms, Timestamp, decode, encode,
 };
 
 use super::sends::Sends;
@@ -220,9 +220,16 @@ impl PreparedRequest {
     }
 
     pub(crate) fn has_idempotency_key(&self) -> bool {
+        self.get_options().is_some_and(|options| options.idempotency_key.is_some())
+    }
+
+    pub(crate) fn has_low_priority(&self) -> bool {
+        self.get_options().is_some_and(|options| options.priority == RequestPriority::Low)
+    }
+
+    fn get_options(&self) -> Option<RequestOptions> {
         let options = self.0.contents.as_ref().map(|contents| contents.options);
-        let options = options.or_else(|| Some(self.get_attempt()?.body.get_options()));
-        options.is_some_and(|options| options.idempotency_key.is_some())
+        options.or_else(|| Some(self.get_attempt()?.body.get_options()))
     }
 
     /// Lets calls with the same idempotency key reuse the request while the guard exists.

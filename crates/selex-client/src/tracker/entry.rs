@@ -186,7 +186,9 @@ impl<S: ResultSender> Tracker<S> {
         pending.link_offset = self.link.get_offset();
         self.credits.record_submission(pending);
         pending.poll_due_at = Some(now + self.get_silence_delay());
-        let delay = self.get_fallback_delay();
+        // A low priority waits by design, which says nothing about its entry replica.
+        let has_low_priority = pending.request.has_low_priority();
+        let delay = if has_low_priority { REFRESH_INTERVAL } else { self.get_fallback_delay() };
         // In a slower cluster, a further hop makes calls miss their timeouts.
         let is_hop_short = self.clock.get_ordering_delay() < MAX_RETRY_DELAY;
         let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.link);

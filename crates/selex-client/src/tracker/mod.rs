@@ -371,7 +371,9 @@ impl<S: ResultSender> Tracker<S> {
         }
         self.link.acknowledge_bytes(pending.link_offset);
         self.link.round_trip.record_upper_bound(now - pending.submitted_at);
-        if let Some(forwarding) = pending.forwarding {
+        if let Some(forwarding) = pending.forwarding
+            && !pending.request.has_low_priority()
+        {
             self.entries.record_acceptance(forwarding, now - pending.submitted_at);
         }
         self.widen_flows(&pending, now);

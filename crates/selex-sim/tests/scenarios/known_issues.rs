@@ -97,7 +97,7 @@ fn blocks_are_at_most_5_s_apart_while_every_log_write_takes_1500_ms() {
 #[should_panic(expected = "of 6000 calls failed")]
 fn every_call_meets_a_timeout_of_5_s_while_every_log_write_takes_400_ms() {
     // Some schedules lose no call.
-    for idle_s in 0..4 {
+    for idle_s in 0..16 {
         let mut cluster = start_cluster_with_short_attempts(Hardware::UNLIMITED);
         delay_log_writes(&mut cluster, 400 * MILLISECOND);
         cluster.run_for(idle_s * SECOND);

@@ -175,7 +175,7 @@ impl<S: ResultSender> Tracker<S> {
         timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
     }
 
-    /// Returns each encoded [`ClientMessage`] to send, with its connected recipients.
+    /// Returns each encoded [`selex_types::ClientMessage`] to send, with its connected recipients.
     pub fn drain_frames(&mut self) -> impl Iterator<Item = (ReplicaSet, Bytes)> {
         let connected = self.connected;
         let frames = self.link.frames.drain(..);

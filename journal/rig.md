@@ -14,3 +14,9 @@ With separate connections, the four generators' machines failed near 40,000/s, b
 
 After the rebuild of both halves, the verifier and the client, what rate does the rig sustain from 3,000 connected firms, without faults and with three? And how far is its latency from that of the bare messages?
 That takes 20 machines for workers, and 30 of four cores for generators.
+
+## The third question
+
+On those 60 machines, b10566af collapsed at 75,000 requests/s with shared connections, where 87e3f8b4 sustained 90,000. Which change causes that: the moves from the fast path to the pool, the
+followers' later signature checks, the shared cores, the delayed acknowledgements or the rarer hedges? One build has a switch for each, and counts every move to the pool by its cause.
+The 24 machines of the first question suffice, with three worker processes per replica.

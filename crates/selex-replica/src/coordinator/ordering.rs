@@ -210,12 +210,13 @@ impl OrderingDriver {
             AgreementEvent::Propose { time, ancestors, payload } if !payload.is_closed() => {
                 drop(payload.send(self.half.propose(self.now, time, &ancestors)));
             }
-            AgreementEvent::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
+            // A replica that is too late to vote would otherwise decode and hash the final block, and lag more.
+            AgreementEvent::CheckBlock { block, ancestors, verdict } => {
                 let result = self.half.check_block(self.now, &block, &ancestors);
                 drop(block);
                 drop(verdict.send((result, self.verifier.get_checker())));
             }
-            AgreementEvent::Propose { .. } | AgreementEvent::CheckBlock { .. } => {}
+            AgreementEvent::Propose { .. } => {}
             AgreementEvent::Input(input) => self.handle_input(input),
         }
     }

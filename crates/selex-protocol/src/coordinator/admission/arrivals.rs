@@ -1,7 +1,7 @@
 //! The admitted requests that have not had to wait, in the order of their arrival.
 //!
-//! They are in consecutive memory and in no index. A proposal names them by their batches, and anything
-//! else that concerns one of them first moves it to the pool (see `fast_path`).
+//! They are in consecutive memory and in no index. A proposal names them by their batches, a poll or a
+//! repeat by their sessions, and anything else first moves them to the pool (see `fast_path`).
 
 use std::collections::VecDeque;
 
@@ -20,6 +20,8 @@ pub(super) struct ArrivalNumber(usize);
 pub(super) struct Arrival {
     pub request: SharedRequest,
     pub subscriber: Option<ConnectionId>,
+    /// Whether `subscriber` has polled.
+    pub has_polled: bool,
     /// Where an entry replica's batch has it.
     pub source: Option<BatchOffset>,
     pub account: AccountIndex,
@@ -134,6 +136,19 @@ impl Arrivals {
             self.unproposed_load += load;
             self.first_unvisited = self.first_unvisited.min(number);
         }
+    }
+
+    /// Subscribes `connection` to a present arrival. Returns false if it has another subscriber.
+    pub fn try_subscribe(
+        &mut self,
+        number: ArrivalNumber,
+        connection: ConnectionId,
+        has_polled: bool,
+    ) -> bool {
+        let arrival = self.get_mut(number).expect("the arrival is present");
+        let is_subscriber = *arrival.subscriber.get_or_insert(connection) == connection;
+        arrival.has_polled |= is_subscriber && has_polled;
+        is_subscriber
     }
 
     /// Counts a present arrival as forwarded by this replica, with `byte_count` bytes.

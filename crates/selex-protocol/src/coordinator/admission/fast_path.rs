@@ -1,12 +1,13 @@
 //! Admits the usual request without the pool: the next one of a known session, while the queue is too
 //! short for a refusal (journal/ordering-fast-path.md).
 //!
-//! Such a request becomes an arrival. It moves to the pool once it has to wait, or once a poll, a repeat
-//! or any other exception concerns its session. Moving refuses nothing, and keeps the order of a session.
+//! Such a request becomes an arrival. It moves to the pool once it has to wait, or once a later request of
+//! its session needs the pool. Moving refuses nothing, and keeps the order of a session. Polls, repeats and
+//! pooled requests move nothing: they multiply when a replica lags, and the moves would make it lag more.
 
 use std::time::Duration;
 
-use selex_types::{ClientRecord, Digest, Now, Request, RequestId, Revision, prefetch};
+use selex_types::{ClientRecord, Digest, Now, RequestId, Revision, prefetch};
 
 use super::arrivals::{Arrival, ArrivalNumber};
 use super::fairness::{CLASS_BURST_NS, CLIENT_BURST_NS, Class, Load, Timeout};
@@ -20,8 +21,8 @@ use crate::coordinator::prefetching::Group;
 
 /// Bounds the time for moving all arrivals to the pool.
 const MAX_ARRIVAL_COUNT: usize = 32_768;
-/// A longer search among the arrivals would cost more than moving them.
-const MAX_SEARCH_LENGTH: usize = 8;
+/// Repeated searches beyond this length would cost more than moving a session's arrivals.
+const MAX_SEARCH_LENGTH: usize = 64;
 /// All sessions are forgotten at this count.
 const MAX_SESSION_COUNT: usize = 1 << 17;
 
@@ -116,6 +117,7 @@ impl Admission {
             exceeds_burst: exceeds(self.arrivals.get_account_load(account), CLIENT_BURST_NS)
                 || exceeds(self.arrivals.get_load(), CLASS_BURST_NS),
             is_proposed: false,
+            has_polled: false,
         };
         session.numbers.insert(body.id.number);
         session.last_arrival = Some(self.arrivals.push(arrival, session.last_arrival));
@@ -150,20 +152,33 @@ impl Admission {
         self.sessions = Default::default();
     }
 
-    /// Returns the attempt `request`, which has `digest`, if it is one of its session's latest arrivals.
+    /// Returns the request `id` with `digest`, if it is one of its session's latest arrivals.
     pub(super) fn find_recent_arrival(
         &self,
+        id: RequestId,
         digest: Digest,
-        request: &Request,
     ) -> Option<(ArrivalNumber, &SharedRequest)> {
-        let numbers = self.arrivals.iter_session(self.sessions.get(request.body.id)?.last_arrival);
+        let numbers = self.arrivals.iter_session(self.sessions.get(id)?.last_arrival);
         let mut arrivals = numbers
             .take(MAX_SEARCH_LENGTH)
             .filter_map(|number| Some((number, &self.arrivals.get(number)?.request)));
-        arrivals.find(|(_, known)| known.digest == digest && known.is_same_attempt(request))
+        arrivals.find(|(_, known)| known.digest == digest)
     }
 
-    /// Call it before looking for the request `id` in the pool.
+    /// Returns the arrival of which `request` is a repeat, and no later attempt.
+    pub(super) fn find_repeated_arrival(&self, request: &PlannedRequest) -> Option<ArrivalNumber> {
+        let (number, known) = self.find_recent_arrival(request.request.body.id, request.digest)?;
+        (!request.supersedes(known)).then_some(number)
+    }
+
+    /// Call it before looking for the request `id` with `digest` in the pool, or adding it there. A pooled
+    /// request is no arrival, so its session's later requests then remain arrivals.
+    pub(super) fn prepare_pool_lookup(&mut self, context: &Context, id: RequestId, digest: Digest) {
+        if self.arrivals.get_load().request_count > 0 && self.pool.get(digest).is_none() {
+            self.pool_session_arrivals(context, id);
+        }
+    }
+
     pub(super) fn pool_session_arrivals(&mut self, context: &Context, id: RequestId) {
         if self.arrivals.get_load().request_count > 0
             && let Some(session) = self.sessions.get_mut(id)
@@ -195,7 +210,14 @@ impl Admission {
     fn pool_arrivals(&mut self, context: &Context, numbers: Vec<ArrivalNumber>) {
         for number in numbers {
             let Arrival {
-                request, subscriber, source, weight, forwarded_bytes, is_proposed, ..
+                request,
+                subscriber,
+                source,
+                weight,
+                forwarded_bytes,
+                is_proposed,
+                has_polled,
+                ..
             } = self.arrivals.remove(number).expect("a listed arrival is present");
             let (digest, local) = (request.digest, request.received_at.unwrap_or(context.now));
             let arrived_at =
@@ -203,7 +225,7 @@ impl Admission {
             let demand =
                 self.create_demand(context, &request, (Class::Normal, weight), arrived_at.block);
             let pooled = self.pool.insert(request, demand, arrived_at);
-            subscriber.inspect(|&connection| pooled.subscribers.add(connection, false));
+            subscriber.inspect(|&connection| pooled.subscribers.add(connection, has_polled));
             self.pool.mark_forwarded(digest, forwarded_bytes as usize);
             source.inspect(|&source| self.pool.set_source(digest, source));
             if is_proposed {

@@ -255,9 +255,16 @@ impl Admission {
         request: SharedRequest,
         subscribed: &mut BTreeSet<Sequence>,
     ) -> bool {
-        self.pool_session_arrivals(context, request.request.body.id);
         let (digest, connection) = (request.digest, self.forwarder.find_connection(&request));
+        if let Some(number) = self.find_repeated_arrival(&request)
+            && connection.is_none_or(|it| self.arrivals.try_subscribe(number, it, false))
+        {
+            return false;
+        }
         let client = find_new_request_client(context, &self.recent_reads, &request);
+        if !matches!(client, Err(Disposition::Duplicate(..))) {
+            self.prepare_pool_lookup(context, request.request.body.id, digest);
+        }
         if let Some(pooled) = self.pool.get_mut(digest) {
             connection.inspect(|&connection| pooled.subscribers.add(connection, false));
             if client.is_ok() && request.supersedes(&pooled.request) {

@@ -226,7 +226,9 @@ impl Admission {
         let number = self.backlog.iter_proposed_arrivals().next().flatten();
         if let Some(arrival) = number.and_then(|number| self.arrivals.remove(number)) {
             let subscribers = Subscribers(
-                arrival.subscriber.map_or_else(Default::default, |it| [(it, false)].into()),
+                arrival
+                    .subscriber
+                    .map_or_else(Default::default, |it| [(it, arrival.has_polled)].into()),
             );
             let (request, time_ns) = (arrival.request, arrival.load.time_ns);
             return Some(AdmittedCall { request, subscribers, time_ns, is_low: false });

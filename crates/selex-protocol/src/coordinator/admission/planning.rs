@@ -152,7 +152,9 @@ impl Admission {
                     (Some(number), arrival.account, arrival.load.time_ns)
                 }
                 _ => {
-                    self.pool_session_arrivals(context, body.id);
+                    if origin != Origin::Pool {
+                        self.prepare_pool_lookup(context, body.id, request.digest);
+                    }
                     let is_ineffective = self.backlog.is_marked_proposed(request.digest)
                         || (origin == Origin::Block
                             && find_new_request_client(context, &self.recent_reads, request)
@@ -248,11 +250,13 @@ impl Admission {
                     (Cow::Owned(request), digest)
                 }
             };
-            if let Some((number, arrival)) = self.find_recent_arrival(digest, &request) {
+            if let Some((number, arrival)) = self.find_recent_arrival(request.body.id, digest)
+                && arrival.is_same_attempt(&request)
+            {
                 *found = Some((arrival.clone(), Origin::Arrival(number)));
                 continue;
             }
-            self.pool_session_arrivals(context, request.body.id);
+            self.prepare_pool_lookup(context, request.body.id, digest);
             *found = self
                 .pool
                 .find_attempt(digest, &request)

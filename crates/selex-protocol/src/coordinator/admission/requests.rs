@@ -55,13 +55,20 @@ impl Admission {
         {
             return true;
         }
-        self.pool_session_arrivals(context, id);
+        if let Some(number) = self.find_repeated_arrival(request)
+            && self.arrivals.try_subscribe(number, connection, true)
+        {
+            return false;
+        }
+        let client = find_new_request_client(context, &self.recent_reads, request);
+        if !matches!(client, Err(Disposition::Duplicate(..))) {
+            self.prepare_pool_lookup(context, id, request.digest);
+        }
         if let Some(pooled) = self.pool.get_mut(request.digest) {
             pooled.subscribers.add(connection, true);
-            return request.supersedes(&pooled.request)
-                && find_new_request_client(context, &self.recent_reads, request).is_ok();
+            return request.supersedes(&pooled.request) && client.is_ok();
         }
-        let disposition = match find_new_request_client(context, &self.recent_reads, request) {
+        let disposition = match client {
             Ok(record) => {
                 let demand = self.compute_demand(context, record, request);
                 let Some(refusal) = self.find_refusal(context, record, request, demand) else {
@@ -113,7 +120,7 @@ impl Admission {
         request: SharedRequest,
     ) {
         let digest = request.digest;
-        self.pool_session_arrivals(context, request.request.body.id);
+        self.prepare_pool_lookup(context, request.request.body.id, digest);
         let client = find_new_request_client(context, &self.recent_reads, &request);
         // An attempt that replaces a pooled one must pass the checks of a first attempt.
         let pooled = match client {
@@ -173,11 +180,18 @@ impl Admission {
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
         let disposition = find_ordered_request(context, &self.recent_reads, id, digest, deadline);
+        let min_deadline = deadline.max(context.state.position.time);
         if !matches!(disposition, Disposition::Duplicate(..)) {
-            self.pool_session_arrivals(context, id);
+            if let Some((number, known)) = self.find_recent_arrival(id, digest)
+                && known.get_deadline() >= min_deadline
+                && self.arrivals.try_subscribe(number, connection, true)
+            {
+                return;
+            }
+            self.prepare_pool_lookup(context, id, digest);
         }
         if let Some(pooled) = self.pool.get_mut(digest)
-            && pooled.request.get_deadline() >= deadline.max(context.state.position.time)
+            && pooled.request.get_deadline() >= min_deadline
         {
             return pooled.subscribers.add(connection, true);
         }

@@ -1,7 +1,7 @@
 //! Requests of known sessions, which bypass the pool.
 
 use selex_service::ObjectView;
-use selex_types::{BlockPayload, Plan, Request, RequestId, decode};
+use selex_types::{BlockPayload, Plan, Request, decode};
 
 use super::*;
 
@@ -108,19 +108,27 @@ impl Fixture {
         (self.admission.arrivals.get_load().request_count, self.admission.pool.len())
     }
 
+    /// Polls for the request `number` of `client`, and returns its digest.
+    fn poll_request(&mut self, client: ClientId, number: u64, connection: ConnectionId) -> Digest {
+        let request = self.create_request(client, number);
+        let poll =
+            (request.body.id, request.compute_digest(), request.body.get_deadline().unwrap());
+        self.admission.handle_poll(&self.context, &mut self.outbox, connection, poll);
+        poll.1
+    }
+
+    fn create_block(&self, requests: Vec<Request>) -> Block {
+        let payload = BlockPayload { requests, ..BlockPayload::default() }.encode();
+        Block { height: Height(1), time: self.context.block_clock, digest: Digest::ZERO, payload }
+    }
+
     /// Returns the verdict on a block of `requests` with the `copies` of another one, and its requests.
     fn check_with_copies(
         &mut self,
         requests: Vec<Request>,
         copies: &[(Range<usize>, BatchOffset)],
     ) -> (BlockVerdict, Vec<Request>) {
-        let payload = BlockPayload { requests, ..BlockPayload::default() }.encode();
-        let block = Block {
-            height: Height(1),
-            time: self.context.block_clock,
-            digest: Digest::ZERO,
-            payload,
-        };
+        let block = self.create_block(requests);
         let verdict =
             self.admission.check_block(&self.context, &DecodedBlock::new(&block, copies), &[]);
         let planned = self.admission.unapplied_blocks.iter().flat_map(|block| &block.requests);
@@ -139,26 +147,47 @@ fn requests_of_a_known_session_are_ordered_without_the_pool() {
 }
 
 #[test]
-fn repeat_or_poll_moves_only_its_own_session_to_the_pool() {
+fn only_a_second_subscriber_moves_a_session_to_the_pool() {
     let mut fixture = create_fixture();
     fixture.forward_numbers(BUSY, 1..4);
     fixture.forward_numbers(OTHER, 1..3);
     assert_eq!(fixture.propose_block(), [1, 2, 3, 1, 2]);
-    assert_eq!(fixture.forward_numbers(BUSY, [2]), 1);
-    assert_eq!(fixture.count_arrivals_and_pooled(), (2, 3));
+    assert_eq!(fixture.forward_numbers(BUSY, [0, 2]), 2);
+    fixture.poll_request(OTHER, 1, ConnectionId(7));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (5, 0));
 
-    let request = fixture.create_request(OTHER, 1);
-    let poll: (RequestId, _, _) =
-        (request.body.id, request.compute_digest(), request.body.get_deadline().unwrap());
-    fixture.admission.handle_poll(&fixture.context, &mut fixture.outbox, ConnectionId(7), poll);
+    let digest = fixture.poll_request(OTHER, 1, ConnectionId(8));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (3, 2));
     assert_eq!(
-        fixture.admission.pool.get(poll.1).unwrap().subscribers.0[..],
-        [(ConnectionId(7), true)]
+        fixture.admission.pool.get(digest).unwrap().subscribers.0[..],
+        [(ConnectionId(7), true), (ConnectionId(8), true)]
     );
     assert_eq!(fixture.propose_block(), []);
     fixture.ancestors.clear();
     assert_eq!(fixture.order_and_skip_requests(), (5, 0));
     assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
+}
+
+#[test]
+fn poll_subscribes_to_an_arrival() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, [1]);
+    fixture.poll_request(BUSY, 1, ConnectionId(7));
+    fixture.propose_block();
+    let block = fixture.admission.unapplied_blocks[0].clone();
+    let call = fixture.admission.remove_oldest_proposed(&block.requests[0]).unwrap();
+    assert_eq!(call.subscribers.0[..], [(ConnectionId(7), true)]);
+}
+
+#[test]
+fn block_with_a_pooled_request_leaves_the_later_arrivals_of_its_session() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, [1]);
+    fixture.admission.pool_all_arrivals(&fixture.context);
+    fixture.forward_numbers(BUSY, 2..4);
+    let (verdict, _) = fixture.check_with_copies(vec![fixture.create_request(BUSY, 1)], &[]);
+    assert!(matches!(&verdict, BlockVerdict::Valid { unverified } if unverified.is_empty()));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (2, 1));
 }
 
 #[test]

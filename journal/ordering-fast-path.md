@@ -47,7 +47,7 @@ I infer that at this rate the batches are so short that costs per round dominate
 |---|---|---|
 | A `PlannedBatch` has each request's encoding, its plan as the stable checkpoint resolves it, and the roles that may send it | An allocation per request, a copy for each keyed one, a second encoding, and a call of `Service::authorize` | The order resolves the plan again and compares. The roles must equal the registry's |
 | One entry per session, with an anti-replay window of request numbers | Lookups in the registry, the session, the pool and the subscriptions | An outdated entry only admits a request that the order skips. A proposer still classifies each request, or a faulty client could make voters reject its block as padding |
-| An array of *arrivals* | The pool's entry, indexes, fair tag and timer | It admits only what no limit could refuse. Any exception first moves the session's arrivals to the pool, in order, where the earlier code handles them |
+| An array of *arrivals* | The pool's entry, indexes, fair tag and timer | It admits only what no limit could refuse. Any exception [but a poll or a repeat](rig.md#the-third-question) first moves the session's arrivals to the pool, in order, where the earlier code handles them |
 | Voters find a request by its offset in a batch | Decoding and hashing each block | They compare the bytes, and decode whatever differs |
 | The sum of each block's longest chain, over 4,096 hashed slots | The tables of chains and of tables' writes | It is an upper bound. At 20 ms, or when a limit is below it, all writes enter those tables |
 

@@ -20,3 +20,7 @@ That takes 20 machines for workers, and 30 of four cores for generators.
 On those 60 machines, b10566af collapsed at 75,000 requests/s with shared connections, where 87e3f8b4 sustained 90,000. Which change causes that: the moves from the fast path to the pool, the
 followers' later signature checks, the shared cores, the delayed acknowledgements or the rarer hedges? One build has a switch for each, and counts every move to the pool by its cause.
 The 24 machines of the first question suffice, with three worker processes per replica.
+
+**The cause was a cascade of moves to the pool.** A poll, or a repeat through a second entry replica, moved all arrivals of its session. When a block then had one of those pooled requests, the session's later arrivals moved too, and so on while the session had a request in flight.
+A replica that was too late to vote also dropped the block's list of copies, and then decoded and hashed each request on the ordering thread. Both made a late replica later, which caused more polls.
+38 to 53% of a run's requests were ordered outside the fast path, and 10 to 48% were decoded again. Now a poll or a repeat subscribes to the arrival, a pooled request moves nothing, and a late replica still checks the block. The shares are 1.0 to 1.3% and 1 to 4%.

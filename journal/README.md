@@ -94,6 +94,9 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [reply-credit](reply-credit.md) | One `Client` and one gateway at high rates, and one timeout for connections |
 | [retention-limit](retention-limit.md) | What happens to the replies that killed programs leave |
 | [rig](rig.md) | What limits the request rate on separate machines |
+| [request-path-third-figures](request-path-third-figures.md) | The figures after the rebuild of both halves, the worker and the client |
+| [release-0.4-figures](release-0.4-figures.md) | The figures that releases 0.3 and 0.4 published |
+| [manual-and-constants](manual-and-constants.md) | A shorter manual, and shared timeouts |
 | [one-client](one-client.md) | What limited one `Client`, one link and one set of queues for its windows, and late calls under overload |
 | [connection-shards](connection-shards.md) | Serving 10,000 client connections, and what a connection costs a client |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |

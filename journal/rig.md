@@ -15,6 +15,20 @@ With separate connections, the four generators' machines failed near 40,000/s, b
 After the rebuild of both halves, the verifier and the client, what rate does the rig sustain from 3,000 connected firms, without faults and with three? And how far is its latency from that of the bare messages?
 That takes 20 machines for workers, and 30 of four cores for generators.
 
+These are single runs of b10566af, with six worker processes per replica. Pairs are p50/p99 in ms. The floor at 40,000/s was 23/68.
+
+| Connections | Offered | Result |
+|---|---|---|
+| Separate | 10,000; 40,000; 70,000/s, for 4 to 8 s | 30/63; 64/149; 272/608. At 70,000/s, a coordinator's tunnel thread was 90% busy |
+| Separate | 100,000/s | 35,000/s accepted, with the tunnel fully busy |
+| Shared | 60,000; 75,000/s | 72/180; a collapse to about 55,000/s |
+| Shared, without pinning | 60,000/s | 130/389 |
+| Shared, 87e3f8b4 | 60,000; 90,000; 105,000/s | 57/98; 82/150; 93,000/s accepted |
+| Separate | 50,000/s for 60 s | All accepted, at 320/1,666, with demotions |
+| Separate, one replica killed and two lying | 40,000/s | 36,000/s accepted during the fault, at 656/4,297; longest wait 8.3 s |
+
+The last two runs already had 90/244 and 99/230 at 20,000/s, so the machines may have become slower. Only they were checked: a 32nd of the portfolios, with 150,376 replies and no violation.
+
 ## The third question
 
 On those 60 machines, b10566af collapsed at 75,000 requests/s with shared connections, where 87e3f8b4 sustained 90,000. Which change causes that: the moves from the fast path to the pool, the

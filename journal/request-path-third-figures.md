@@ -114,8 +114,9 @@ selex bench --workload workloads/hot_account.toml --report out.json --seed 93417
 | b603b750, 1,215/s offered | Accepted per second | p50, ms | p99, ms (target 50) | Executions per request | Stolen time, s | Checked replies |
 |---|---|---|---|---|---|---|
 | With `--shard 0/8`, second machine | 1,210, 1,210, 1,210 | 29, 29, 29 | 47, 44, 43 | 4.00 | 0.4, 0.4, 0.2 | 20 each |
+| Every reply checked, third machine | 1,209, 1,200, 1,204 | 45, 38, 31 | 82, 89, 63 | 4.00 | 25, 20, 8.4 | 12,166 each |
 
-**`--shard 0/8` checked only 20 of about 12,000 replies**, presumably because the hot portfolio is in another shard. Do not shard this workload's check.
+**`--shard 0/8` checked only 20 of about 12,000 replies**, presumably because the hot portfolio is in another shard. So the runs were repeated with a complete check, on a machine whose host was busier. None of the six had a violation.
 
 ## Conclusions
 
@@ -124,3 +125,4 @@ selex bench --workload workloads/hot_account.toml --report out.json --seed 93417
 - The coordinator gained only 2 to 6%. Ordering and tracking gained 20% and 28%, verification nothing, and agreement got slower: at 8.2 µs it now takes more than either.
 - `peak`'s saturated rate is unchanged. Its p99 at 1,600/s fell from seconds to about 205 ms, and its p50 at 2,000/s doubled. The earlier commit has only one undisturbed run.
 - Short timeouts meet their target in the median at loads 1.15 and 3, but not in the first run (83% and 79%), and miss it at load 10 in every run.
+- The hot account sustains 1,200/s. Its p99 met the target in the three undisturbed runs, and missed it in the three with 8 to 25 s of stolen time.

@@ -38,3 +38,37 @@ The 24 machines of the first question suffice, with three worker processes per r
 **The cause was a cascade of moves to the pool.** A poll, or a repeat through a second entry replica, moved all arrivals of its session. When a block then had one of those pooled requests, the session's later arrivals moved too, and so on while the session had a request in flight.
 A replica that was too late to vote also dropped the block's list of copies, and then decoded and hashed each request on the ordering thread. Both made a late replica later, which caused more polls.
 38 to 53% of a run's requests were ordered outside the fast path, and 10 to 48% were decoded again. Now a poll or a repeat subscribes to the arrival, a pooled request moves nothing, and a late replica still checks the block. The shares are 1.0 to 1.3% and 1 to 4%.
+
+The first cluster was useless for timing: its hosts stole about as much CPU time as the processes got, and 87e3f8b4 had a p50 of 118 ms at 20,000/s (b603b750: 90, and 82 with all switches). Only its counters were of use.
+On the second, some machines lacked AVX-512, signatures took 1.6 cores at 60,000/s, and single machines still lost up to 171 core-seconds in a run. The phases were 20,000, 45,000, 60,000, 75,000 and 90,000/s, of 3 or 4 s each, and no reply was checked.
+"State" counts the runs since it was loaded, since later runs have more work for jobs. Both builds of 0.5 had the counters. The rows are in the order of the runs.
+
+| Variant | State | p50/p99 at 20,000/s, ms | At 60,000/s | Accepted of 75,000/s | Of 90,000/s | Median ordering thread at 60,000/s, cores |
+|---|---|---|---|---|---|---|
+| b603b750 | 1 | 45/109 | 105/253 | 66,600 | 61,000 | 0.38 |
+| Fixed | 1 | 37/69 | 88/197 | 74,000 | 87,800 | 0.28 |
+| Fixed, followers verify at once | 2 | 38/89 | 104/342 | 73,200 | 84,100 | 0.31 |
+| 87e3f8b4 | 1 | 37/67 | 91/146 | 51,400 | stopped | 0.44 |
+| Fixed, verifiers and jobs off the connections' cores | 3 | 47/104 | 203/487 | 61,600 | stopped | 0.33 |
+| b603b750 | 2 | 48/108 | 90/182 | 70,800 | 64,400 | 0.34 |
+| Fixed | 4 | 52/104 | 124/304 | 59,400 | stopped | 0.32 |
+| Fixed, hedges after the 96th percentile of lags | 5 | 42/82 | 99/217 | 72,500 | 76,900 | 0.30 |
+| Fixed, no delayed acknowledgements | 6 | 48/117 | 166/457 | 45,400 | stopped | 0.35 |
+| 87e3f8b4 | 2 | 42/77 | 152/432 | 49,100 | stopped | 0.44 |
+| Fixed | 7 | 38/67 | 133/372 | 67,800 | stopped | 0.34 |
+| Fixed | 1 | 42/109 | 127/331 | 69,900 | 78,100 | 0.30 |
+| b603b750 | 1 | 50/149 | 156/433 | 63,300 | 68,100 | 0.40 |
+| Fixed, three verifiers pinned to a core each, jobs on those cores | 1 | 35/71 | 101/225 | 74,100 | 80,100 | 0.28 |
+| 87e3f8b4 | 1 | 35/76 | 81/138 | 49,400 | stopped | 0.41 |
+| Fixed | 1 | 37/83 | 81/214 | 73,600 | 59,400 | 0.27 |
+
+"Stopped" means that generators stopped sending at their limit of waiting requests. The fix takes about a quarter off the ordering thread. **This cluster did not reproduce the lead of 87e3f8b4**, which collapsed first here, although its p99 at 60,000/s stays lower on a fresh state.
+No switch has an effect beyond the noise, so none was kept. Pinned verifiers cut the run-queue waits of the connections' threads from about 0.4 to 0.1 s per second, in one run.
+
+**Built and dropped:** finding the requests of a block that was never checked by comparing its bytes with the next arrival. Such blocks were under 1% of the requests, except on a replica that had already fallen far behind.
+
+**What remains.**
+
+1. The collapse still has a threshold. `pool_due_arrivals` moves every arrival that is 200 ms old, even a proposed one, and that was the largest cause of moves in the collapse that I read.
+2. Followers wait for the verifier for 25 to 55% of the time, about 2 ms per deferred check at 20,000/s and 6 to 18 ms at 60,000/s. Final blocks queue behind that wait.
+3. From 60,000/s on, 3 to 9% of the requests are forwarded twice, after a client's fallback, and their signatures are checked again.

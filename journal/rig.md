@@ -37,7 +37,7 @@ The 24 machines of the first question suffice, with three worker processes per r
 
 **The cause was a cascade of moves to the pool.** A poll, or a repeat through a second entry replica, moved all arrivals of its session. When a block then had one of those pooled requests, the session's later arrivals moved too, and so on while the session had a request in flight.
 A replica that was too late to vote also dropped the block's list of copies, and then decoded and hashed each request on the ordering thread. Both made a late replica later, which caused more polls.
-38 to 53% of a run's requests were ordered outside the fast path, and 10 to 48% were decoded again. Now a poll or a repeat subscribes to the arrival, a pooled request moves nothing, and a late replica still checks the block. The shares are 1.0 to 1.3% and 1 to 4%.
+38 to 53% of a run's requests were ordered outside the fast path, and 10 to 48% were decoded again. Now a poll or a repeat subscribes to the arrival, a pooled request moves nothing, and a late replica still checks the block. In the best run, the shares were 1.0 to 1.3% and 1 to 4%; other runs were higher.
 
 The first cluster was useless for timing: its hosts stole about as much CPU time as the processes got, and 87e3f8b4 had a p50 of 118 ms at 20,000/s (b603b750: 90, and 82 with all switches). Only its counters were of use.
 On the second, some machines lacked AVX-512, signatures took 1.6 cores at 60,000/s, and single machines still lost up to 171 core-seconds in a run. The phases were 20,000, 45,000, 60,000, 75,000 and 90,000/s, of 3 or 4 s each, and no reply was checked.

@@ -19,7 +19,8 @@ use selex_types::{Quorums, ReplicaId, ReplicaSet};
 use crate::engine::{VIEW_LOOKAHEAD, get_next_term_start};
 use crate::wire::Position;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a replica asks its peers while it does not know their views, or their clocks.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Rejoin {
     Probing { nonce: u64, answers: BTreeMap<ReplicaId, Position>, next_probe_at: Instant },

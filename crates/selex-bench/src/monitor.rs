@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Duration;
 
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{ReplicaSet, ReplicaStatus};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -11,8 +11,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::clock::RunClock;
 use crate::connection::{Connection, QUERY_TIMEOUT};
 use crate::recording::StatusSample;
-
-pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The tasks end once it is dropped.
 pub struct StatusMonitor {
@@ -29,13 +27,14 @@ impl StatusMonitor {
             let (client, sender) = (connection.client.clone(), sender.clone());
             let (poll_requested, stop) = (poll_requested.clone(), stop.clone());
             connection.runtime.spawn(async move {
-                tokio::time::sleep(clock.get_duration_until(0).saturating_sub(POLL_INTERVAL)).await;
+                tokio::time::sleep(clock.get_duration_until(0).saturating_sub(REPEAT_INTERVAL))
+                    .await;
                 while !stop.is_cancelled() {
                     if let Ok(status) = client.get_replica_status(replica, QUERY_TIMEOUT).await {
                         let status = ReplicaStatus { replica, ..status };
                         sender.send(StatusSample { time_us: clock.get_time_us(), status }).ok();
                     }
-                    tokio::time::timeout(POLL_INTERVAL, poll_requested.notified()).await.ok();
+                    tokio::time::timeout(REPEAT_INTERVAL, poll_requested.notified()).await.ok();
                 }
             });
         }

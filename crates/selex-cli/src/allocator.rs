@@ -14,6 +14,8 @@ use rustix::mm::{Advice, madvise};
 #[global_allocator]
 static ALLOCATOR: thread_cache::ThreadCachingAllocator = thread_cache::ThreadCachingAllocator;
 
+use selex_types::timing::POLL_INTERVAL;
+
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 300_000;
@@ -23,7 +25,6 @@ const MIN_RESIDENT_BYTES: u64 = 256 << 20;
 /// Two of the chunks in which mimalloc extends the heap.
 const HEADROOM_BYTES: usize = 64 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const HEADROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Populating a page that is already resident takes less than this.
 const MIN_FAULT_DURATION: Duration = Duration::from_micros(100);
 
@@ -42,7 +43,7 @@ pub fn maintain_headroom() -> anyhow::Result<()> {
             if memory.resident * procfs::page_size() >= MIN_RESIDENT_BYTES {
                 populate_headroom();
             }
-            std::thread::sleep(HEADROOM_CHECK_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL);
         }
     };
     std::thread::Builder::new().name("prefault".into()).spawn(check_headroom)?;

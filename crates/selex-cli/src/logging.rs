@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
-use selex_types::timing::GRACE_PERIOD;
+use selex_types::timing::{GRACE_PERIOD, REFRESH_INTERVAL};
 use selex_types::{LocalTime, RateLimiter};
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
@@ -23,8 +23,7 @@ use tracing_subscriber::{EnvFilter, Layer, fmt};
 use crate::output::escape_invisible_characters;
 
 const MAX_QUEUED_LINE_COUNT: usize = 4096;
-/// Each statement of level `info` or above logs one line per interval, after a burst.
-const LINE_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many lines, a statement of level `info` or above logs one per [`REFRESH_INTERVAL`].
 const BURST_LINE_COUNT: u32 = 64;
 const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -178,8 +177,8 @@ impl<S: Subscriber> Layer<S> for RateLimit {
         }
         let mut limiters = self.0.lock().expect("the limiters do not panic");
         let limiter = limiters.entry(event.metadata().callsite());
-        let limiter = limiter.or_insert(RateLimiter::new(LINE_INTERVAL * BURST_LINE_COUNT));
-        let is_admitted = limiter.try_charge(LocalTime::now(), LINE_INTERVAL);
+        let limiter = limiter.or_insert(RateLimiter::new(REFRESH_INTERVAL * BURST_LINE_COUNT));
+        let is_admitted = limiter.try_charge(LocalTime::now(), REFRESH_INTERVAL);
         DROPPED_LINE_COUNT.fetch_add(u64::from(!is_admitted), Relaxed);
         is_admitted
     }

@@ -39,6 +39,8 @@ pub struct Server {
     pub(crate) request_timeout: Duration,
     /// Runs after the last response.
     pub(crate) cleanup: BoxFuture<'static, ()>,
+    /// Its timer runs while the server does.
+    pub(crate) stall_detector: StallDetector,
 }
 
 impl Server {
@@ -52,6 +54,7 @@ impl Server {
             router,
             max_connection_count: MAX_CONNECTION_COUNT,
             request_timeout: Duration::ZERO,
+            stall_detector: StallDetector::default(),
             cleanup: Box::pin(async {}),
         })
     }
@@ -82,7 +85,7 @@ impl Server {
         let mut builder = http1::Builder::new();
         // hyper's header timeout also runs between requests.
         builder.header_read_timeout(None).half_close(true);
-        let (stall_detector, mut timer_task) = (StallDetector::default(), JoinSet::new());
+        let (stall_detector, mut timer_task) = (self.stall_detector.clone(), JoinSet::new());
         timer_task.spawn(stall_detector.clone().run_timer());
         loop {
             let accept = async {

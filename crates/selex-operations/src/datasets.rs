@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use selex_dataset::{DatasetConnection, DatasetError, DatasetFile, TRANSFER_TIMEOUT, run_blocking};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     AdminCommand, Command, DatasetContent, HistoryRecord, Query, QueryResponse, ReplicaId,
 };
@@ -12,7 +13,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::RemoteCluster;
 use crate::error::{OperationError, Result};
-use crate::remote::RETRY_DELAY;
 
 pub(crate) const DIRECTORY_NAME: &str = "datasets";
 
@@ -88,7 +88,7 @@ impl RemoteCluster {
                     return Err(error.into());
                 }
             }
-            sleep(RETRY_DELAY).await;
+            sleep(POLL_INTERVAL).await;
         }
         Err(OperationError::DatasetUnavailable { content, timeout: self.timeout })
     }

@@ -4,11 +4,10 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use selex_protocol::coordinator::TICK_INTERVAL;
 use selex_types::timing::GRACE_PERIOD;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 static IS_DELAY_REQUESTED: AtomicBool = AtomicBool::new(false);
 static IS_ENDING: AtomicBool = AtomicBool::new(false);
@@ -32,6 +31,6 @@ pub(crate) fn announce_exit() {
     // The crash may have left a lock held, so that the coordinator never finishes.
     let deadline = Instant::now() + GRACE_PERIOD;
     while IS_DELAY_REQUESTED.load(Relaxed) && Instant::now() < deadline {
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep(TICK_INTERVAL);
     }
 }

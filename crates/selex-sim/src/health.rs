@@ -10,9 +10,8 @@ use selex_types::{
 
 use crate::Cluster;
 use crate::faults::LOSS_DETECTION_TIME;
+use crate::liveness::LIVENESS_TIMEOUT;
 use crate::node::{Node, NodeId};
-
-const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// When a coordinator started, or last learned that a worker had joined or left.
 #[derive(Clone, Copy)]
@@ -50,7 +49,7 @@ impl Cluster {
     /// Runs until status first shows every replica as healthy that is not Byzantine.
     #[track_caller]
     pub fn wait_until_healthy(&mut self) -> Duration {
-        self.run_until(TIMEOUT, Self::check_health)
+        self.run_until(LIVENESS_TIMEOUT, Self::check_health)
     }
 
     /// Stops counting a lost disk as a fault once status shows its replica as healthy or rebalancing, whatever it shows

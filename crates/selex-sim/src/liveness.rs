@@ -9,7 +9,7 @@ use selex_types::{
 
 use crate::{Cluster, Load, RequestHandle, Submission};
 
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Replicas keep the blocks of a few stable checkpoints for peers that are catching up.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(12);
 /// Repeated demotions have a long backoff.
@@ -24,7 +24,7 @@ fn check_condition(condition: bool, describe: impl FnOnce() -> String) -> Result
 impl Cluster {
     #[track_caller]
     pub fn wait_until_ready(&mut self, replicas: ReplicaSet) -> Duration {
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             cluster.check_statuses(replicas, "is not ready", |status| {
                 status.is_ready && status.is_voting
             })
@@ -33,13 +33,13 @@ impl Cluster {
 
     #[track_caller]
     pub fn wait_for_answer(&mut self, handle: RequestHandle) -> &Submission {
-        self.run_until(TIMEOUT, |cluster| cluster.check_answer(handle));
+        self.run_until(LIVENESS_TIMEOUT, |cluster| cluster.check_answer(handle));
         self.get_submission(handle)
     }
 
     #[track_caller]
     pub fn wait_for_all_answers(&mut self) -> Duration {
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             cluster.clients.pending.first().map_or(Ok(()), |&handle| cluster.check_answer(handle))
         })
     }
@@ -48,7 +48,7 @@ impl Cluster {
     #[track_caller]
     pub fn wait_for_checkpoint(&mut self) -> Duration {
         let height = self.agreement.get_height();
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             let stable_height = cluster.get_stable_snapshot().position().height;
             check_condition(stable_height > height, || {
                 format!("no checkpoint after {height} is stable")
@@ -60,7 +60,7 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_throughput_recovers(&mut self) -> Duration {
         let load = Load { cost_us: 1000..=3000, zipf_exponent: 0.0, ..Load::new(RECOVERY_RATE) };
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             let first = cluster.get_submissions().len();
             let report = cluster.run_load(&load, Duration::from_secs(1));
             let sent = &cluster.get_submissions()[first..];
@@ -73,7 +73,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn wait_until_repaired(&mut self) -> Duration {
-        self.run_until(TIMEOUT, Self::check_repair)
+        self.run_until(LIVENESS_TIMEOUT, Self::check_repair)
     }
 
     #[track_caller]
@@ -97,7 +97,7 @@ impl Cluster {
             + self.wait_until_demoted(ReplicaSet::EMPTY);
         assert!(elapsed <= RESTORATION_TIMEOUT, "restoration took {elapsed:?}");
         self.wait_until_repaired();
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             cluster.check_statuses(cluster.get_replicas(), "retains requests", |status| {
                 status.stored_request_count
                     + status.uncertified_request_count

@@ -1,14 +1,11 @@
 //! An operator's procedure for giving a replica's slot to a new machine.
 
-use std::time::Duration;
-
 use selex_types::{AdminCommand, ReplicaId};
 
 use crate::genesis::create_member;
+use crate::liveness::LIVENESS_TIMEOUT;
 use crate::node::NodeId;
 use crate::{ADMINISTRATOR, Cluster};
-
-const TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Cluster {
     /// Submits the command that gives the slot `replica` to a new key. The slot counts as faulty
@@ -25,7 +22,7 @@ impl Cluster {
 
     /// Runs until any ordered replacement is in effect and the new machine has started.
     pub fn finish_replacement(&mut self) {
-        self.run_until(TIMEOUT, |cluster| {
+        self.run_until(LIVENESS_TIMEOUT, |cluster| {
             cluster.advance_replacement();
             cluster.replacement.map_or(Ok(()), |node| Err(format!("node {node} is no member")))
         });

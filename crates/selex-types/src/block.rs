@@ -1,6 +1,7 @@
 //! The unit of ordering.
 
 use std::io::{self, Read, Write};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +11,10 @@ use crate::{
     AbortVote, DecodeError, Digest, Height, ObjectId, ReplicaId, Request, Signable, Signed,
     StartNonce, Timestamp, decode_prefix,
 };
+
+/// How far a block's time may be ahead of a voter's block clock. The clocks do not follow such a
+/// block, so leaders cannot accumulate this.
+pub const MAX_BLOCK_TIME_LEAD: Duration = Duration::from_millis(100);
 
 /// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
 #[derive(Clone, Debug, PartialEq, Eq)]

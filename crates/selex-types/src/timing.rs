@@ -17,6 +17,8 @@ pub const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A connection, and each step of its handshake, fails after this long without a byte from the peer.
 /// Restart it at each sign of progress, so that a slow link costs only time.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the reader of a checkpoint renews its lease on each replica.
+pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A call's default timeout. Work without progress for this long has stalled, and nobody waits for a
 /// response or a cached result that is older.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,3 +26,5 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a connection, a lease or a record is kept without any use or progress.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Stands for a timeout that never passes, which an `Instant` cannot represent.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);

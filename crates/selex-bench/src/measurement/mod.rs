@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
 use selex_checker::{Action, HistoryWriter, Record};
+use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{Digest, ReplicaSet};
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +17,7 @@ use crate::cluster::Cluster;
 use crate::connection::Connection;
 use crate::injector::Injector;
 use crate::interrupt::check_interrupt;
-use crate::monitor::{POLL_INTERVAL, StatusMonitor};
+use crate::monitor::StatusMonitor;
 use crate::progress::{Progress, ProgressHandler, SecondProgress};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, convert_to_s,
@@ -302,7 +303,7 @@ impl<'a> Measurement<'a> {
         self.setup.injector.shorten_faults(convert_to_s(self.setup.clock.get_time_us()));
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
-            self.run_steps_for(2 * POLL_INTERVAL)?;
+            self.run_steps_for(2 * REPEAT_INTERVAL)?;
             let is_repaired = self.setup.injector.list_faults().iter().all(|(fault, _)| {
                 Recovery::compute(fault, &self.recording.statuses).repair_s.is_some()
             });

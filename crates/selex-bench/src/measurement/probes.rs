@@ -4,11 +4,10 @@ use std::time::Instant;
 
 use anyhow::ensure;
 use selex_types::ReplicaStatus;
-use selex_types::timing::OPERATION_TIMEOUT;
+use selex_types::timing::{OPERATION_TIMEOUT, REPEAT_INTERVAL};
 
 use super::{Measurement, STEP_INTERVAL};
 use crate::capacity::{Probe, find_capacity};
-use crate::monitor::POLL_INTERVAL;
 use crate::progress::Progress;
 use crate::report::PhaseReport;
 use crate::workload::Phase;
@@ -62,7 +61,7 @@ impl Measurement<'_> {
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         while Instant::now() < deadline {
             let first_index = self.recording.statuses.len();
-            self.run_steps_for(POLL_INTERVAL + 4 * STEP_INTERVAL)?;
+            self.run_steps_for(REPEAT_INTERVAL + 4 * STEP_INTERVAL)?;
             let samples = &self.recording.statuses[first_index..];
             if !samples.is_empty() && samples.iter().all(|sample| is_idle(&sample.status)) {
                 return Ok(());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use selex_types::timing::REFRESH_INTERVAL;
+use selex_types::timing::{POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{
     CheckpointHeader, ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, ReplicaSet,
     Sequence, Snapshot, StableCheckpoint, SyncRequest, SyncResponse,
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::cluster::Offers;
 use super::hedging::Hedger;
 use super::window::Window;
-use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
+use super::{HEDGE_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 const CONCURRENT_PARTITION_COUNT: usize = 256;
@@ -49,7 +49,7 @@ impl RemoteCluster {
                     Err(error) => cause = error,
                 }
             }
-            sleep(RETRY_DELAY).await;
+            sleep(POLL_INTERVAL).await;
         }
         Err(OperationError::CheckpointUnavailable { min_sequence, timeout: self.timeout, cause })
     }

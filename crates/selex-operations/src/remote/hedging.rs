@@ -13,10 +13,10 @@ use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{LocalTime, PeerRanking, ReplicaId};
 use tokio::time::{Instant, timeout};
 
+use super::channel::RESPONSE_TIMEOUT;
+
 /// It is short, so that a replica without a response yet ranks as a fast one and gets tried.
 const MIN_TIMEOUT: Duration = Duration::from_millis(4);
-/// The hedge delay follows the response times up to this.
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// The hedge delays until the first hedge of an attempt that receives bytes. It then doubles.
 const FIRST_RECEIVING_DELAY_COUNT: u32 = 4;
 /// A link that delivers this much in one hedge delay can afford a hedge, which limits false bytes.
@@ -35,7 +35,7 @@ pub(crate) struct Hedger {
 
 impl Hedger {
     pub fn new(min_hedge_delay: Duration) -> Self {
-        let ranking = PeerRanking::new(MIN_TIMEOUT, MAX_HEDGE_DELAY);
+        let ranking = PeerRanking::new(MIN_TIMEOUT, RESPONSE_TIMEOUT);
         Self { min_hedge_delay, sources: Mutex::new(Sources { ranking, attempt_counts: [0; _] }) }
     }
 

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use selex_types::limits::{MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     CheckpointHeader, HistoryChunk, HistoryPosition, HistoryRecord, Query, QueryResponse,
     ReplicaId, Sequence, decode, split_records,
 };
 use tokio::time::{Instant, sleep};
 
+use super::RemoteCluster;
 use super::hedging::Hedger;
-use super::{RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -87,7 +88,7 @@ impl RemoteCluster {
                     (after, deadline) = (end.sequence, Instant::now() + self.timeout);
                 }
                 Err(OperationError::HistoryUnavailable { .. }) if Instant::now() < deadline => {
-                    sleep(RETRY_DELAY).await;
+                    sleep(POLL_INTERVAL).await;
                 }
                 Err(error) => return Err(error),
             }

@@ -1,17 +1,15 @@
 //! Keeps one checkpoint's object versions on the replicas' disks while they are read.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use selex_types::timing::{LEASE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use selex_types::{Height, Query, QueryResponse, ReplicaId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{RETRY_DELAY, RemoteCluster};
-
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+use super::RemoteCluster;
 
 /// Renews the lease on every replica until it is dropped.
 pub(crate) struct Lease {
@@ -101,7 +99,7 @@ async fn renew_lease(
     height: Height,
     grants: watch::Sender<BTreeMap<ReplicaId, Grant>>,
 ) {
-    let mut delay = RETRY_DELAY;
+    let mut delay = POLL_INTERVAL;
     loop {
         let grant = match cluster.send_query(replica, Query::LeaseObjects(height)).await {
             Some(QueryResponse::LeaseObjects { is_granted: true }) => Grant::Granted,
@@ -110,9 +108,9 @@ async fn renew_lease(
         };
         grants.send_modify(|grants| _ = grants.insert(replica, grant));
         if grant != Grant::Refused {
-            delay = RENEWAL_INTERVAL;
+            delay = LEASE_RENEWAL_INTERVAL;
         }
         sleep(delay).await;
-        delay = RENEWAL_INTERVAL.min(2 * delay);
+        delay = LEASE_RENEWAL_INTERVAL.min(2 * delay);
     }
 }

@@ -17,5 +17,3 @@ pub use reader::CheckpointReader;
 
 /// The least time without bytes of a partition or an object before another replica is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// The pause after all replicas have been tried.
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);

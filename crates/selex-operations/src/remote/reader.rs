@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
-use selex_types::timing::REFRESH_INTERVAL;
+use selex_types::timing::{POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{
     BasePage, BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch,
     ObjectVersion, Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass,
@@ -22,7 +22,7 @@ use super::channel::{Channel, run_with_idle_timeout};
 use super::hedging::Hedger;
 use super::lease::Lease;
 use super::window::{MAX_DOWNLOAD_COUNT, Window};
-use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
+use super::{HEDGE_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 /// The estimated bytes of the objects that are being fetched or await their consumer.
@@ -191,7 +191,7 @@ impl ObjectFetcher {
                 if self.confirm_loss(key).await {
                     return Err(OperationError::ObjectLost { key });
                 }
-                sleep(RETRY_DELAY).await;
+                sleep(POLL_INTERVAL).await;
             }
         };
         let (timeout, mut receiver) = (self.cluster.timeout, lacking.subscribe());

@@ -29,14 +29,13 @@ use super::tracker::StoredRequest;
 use super::{Context, Event, Outbox, RequestLog};
 use crate::PeerError;
 
-/// How long requests wait for a copy of a listed object whose search does not end.
-const RETURN_TIMEOUT: Duration = GRACE_PERIOD.saturating_mul(2);
+/// How long a search that does not end is awaited. Requests then stop waiting for a copy of a listed
+/// object, and two quorum delays later a new search can evict it.
+const SEARCH_TIMEOUT: Duration = GRACE_PERIOD.saturating_mul(2);
 /// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// The versions that one replica may search for at a time.
 const MAX_SEARCH_COUNT: usize = 256;
-/// How long after its first query a search cannot be evicted, plus two quorum delays.
-const EVICTION_DELAY: Duration = GRACE_PERIOD.saturating_mul(2);
 
 /// This replica's search for a version on all replicas.
 struct Search {
@@ -209,11 +208,11 @@ impl LossDetector {
         &self.listed.returned
     }
 
-    /// Returns whether no worker has a copy of the listed `object`, [`RETURN_TIMEOUT`] after the first
+    /// Returns whether no worker has a copy of the listed `object`, [`SEARCH_TIMEOUT`] after the first
     /// request for it.
     pub fn is_return_overdue(&self, context: &Context, object: ObjectId) -> bool {
         !self.listed.returned.contains(&object)
-            && self.listed.has_request_waited(context, object, RETURN_TIMEOUT)
+            && self.listed.has_request_waited(context, object, SEARCH_TIMEOUT)
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
@@ -578,10 +577,10 @@ impl Round {
         self.searches.get_mut(&key)
     }
 
-    /// Removes one search older than [`EVICTION_DELAY`], and returns whether there was one. A replica
+    /// Removes one search older than [`SEARCH_TIMEOUT`], and returns whether there was one. A replica
     /// with a copy does not answer, so a successful search without a listing never ends by itself.
     fn evict_search(&mut self, context: &Context) -> bool {
-        let (now, delay) = (context.now, EVICTION_DELAY + 2 * context.quorum_delay);
+        let (now, delay) = (context.now, SEARCH_TIMEOUT + 2 * context.quorum_delay);
         let is_evictable = |_: &ObjectVersion, search: &mut Search| {
             search.listing.is_none()
                 && search.first_query_at.is_some_and(|time| now >= time + delay)

@@ -14,6 +14,7 @@ use selex_client::{
     CallError, CallResult, Identity, PreparedRequest, ResultSender, Tracker, Waiter,
 };
 use selex_service::Service;
+use selex_types::timing::MAX_TIMEOUT;
 use selex_types::{
     AdminCommand, Answer, ClientId, Command, Digest, Failure, IdempotencyKey, Quorums, Refusal,
     ReplicaId, ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey,
@@ -270,7 +271,7 @@ impl Cluster {
     pub fn send_request(&mut self, prepared: &PreparedRequest, timeout: Duration) -> RequestHandle {
         let request = self.sign_request(prepared, timeout);
         let clocks = (0..self.nodes.len()).map(|node| self.get_clock(node));
-        let latest_time = clocks.max().expect("the cluster has nodes") + timeout.min(YEAR);
+        let latest_time = clocks.max().expect("the cluster has nodes") + timeout.min(MAX_TIMEOUT);
         self.oracle.record_call(request.compute_digest(), latest_time);
         let is_unlimited = timeout == Duration::MAX;
         self.start_call(prepared, request, is_unlimited, |call, now| {
@@ -282,7 +283,7 @@ impl Cluster {
     pub fn resolve_request(&mut self, prepared: &PreparedRequest) -> RequestHandle {
         let request = prepared.get_attempt().expect("the request was sent");
         self.start_call(prepared, request, false, |call, now| {
-            Waiter::for_resolving(call, YEAR, now)
+            Waiter::for_resolving(call, MAX_TIMEOUT, now)
         })
     }
 
@@ -307,7 +308,7 @@ impl Cluster {
         let time = self.clients.tracker.get_signing_time(timeout, now).unwrap_or(self.now());
         let lifetime = Waiter::for_sending((), timeout, now).get_lifetime(now);
         let (lifetime, ends_at) =
-            (lifetime.expect("a sending waiter signs attempts"), now + timeout.min(YEAR));
+            (lifetime.expect("a sending waiter signs attempts"), now + timeout.min(MAX_TIMEOUT));
         prepared
             .presign_attempt(time, self.clients.tracker.limit_lifetime(lifetime, time, ends_at));
         prepared.get_attempt().expect("the request is signed")
@@ -412,6 +413,3 @@ impl Cluster {
         self.clients.epoch + self.now().duration_since(self.started_at)
     }
 }
-
-/// Longer than any simulation.
-const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use rand::Rng;
 use selex_protocol::coordinator::{HistoryRead, Input};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     HistoryEntry, HistoryItem, HistoryLocation, HistorySummary, HistoryWrite, HistoryWritten,
     OutcomeFingerprint, ReplicaId, StoredHistory, get_encoded_length,
@@ -15,7 +15,6 @@ use super::{NodeEvent, NodeId};
 use crate::Cluster;
 
 const FREE_BYTES: u64 = 1 << 40;
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
 pub(crate) struct HistoryDisk {
@@ -69,11 +68,7 @@ impl Cluster {
     /// The write is durable a moment before the coordinator learns it.
     pub(super) fn finish_history_write(&mut self, node: NodeId, write: HistoryWrite) {
         if self.nodes[node].disks.history.is_stalled {
-            return self.schedule_on_node(
-                node,
-                STALL_CHECK_INTERVAL,
-                NodeEvent::WriteHistory(write),
-            );
+            return self.schedule_on_node(node, POLL_INTERVAL, NodeEvent::WriteHistory(write));
         }
         let written = self.nodes[node].disks.history.write(write);
         let delay = self.draw_delay(self.conditions.max_disk_delay);

@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{Backoff, LocalTime};
 
 /// The first period outlasts the timeouts of the requests that the worker had before it.
 const OPEN_PERIOD: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
-/// A breaker closes this long after its open period even without a success. One that opens again
-/// within this time stays open for twice as long.
-/// A worker without requests also stops counting as late after it.
-pub(super) const TRIAL_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum BreakerState {
@@ -32,18 +29,20 @@ impl Default for Breaker {
 }
 
 impl Breaker {
+    /// It closes [`GRACE_PERIOD`] after its open period even without a success.
     pub fn get_state(&self, now: LocalTime) -> BreakerState {
         if now < self.open_until {
             BreakerState::Open
-        } else if self.has_succeeded || now >= self.open_until + TRIAL_PERIOD {
+        } else if self.has_succeeded || now >= self.open_until + GRACE_PERIOD {
             BreakerState::Closed
         } else {
             BreakerState::HalfOpen
         }
     }
 
+    /// The open period doubles if the previous one ended less than [`GRACE_PERIOD`] ago.
     pub fn open(&mut self, now: LocalTime) {
-        if now >= self.open_until + TRIAL_PERIOD {
+        if now >= self.open_until + GRACE_PERIOD {
             self.open_period.reset();
         }
         if now >= self.open_until {

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use selex_types::timing::GRACE_PERIOD;
 use selex_types::{LocalTime, Sequence, WorkerId};
 
-use super::breaker::TRIAL_PERIOD;
 use super::breaker::{Breaker, BreakerState};
 use super::lags::RecentLags;
 use crate::HashMap;
@@ -77,7 +77,7 @@ impl Lateness {
     pub fn expire_records(&mut self, now: LocalTime, is_announced: impl Fn(WorkerId) -> bool) {
         self.lags.expire_lags(now);
         self.workers.retain(|&worker, record| {
-            record.late_period.take_if(|period| now > period.extended_at + TRIAL_PERIOD);
+            record.late_period.take_if(|period| now > period.extended_at + GRACE_PERIOD);
             is_announced(worker)
         });
     }

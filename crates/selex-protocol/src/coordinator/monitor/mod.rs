@@ -13,10 +13,10 @@ use std::time::Duration;
 pub(super) use holders::{Blocked, HolderMonitor};
 use late_replies::LateReplies;
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
-use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL, STALL_TIMEOUT};
+use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL, REFRESH_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
-    DemotionEvent, DurationHistogram, Height, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
-    ScrubStatus, Stage, Timestamp,
+    DemotionEvent, DurationHistogram, Height, LocalTime, MAX_BLOCK_TIME_LAG, Outage, Progress,
+    ReplicaId, ReplicaSet, ScrubStatus, Stage, Timestamp,
 };
 pub(super) use traffic::TrafficMonitor;
 pub use traffic::TrafficReport;
@@ -25,13 +25,6 @@ use super::{Context, Outbox, RequestLog};
 
 /// A request waits for the blocks in progress and then for its own, and those delays vary.
 const OUTAGE_ORDERING_DELAY_COUNT: u32 = 3;
-/// A call waits for at least two blocks, and its default timeout is 10 s. So a longer time without a block
-/// is an outage, whatever explains it.
-const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
-/// A faulty leader can date its blocks this far back, so recent blocks count as progress for this much longer.
-const MAX_BACKDATING: Duration = Duration::from_secs(2);
-/// A shorter time without waiting requests may lie between an expired attempt and the next one.
-const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A mean wait in the pool beyond this is overload, even if nothing is refused.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 /// The status reports the overload and the rates of this much recent time.
@@ -139,8 +132,9 @@ impl ProgressMonitor {
         let (counters, pool_waits) = (&outbox.counters, outbox.stages.get_histogram(Stage::Pool));
         // This includes the requests that the order alone decides.
         let finished_count = counters.ordered_request_count - log.uncertified_count;
+        // No request may be waiting between an expired attempt and the client's retry.
         self.stall.take_if(|stall| {
-            finished_count > self.finished_count || context.now > stall.end + MIN_IDLE_TIME
+            finished_count > self.finished_count || context.now > stall.end + REFRESH_INTERVAL
         });
         if pooled_count + log.uncertified_count > context.blocked.count_requests() {
             self.stall.get_or_insert(context.now..context.now).end = context.now;
@@ -216,8 +210,10 @@ impl ProgressMonitor {
         let working_count = self.working_until.iter().filter(|&&until| context.now < until).count()
             + usize::from(context.is_ready() && context.workers.has_owners());
         let block_time = context.state.position.time;
-        let ordered_at = self.last_block.1.clamp(block_time, block_time + MAX_BACKDATING);
-        let latest = self.last_block.1.max(block_time) + MAX_BLOCK_GAP;
+        // A faulty leader can backdate its blocks, so recent ones count as progress for that much longer.
+        let ordered_at = self.last_block.1.clamp(block_time, block_time + MAX_BLOCK_TIME_LAG);
+        // A call waits for at least two blocks. So a longer gap is an outage, whatever explains it.
+        let latest = self.last_block.1.max(block_time) + STALL_TIMEOUT / 2;
         if context.block_clock > (ordered_at + self.stall_threshold).min(latest) {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
-use selex_types::timing::{IDLE_TIMEOUT, REFRESH_INTERVAL, STALL_TIMEOUT};
+use selex_types::timing::{
+    GRACE_PERIOD, IDLE_TIMEOUT, LEASE_RENEWAL_INTERVAL, REFRESH_INTERVAL, STALL_TIMEOUT,
+};
 use selex_types::{
     BucketId, ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, QueryResponse,
     ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand,
@@ -23,8 +25,6 @@ const BLOCK_RETENTION: Duration = Duration::from_secs(8);
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
 /// Only the oldest object lease costs disk space, and one that is not released outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
-/// Leases are only in memory. After a start, their readers have this long to renew them.
-const LEASE_RENEWAL_GRACE: Duration = Duration::from_secs(12);
 /// Object leases end early when this many superseded versions wait for deletion, or any on a nearly
 /// full disk.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
@@ -65,7 +65,9 @@ pub(crate) struct Retention {
 impl Retention {
     pub fn new(stable: Arc<Snapshot>, now: LocalTime) -> Self {
         let is_restart = stable.position().height > Height(0);
-        let grace = is_restart.then_some(((Height(0), None), now + LEASE_RENEWAL_GRACE));
+        // Leases are only in memory. After a start, a reader may need two renewals to reach this replica.
+        let renewal_deadline = now + 2 * LEASE_RENEWAL_INTERVAL + GRACE_PERIOD;
+        let grace = is_restart.then_some(((Height(0), None), renewal_deadline));
         Self {
             stable_positions: VecDeque::new(),
             snapshot_leases: Vec::new(),

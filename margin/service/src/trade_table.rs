@@ -192,6 +192,17 @@ pub struct RetainedTrade {
 }
 
 impl RetainedTrade {
+    fn new(
+        table: ObjectId,
+        key: [u8; TRADE_KEY_BYTES],
+        expiry: Timestamp,
+        record: TradeRecord,
+        leg_index: u8,
+    ) -> Self {
+        let TradeRecord { instrument, quantity, price, state, .. } = record;
+        Self { table, key, expiry, instrument, quantity, price, state, leg_index }
+    }
+
     pub fn validate(&self, market: &MarketView) -> Result<(), MarginError> {
         if !is_trade_table(self.table) {
             return Err(MarginError::InvalidTradeTable(self.table));
@@ -222,18 +233,8 @@ impl Portfolio {
             let count = counts.entry(trade_id).or_default();
             let leg_index = Some(*count).filter(|&index| index < lot.leg_count)?;
             *count += 1;
-            let TradeRecord { instrument, quantity, price, state, .. } = TradeRecord::from_lot(lot);
             let (key, expiry) = (TradeKey::new(table, trade_id).0, Timestamp(0) + TRADE_RETENTION);
-            Some(RetainedTrade {
-                table,
-                key,
-                expiry,
-                instrument,
-                quantity,
-                price,
-                state,
-                leg_index,
-            })
+            Some(RetainedTrade::new(table, key, expiry, TradeRecord::from_lot(lot), leg_index))
         });
         trades.collect()
     }
@@ -252,17 +253,7 @@ pub fn decode_retained_trades(
     for (key, expiry, value) in entries {
         let key = key.0.as_chunks().0[0];
         for (record, leg_index) in TradeRecord::decode_legs(value)?.into_iter().zip(0..) {
-            let TradeRecord { instrument, quantity, price, state, .. } = record;
-            trades.push(RetainedTrade {
-                table,
-                key,
-                expiry,
-                instrument,
-                quantity,
-                price,
-                state,
-                leg_index,
-            });
+            trades.push(RetainedTrade::new(table, key, expiry, record, leg_index));
         }
     }
     trades.sort_unstable_by_key(|trade| (trade.key, trade.leg_index));

@@ -337,6 +337,7 @@ fn request_that_was_answered_before_a_crash_of_the_service_is_not_aborted() {
     cluster.wait_for_checkpoint();
 }
 
+/// Shows journal/bugs/K17-hang-while-a-replica-is-down.md.
 #[test]
 #[should_panic(expected = "the blocked request has no outcome")]
 fn blocked_request_that_is_ordered_just_before_a_restart_is_aborted() {

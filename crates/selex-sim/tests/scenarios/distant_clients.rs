@@ -109,7 +109,7 @@ fn first_short_call_of_an_idle_client_succeeds() {
     }
 }
 
-/// Shows the open part of journal/bugs/interfaces-1-occasional-short-calls.md.
+/// Shows the limit in journal/bugs/interfaces-1-occasional-short-calls.md.
 #[test]
 #[should_panic(expected = "the first call failed")]
 fn first_call_with_a_timeout_of_50_ms_succeeds() {
@@ -118,6 +118,21 @@ fn first_call_with_a_timeout_of_50_ms_succeeds() {
         cluster.run_for(idle_ms * MILLISECOND);
         let handles = send_reads(&mut cluster, 1, SECOND, 50 * MILLISECOND);
         assert_eq!(count_failures(&mut cluster, &handles), 0, "the first call failed");
+    }
+}
+
+/// Bounds the limit above within the supported range, also if the link has only just become distant.
+#[test]
+fn first_call_succeeds_with_a_timeout_of_100_ms_plus_three_round_trips() {
+    for round_trip_ms in [0, 10, 20, 40, 80, 150, 220, 300] {
+        for idle_ms in (0..7000).step_by(450) {
+            let mut cluster = start_distant_cluster(1, round_trip_ms);
+            cluster.run_for(idle_ms * MILLISECOND);
+            let timeout = (100 + 3 * round_trip_ms) * MILLISECOND;
+            let handles = send_reads(&mut cluster, 1, SECOND, timeout);
+            let failure_count = count_failures(&mut cluster, &handles);
+            assert_eq!(failure_count, 0, "{round_trip_ms} ms, idle for {idle_ms} ms");
+        }
     }
 }
 

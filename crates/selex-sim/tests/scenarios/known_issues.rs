@@ -177,3 +177,29 @@ fn load_meets_the_default_timeout_with_600_ms_of_delay_on_all_links() {
     let failure_count = count_errors(send_calls(&mut cluster, 8000, SECOND / 400, 10 * SECOND).0);
     assert!(failure_count == 0, "{failure_count} of 8000 calls failed with a constant delay");
 }
+
+/// See journal/bugs/copies-1-burst-on-long-links.md.
+#[test]
+#[should_panic(expected = "of 500 calls with a fetched input failed")]
+fn first_burst_of_fetches_meets_the_default_timeout_on_long_links() {
+    let hardware = Hardware { one_way_delay: 800 * MILLISECOND, ..Hardware::UNLIMITED };
+    let options = Options { hardware, object_count: 1000, max_standby_count: 0, ..Options::new(1) };
+    let mut cluster = Cluster::start(Options { agreement: AgreementKind::Simplex, ..options });
+    cluster.run_for(50 * SECOND);
+    send_calls(&mut cluster, 10, SECOND, 10 * SECOND);
+    let mut count_burst_failures = |object_count: u64| {
+        let first_index = cluster.get_submissions().len();
+        for index in 0..500 {
+            let objects = (2 * index..2 * index + object_count).map(ObjectId);
+            let operation =
+                Operation { cost_us: 100, ..Operation::new(AccessMode::Write, objects) };
+            let request = cluster.prepare_operation(CLIENT, operation, Default::default());
+            cluster.send_request(&request, 10 * SECOND);
+        }
+        cluster.run_for(30 * SECOND);
+        count_errors(&cluster.get_submissions()[first_index..])
+    };
+    assert_eq!(count_burst_failures(1), 0);
+    let failure_count = count_burst_failures(2);
+    assert!(failure_count == 0, "{failure_count} of 500 calls with a fetched input failed");
+}

@@ -173,8 +173,16 @@ impl Archiver {
     fn select_checkpoint(&self, offers: NextCheckpoints) -> Result<Option<CheckpointHeader>> {
         let (after, epoch) = (self.sequence(), self.anchor.epoch());
         let has_correct_offer = offers.headers.len() >= self.cluster.get_quorums().weak();
-        let mut headers = offers.headers.into_iter();
-        match headers.find(|header| self.anchor.verify_checkpoint(header).is_ok()) {
+        let is_valid = |header: &&CheckpointHeader| self.anchor.verify_checkpoint(header).is_ok();
+        // A proof needs a checkpoint of every epoch, and no two files end at the same request. A late
+        // checkpoint of one epoch can end at the same request as the only one of the next epoch.
+        let starts_epoch = |header: &&CheckpointHeader| header.membership().epoch > epoch;
+        let selected = offers.headers.iter().find(is_valid).map(|median| {
+            let earlier = offers.headers.iter().filter(starts_epoch);
+            let earlier = earlier.filter(|header| header.sequence() < median.sequence());
+            earlier.filter(is_valid).min_by_key(|header| header.sequence()).unwrap_or(median)
+        });
+        match selected.cloned() {
             None if has_correct_offer => {
                 Err(OperationError::CertificateUnavailable { after, epoch })
             }

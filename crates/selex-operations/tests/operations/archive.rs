@@ -74,6 +74,22 @@ async fn archive_and_audit_follow_the_replacement_of_every_replica() {
 }
 
 #[tokio::test]
+async fn archiver_enters_an_epoch_at_its_earliest_offered_checkpoint() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    // The archiver then has exactly seven offers, of which one is earlier than the median.
+    cluster.lock_state().behaviors[7..].fill(Behavior::Silent);
+    cluster.lock_state().earlier_offer_count = 1;
+    cluster.replace_replica(6).await;
+    for expected_sequence in [55, 70] {
+        cluster.execute_requests(5);
+        cluster.execute_requests(5);
+        archiver.archive_records().await.unwrap();
+        assert_eq!(archiver.sequence(), Sequence(expected_sequence));
+    }
+}
+
+#[tokio::test]
 async fn archiver_writes_no_file_that_its_last_file_does_not_verify() {
     let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
     archive_requests(&cluster, directory.path(), 10).await;

@@ -48,6 +48,8 @@ pub struct MockState {
     pub oldest_retained: Sequence,
     /// Correct replicas lack the latest checkpoint and its records.
     pub is_latest_checkpoint_private: bool,
+    /// So many replicas offer an archiver the checkpoint before the latest.
+    pub earlier_offer_count: usize,
     /// Each replica also announces this worker.
     pub added_worker: Option<WorkerInfo>,
     /// The replicas retain no objects of the checkpoint that they offer, unless an earlier lease
@@ -77,6 +79,7 @@ impl MockCluster {
             behaviors,
             oldest_retained: Sequence(1),
             is_latest_checkpoint_private: false,
+            earlier_offer_count: 0,
             added_worker: None,
             are_offers_outdated: false,
             min_lasting_height: Height(0),
@@ -223,6 +226,11 @@ impl MockState {
                     certificate,
                     manifest: manifest.into(),
                 })
+            }
+            Query::HistoryCheckpoint { .. } if index < self.earlier_offer_count => {
+                let checkpoint = self.ledger.checkpoints.iter().nth_back(1)?;
+                let header = CheckpointHeader::from_checkpoint(checkpoint);
+                QueryResponse::HistoryCheckpoint(Some(header.into()))
             }
             Query::HistoryCheckpoint { .. } => {
                 QueryResponse::HistoryCheckpoint(Some(self.offer_checkpoint(index).into()))

@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    CheckpointHeader, ClusterId, LocalTime, PeerMessage, Quorums, ReplicaId, ReplicaSet,
+    CheckpointHeader, ClusterId, LocalTime, Membership, PeerMessage, PublicKey, Quorums, ReplicaId,
+    ReplicaSet,
 };
 
 use super::index::HistoryIndex;
 use super::inventories::{AbsenceDetector, PeerInventories};
 use super::reading::{HistoryRead, Reader};
 use super::sources::SourceSelector;
-use crate::coordinator::{Action, Outbox};
+use crate::coordinator::{Action, CoordinatorConfig, Outbox};
 
 /// A checkpoint from a peer.
 #[derive(Debug)]
@@ -28,6 +29,7 @@ pub(super) struct FetchedCheckpoint {
 
 pub(super) struct CertificateFetcher {
     cluster: ClusterId,
+    own_key: PublicKey,
     quorums: Quorums,
     sources: SourceSelector,
     /// The senders of the checkpoints that are being verified.
@@ -41,9 +43,10 @@ pub(super) struct CertificateFetcher {
 }
 
 impl CertificateFetcher {
-    pub fn new(cluster: ClusterId, quorums: Quorums, peers: ReplicaSet) -> Self {
+    pub fn new(config: &CoordinatorConfig, quorums: Quorums, peers: ReplicaSet) -> Self {
         Self {
-            cluster,
+            cluster: config.cluster,
+            own_key: config.key.public_key(),
             quorums,
             sources: SourceSelector::new(peers),
             verifying: ReplicaSet::EMPTY,
@@ -53,8 +56,19 @@ impl CertificateFetcher {
         }
     }
 
+    /// Returns whether to keep this replica's own certified `header` for its epoch.
+    ///
+    /// A new member starts from the end of the previous epoch, and fetches the peers' earlier checkpoint
+    /// instead. Its own may end at the same request as the next epoch's, which an archive then skips.
+    pub fn is_epoch_checkpoint(&self, header: &CheckpointHeader) -> bool {
+        let is_member = |membership: &Membership| membership.find_replica(self.own_key).is_some();
+        let is_joining = !is_member(header.membership())
+            && header.manifest.control.next_membership.as_ref().is_some_and(is_member);
+        !is_joining && self.is_signed_in_own_epoch(header)
+    }
+
     /// Returns whether `header` can stand for its epoch: no later member's vote is among its votes.
-    pub fn is_signed_in_own_epoch(&self, header: &CheckpointHeader) -> bool {
+    fn is_signed_in_own_epoch(&self, header: &CheckpointHeader) -> bool {
         header.certificate.verify_root(self.cluster, header.membership()).is_ok()
     }
 

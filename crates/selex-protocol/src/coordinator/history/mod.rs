@@ -189,7 +189,7 @@ impl History {
             backfill: Backfill::new(quorums, peers, config.tuning.history_repair_bytes_per_second),
             queued_fetched_bytes: 0,
             fetched_bytes_since_checkpoint: 0,
-            certificates: CertificateFetcher::new(config.cluster, quorums, peers),
+            certificates: CertificateFetcher::new(config, quorums, peers),
             replacer: CheckpointReplacer::default(),
             has_unwritten_epoch: false,
             metadata,
@@ -238,7 +238,7 @@ impl History {
             && previous.is_some_and(|previous| previous.membership().epoch == epoch);
         if !self.index.has_epoch(epoch)
             && !is_queued
-            && self.certificates.is_signed_in_own_epoch(&header)
+            && self.certificates.is_epoch_checkpoint(&header)
         {
             self.queue_epoch_checkpoint(header.clone());
         }

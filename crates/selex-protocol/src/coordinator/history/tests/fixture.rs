@@ -175,6 +175,17 @@ impl Fixture {
 
     /// Each epoch replaces one more replica. `key_set` 0 has the real members' keys.
     pub fn create_header(&self, epoch: u64, key_set: u8, times: [Duration; 2]) -> CheckpointHeader {
+        self.create_header_before(None, epoch, key_set, times)
+    }
+
+    /// Like [`Self::create_header`], after the order to change to `next_membership`.
+    pub fn create_header_before(
+        &self,
+        next_membership: Option<Membership>,
+        epoch: u64,
+        key_set: u8,
+        times: [Duration; 2],
+    ) -> CheckpointHeader {
         let [time, running_time] = times.map(|duration| Timestamp(0) + duration);
         let create_key = |index: u8| {
             SecretKey::from_seed(
@@ -186,7 +197,7 @@ impl Fixture {
             .zip(&mut membership.members)
             .for_each(|(index, member)| member.key = create_key(index).public_key());
         let mut control = ControlState::new(self.config.parameters.clone(), membership);
-        control.rules.running_time = running_time;
+        (control.rules.running_time, control.next_membership) = (running_time, next_membership);
         let (end, height) = (self.chunks.last().unwrap().range.end, Height(self.now.0));
         let position =
             Position { height, block_digest: Digest::ZERO, time, sequence: end.sequence };

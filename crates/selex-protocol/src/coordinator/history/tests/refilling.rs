@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
     HistoryInventory, HistoryItem, HistorySummary, QueryResponse, SecretKey, Sequence, decode,
@@ -29,6 +31,20 @@ fn refill_runs_at_the_repair_budget() {
     let ratio = rate / Tuning::default().history_repair_bytes_per_second as f64;
     assert!((0.8..1.15).contains(&ratio), "{rate} bytes per second");
     assert_eq!(fixture.outbox.counters.fetched_history_bytes, count_bytes(&fixture.chunks) as u64);
+}
+
+#[test]
+fn new_member_does_not_keep_the_checkpoint_from_which_it_joins_for_that_epoch() {
+    // The fixture's own key is in the membership of epoch 0 only.
+    for (key_epoch, is_kept) in [(0, false), (2, true)] {
+        let (mut fixture, times) = (Fixture::new(1, 1, 0), [Duration::ZERO; 2]);
+        fixture.run_for(SECOND);
+        let next_membership = fixture.create_header(key_epoch, 0, times).membership().clone();
+        let header = fixture.create_header_before(Some(next_membership), 1, 0, times);
+        fixture.history.set_certified(header);
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.history.index.has_epoch(1), is_kept);
+    }
 }
 
 #[test]

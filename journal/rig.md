@@ -72,3 +72,19 @@ No switch has an effect beyond the noise, so none was kept. Pinned verifiers cut
 1. The collapse still has a threshold. `pool_due_arrivals` moves every arrival that is 200 ms old, even a proposed one, and that was the largest cause of moves in the collapse that I read.
 2. Followers wait for the verifier for 25 to 55% of the time, about 2 ms per deferred check at 20,000/s and 6 to 18 ms at 60,000/s. Final blocks queue behind that wait.
 3. From 60,000/s on, 3 to 9% of the requests are forwarded twice, after a client's fallback, and their signatures are checked again.
+
+## The fourth question
+
+[At the full size](release-0.5-full-size.md), the connections' threads waited 0.5 s per second for a core while their machines were half idle, and agreement took 67 ms with separate connections.
+Is that the layout of the cores, or the number of packets? The layout can be changed in running processes, so one set of 30 machines compares the variants alternately on one build.
+
+These are single runs of 55f55bd2 at 40,000/s for 8 s with separate connections, unchecked. The hosts stole up to 89 core-seconds from one coordinator in a run, so **no layout shows a gain**, and none was changed.
+
+| Layout | p50/p99, ms | Run-queue wait of the connections' threads, s/s |
+|---|---|---|
+| As built | 79/188; 74/207 | 0.35 to 0.40 |
+| Verifiers pinned to the three other cores | 107/317 | 0.16 to 0.25 |
+| Verifiers at idle priority | 126/408 | 0.20 to 0.35 |
+| No pinning | 84/256 | 0.11 to 0.21 |
+
+With one replica killed and two lying, this set accepted all 40,000/s at 87/395, with a longest wait of 1.7 s and 4% polled. A coordinator received and sent about one packet per request.

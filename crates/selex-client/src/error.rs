@@ -142,8 +142,8 @@ pub enum Uncertainty {
     },
     /// See [`CallError::widen_to_key`].
     #[error(
-        "the request was not ordered, but an earlier one with its idempotency key may have taken \
-         effect, so repeat it with that key; {cause}"
+        "the request was not ordered ({cause}), but an earlier one with its idempotency key may \
+         have taken effect; repeat it with that key once that cause is resolved"
     )]
     KeyNotLookedUp {
         /// Why the request was not ordered.

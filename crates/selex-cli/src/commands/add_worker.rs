@@ -1,12 +1,11 @@
 //! `selex add-worker`: creates a worker's directory, and authorizes its key in `replica.toml`.
 
 use std::fs::File;
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use selex_config::{
-    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings, check_host,
-};
-use selex_replica::{allocate_ports, provide_process_key};
+use selex_config::{AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, check_host};
+use selex_replica::{allocate_ports, create_worker_settings, provide_process_key};
 use selex_types::{PublicKey, ReplicaId, WorkerId};
 
 use crate::connection::ClusterArgument;
@@ -26,13 +25,16 @@ pub struct Arguments {
     /// is started with --metrics-listen-address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
+    /// The cluster's host list, whose [defaults] then apply to the new worker
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
     /// The public key from `selex keygen` on the worker's machine [default: generate a key]
     #[arg(long, value_name = "HEX")]
     public_key: Option<PublicKey>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { cluster, replica, address, metrics_address, public_key } = arguments;
+    let Arguments { cluster, replica, address, metrics_address, hosts, public_key } = arguments;
     let directory = cluster.get_directory();
     let _lock = lock_settings(&directory, replica)?;
     let mut replica_settings = directory.load_replica(replica)?;
@@ -56,7 +58,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .map_err(anyhow::Error::msg)?;
     check_address_unused(&directory, replica, &replica_settings, &address)?;
     let process = ProcessId::worker(replica, id);
-    let settings = WorkerSettings { address, metrics_address, ..WorkerSettings::default() };
+    let settings = create_worker_settings(hosts.as_deref(), process, address, metrics_address)?;
     directory.save_worker(replica, id, &settings)?;
     let authorization = provide_process_key(&directory, process, public_key).and_then(|key| {
         replica_settings.workers.push(AuthorizedWorker { id, key });
@@ -69,8 +71,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let path = directory.path().display();
     println!(
         "Created {}. Move it, with a copy of cluster.toml, to its machine.\n\
-         Its worker.toml has the default data_directory and cache_bytes, not those of a host list.",
-        directory.get_process_path(process).display()
+         Its worker.toml has data_directory = {:?} and cache_bytes = {}.",
+        directory.get_process_path(process).display(),
+        settings.data_directory,
+        settings.cache_bytes
     );
     println!("Start it with: selex worker --cluster {path} --replica {replica} --worker {id}");
     Ok(())

@@ -55,8 +55,8 @@ pub fn run_command(
             }
         };
         let (client, first) = (identity.client_id(), position.get_next_sequence());
-        write_line(stderr(), format!("Watching as client {client} from request {first}.")).await?;
         let printer = printer.insert(Printer {
+            start_message: Some(format!("Watching as client {client} from request {first}.")),
             position,
             printed_position: None,
             last: until_sequence.unwrap_or(Sequence(u64::MAX)),
@@ -74,6 +74,8 @@ pub fn run_command(
 }
 
 struct Printer {
+    /// Printed once the cluster has accepted the key and the position.
+    start_message: Option<String>,
     /// All changes before it have been written completely.
     position: FeedPosition,
     /// The `next_position` of the last line.
@@ -98,6 +100,9 @@ impl Printer {
                 result => result?,
             };
             timeout = REFRESH_INTERVAL;
+            if let Some(message) = self.start_message.take() {
+                write_line(stderr(), message).await?;
+            }
             match self.print_batch(feed.cluster_id(), &batch).await {
                 // A reader that has exited, such as `head`, is no error.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,

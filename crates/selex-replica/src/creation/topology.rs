@@ -91,6 +91,45 @@ struct HostDefaults {
     cache_bytes: Option<u64>,
 }
 
+impl HostDefaults {
+    fn create_worker_settings(
+        &self,
+        process: ProcessId,
+        address: String,
+        metrics_address: Option<String>,
+    ) -> WorkerSettings {
+        let (defaults, parent) = (WorkerSettings::default(), self.data_directory.as_ref());
+        WorkerSettings {
+            listen_address: replace_host(&address, &self.listen_host),
+            metrics_listen_address: (metrics_address.as_ref())
+                .and_then(|address| replace_host(address, &self.metrics_listen_host)),
+            data_directory: parent
+                .map_or(defaults.data_directory.clone(), |path| path.join(process.to_string())),
+            cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
+            address,
+            metrics_address,
+            ..defaults
+        }
+    }
+}
+
+/// Returns `host` with the port of `address`.
+fn replace_host(address: &str, host: &Option<String>) -> Option<String> {
+    Some(format!("{}:{}", host.as_ref()?, address.rsplit_once(':')?.1))
+}
+
+/// Returns the settings of a further worker, with the defaults of the host list at `host_list_path`.
+pub fn create_worker_settings(
+    host_list_path: Option<&Path>,
+    process: ProcessId,
+    address: String,
+    metrics_address: Option<String>,
+) -> anyhow::Result<WorkerSettings> {
+    let host_list: Option<HostList> = host_list_path.map(read_toml).transpose()?;
+    let defaults = host_list.map(|list| list.defaults).unwrap_or_default();
+    Ok(defaults.create_worker_settings(process, address, metrics_address))
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ReplicaHosts {
@@ -243,43 +282,18 @@ struct AddressAllocator {
     next_ports: BTreeMap<String, u16>,
 }
 
-/// One port of one host.
-struct Endpoint {
-    address: String,
-    listen_address: Option<String>,
-}
-
 impl AddressAllocator {
-    fn allocate_endpoints(
+    fn allocate_addresses(
         &mut self,
         host: &str,
-    ) -> anyhow::Result<[Endpoint; PORT_COUNT_PER_PROCESS as usize]> {
+    ) -> anyhow::Result<[String; PORT_COUNT_PER_PROCESS as usize]> {
         check_host(host).map_err(anyhow::Error::msg)?;
         let first_port = self.defaults.first_port.unwrap_or(DEFAULT_FIRST_PORT);
         let next_port = self.next_ports.entry(host.into()).or_insert(first_port);
         let port = *next_port;
         *next_port = (port.checked_add(PORT_COUNT_PER_PROCESS))
             .with_context(|| format!("the ports of {host} from {first_port} on exceed 65535"))?;
-        let HostDefaults { listen_host, metrics_listen_host, .. } = &self.defaults;
-        let listen_hosts = [listen_host, listen_host, listen_host, metrics_listen_host];
-        Ok(std::array::from_fn(|offset| {
-            let format_address = |host: &str| format!("{host}:{}", port + offset as u16);
-            let listen_address = listen_hosts[offset].as_deref().map(format_address);
-            Endpoint { address: format_address(host), listen_address }
-        }))
-    }
-
-    fn create_worker_settings(&self, process: ProcessId, fetch: Endpoint) -> WorkerSettings {
-        let defaults = WorkerSettings::default();
-        let parent = self.defaults.data_directory.as_ref();
-        WorkerSettings {
-            address: fetch.address,
-            listen_address: fetch.listen_address,
-            data_directory: parent
-                .map_or(defaults.data_directory.clone(), |path| path.join(process.to_string())),
-            cache_bytes: self.defaults.cache_bytes.unwrap_or(defaults.cache_bytes),
-            ..defaults
-        }
+        Ok(std::array::from_fn(|offset| format!("{host}:{}", port + offset as u16)))
     }
 
     fn create_replica(
@@ -292,27 +306,27 @@ impl AddressAllocator {
             key_count == 0 || key_count == process_count,
             "replica {replica} has {key_count} keys; expected none or {process_count}"
         );
-        let [peer, client, fetch, metrics] = self.allocate_endpoints(&hosts.coordinator)?;
-        let embedded_worker = self.create_worker_settings(ProcessId::coordinator(replica), fetch);
+        let [peer_address, client_address, fetch, metrics] =
+            self.allocate_addresses(&hosts.coordinator)?;
+        let embedded_worker =
+            self.defaults.create_worker_settings(ProcessId::coordinator(replica), fetch, None);
         let settings = ReplicaSettings {
             data_directory: embedded_worker.data_directory.clone(),
-            peer_listen_address: peer.listen_address,
-            client_listen_address: client.listen_address,
-            metrics_address: Some(metrics.address),
-            metrics_listen_address: metrics.listen_address,
+            peer_listen_address: replace_host(&peer_address, &self.defaults.listen_host),
+            client_listen_address: replace_host(&client_address, &self.defaults.listen_host),
+            metrics_listen_address: replace_host(&metrics, &self.defaults.metrics_listen_host),
+            metrics_address: Some(metrics),
             embedded_worker: hosts.workers.is_empty().then_some(embedded_worker),
             ..ReplicaSettings::default()
         };
         let mut workers = Vec::new();
         for (id, host) in (1..).map(WorkerId).zip(&hosts.workers) {
-            let [_, _, fetch, metrics] = self.allocate_endpoints(host)?;
-            let mut settings = self.create_worker_settings(ProcessId::worker(replica, id), fetch);
-            settings.metrics_address = Some(metrics.address);
-            settings.metrics_listen_address = metrics.listen_address;
+            let [_, _, fetch, metrics] = self.allocate_addresses(host)?;
+            let process = ProcessId::worker(replica, id);
+            let settings = self.defaults.create_worker_settings(process, fetch, Some(metrics));
             let key = hosts.keys.get(usize::from(id.0)).copied();
             workers.push(WorkerTopology { key, settings });
         }
-        let (peer_address, client_address) = (peer.address, client.address);
         let key = hosts.keys.first().copied();
         Ok(ReplicaTopology { peer_address, client_address, key, settings, workers })
     }

@@ -1,6 +1,7 @@
 //! Several keys of one firm: their roles, their rotation, and their restore.
 
 use std::fs;
+use std::process::Output;
 
 use selex_config::ClientKey;
 use serde_json::{Value, json};
@@ -30,13 +31,22 @@ fn keys_have_their_own_roles_also_after_an_audit_and_a_restore() {
     workspace.run_command("archive --output archive --until-sequence 0");
     workspace.run_command("client add-key 100 --new-key-file reader.key --read-only");
     workspace.run_command("backup --output backup");
-    workspace.run_command("client add-key 100 --new-key-file desk.key --roles firm");
+    workspace.run_command("client add-key firm-100 --new-key-file desk.key --roles firm");
     workspace.run_command("client add-key 100 --new-key-file none.key --roles=");
     let arguments = "client add-key 100 --new-key-file unused.key --roles clearing_house";
     workspace.assert_error(arguments, "its client lacks");
     assert!(!workspace.get_path("unused.key").exists());
+    workspace.assert_error("client revoke firm-x", "no client has the name firm-x");
+    assert_eq!(
+        workspace.run_command("client keys firm-100"),
+        workspace.run_command("client keys 100")
+    );
     assert_limits(&workspace);
-    workspace.assert_error("watch --key-file none.key --from-sequence 1", "unauthorized");
+    let output = workspace.create_command("watch --key-file none.key --from-sequence 1").output();
+    let Output { status, stderr, .. } = output.unwrap();
+    let message = String::from_utf8(stderr).unwrap();
+    assert!(!status.success() && message.starts_with("error: "), "{message}");
+    assert!(message.contains("unauthorized"), "{message}");
     workspace.run_command("client update 100 --roles firm,suspended");
     workspace.assert_error("call --key-file desk.key get_margin 0", "suspended");
     workspace.run_command("client update 100 --roles firm,trade_source");

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::{Pid, Signal, kill_process};
 use selex_config::{ClientKey, ClusterDirectory};
-use selex_types::ReplicaId;
+use selex_types::{ReplicaId, WorkerId};
 
 use crate::backup::complete_archive;
 use crate::common::{ChildGuard, Workspace, wait_until};
@@ -34,6 +34,19 @@ fn repeated_command_adds_no_second_worker_with_the_address() {
     workspace.run_command(arguments);
     workspace.assert_error(arguments, "worker 1 already has the address");
     assert_eq!(count_workers(&workspace), 1);
+}
+
+#[test]
+fn added_worker_gets_the_defaults_of_the_host_list() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let host_list = "replicas = []\n[defaults]\nlisten_host = '127.0.0.2'\n\
+                     data_directory = '/var/lib/selex'\ncache_bytes = 2000000";
+    fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
+    workspace.run_command("add-worker --replica 1 --address 127.0.0.1:7600 --hosts hosts.toml");
+    let settings = workspace.get_directory().load_worker(ReplicaId(1), WorkerId(1)).unwrap();
+    assert_eq!(settings.listen_address.as_deref(), Some("127.0.0.2:7600"));
+    assert_eq!(settings.data_directory.to_str(), Some("/var/lib/selex/replica-1-worker-1"));
+    assert_eq!(settings.cache_bytes, 2_000_000);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! `selex client list` and `selex client keys`: print the registry as of a verified checkpoint.
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use comfy_table::{Table, presets};
-use selex_types::{ClientId, ClientRecord};
+use selex_operations::RemoteCluster;
+use selex_types::{ClientId, ClientRecord, Sequence};
 use serde_json::{Value, json};
 
 use crate::Application;
@@ -32,11 +33,18 @@ pub struct Arguments {
 }
 
 /// Returns every client, in the order of the identifiers, including all changes accepted so far.
-async fn fetch_clients(
+async fn fetch_current_clients(
     administrator: &AdministratorArguments,
 ) -> anyhow::Result<Vec<(ClientId, ClientRecord)>> {
-    let cluster = administrator.connect()?;
-    let checkpoint = cluster.fetch_checkpoint(administrator.get_latest_sequence().await?).await?;
+    fetch_clients(&administrator.connect()?, administrator.get_latest_sequence().await?).await
+}
+
+/// Returns the clients of a checkpoint that covers `min_sequence`.
+pub async fn fetch_clients(
+    cluster: &RemoteCluster,
+    min_sequence: Sequence,
+) -> anyhow::Result<Vec<(ClientId, ClientRecord)>> {
+    let checkpoint = cluster.fetch_checkpoint(min_sequence).await?;
     let tables = checkpoint.snapshot.decode_client_tables()?;
     let clients = tables.iter().flat_map(|table| table.iter());
     let mut clients =
@@ -45,14 +53,32 @@ async fn fetch_clients(
     Ok(clients)
 }
 
+/// Returns `None` if `text` is a name, such as `007`.
+pub fn parse_client_id(text: &str) -> Option<ClientId> {
+    text.parse().ok().filter(|id: &ClientId| id.to_string() == text)
+}
+
+/// An import and releases before 0.4 allow several clients with one `name`.
+pub fn find_named_client(
+    clients: &[(ClientId, ClientRecord)],
+    name: &str,
+) -> anyhow::Result<ClientId> {
+    match Vec::from_iter(clients.iter().filter(|(_, record)| record.profile.name == name))[..] {
+        [] => bail!("no client has the name {name}; see `client list`"),
+        [&(id, _)] => Ok(id),
+        _ => bail!("several clients have the name {name}; pass an identifier"),
+    }
+}
+
 pub async fn list_clients<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
-    let clients = fetch_clients(&arguments.administrator).await?;
+    let clients = fetch_current_clients(&arguments.administrator).await?;
     let rows = clients.iter().map(|(id, record)| describe_client::<A>(*id, record));
     print_rows(rows, COLUMNS, arguments.json)
 }
 
-pub async fn list_keys<A: Application>(id: ClientId, arguments: Arguments) -> anyhow::Result<()> {
-    let clients = fetch_clients(&arguments.administrator).await?;
+pub async fn list_keys<A: Application>(client: String, arguments: Arguments) -> anyhow::Result<()> {
+    let clients = fetch_current_clients(&arguments.administrator).await?;
+    let id = parse_client_id(&client).map_or_else(|| find_named_client(&clients, &client), Ok)?;
     let (_, record) = (clients.iter().find(|(other, _)| *other == id))
         .with_context(|| format!("client {id} is not registered; see `client list`"))?;
     if record.is_revoked {

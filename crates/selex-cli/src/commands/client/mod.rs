@@ -30,8 +30,8 @@ enum Action {
     List(list::Arguments),
     /// Print a client's keys with their roles
     Keys {
-        /// The client's identifier
-        id: ClientId,
+        /// The client's identifier or name
+        client: String,
         #[command(flatten)]
         arguments: list::Arguments,
     },
@@ -101,8 +101,8 @@ enum Change {
 
 #[derive(clap::Args)]
 struct Target {
-    /// The client's identifier
-    id: ClientId,
+    /// The client's identifier, or the name of a registered one
+    client: String,
     #[command(flatten)]
     cluster: ClusterArgument,
     #[command(flatten)]
@@ -209,7 +209,7 @@ impl NewKey {
 pub fn run_command<A: Application>(Arguments { action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::List(arguments) => block_on(list::list_clients::<A>(arguments)),
-        Action::Keys { id, arguments } => block_on(list::list_keys::<A>(id, arguments)),
+        Action::Keys { client, arguments } => block_on(list::list_keys::<A>(client, arguments)),
         Action::Change(change) => block_on(change_registry::<A>(change)),
     }
 }
@@ -221,10 +221,24 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
     | Change::AddKey { target, .. }
     | Change::RemoveKey { target, .. }
     | Change::Rekey { target, .. }) = &change;
-    let (id, directory) = (target.id, target.cluster.get_directory());
+    let directory = target.cluster.get_directory();
     let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
     let (client, timeout) = (&connection.client, target.caller.get_timeout());
     let administrator_key = target.caller.load_key(&connection.directory, ADMINISTRATOR_NAME)?.key;
+    let connect_remote =
+        || RemoteCluster::connect(&connection.cluster, &administrator_key).with_timeout(timeout);
+    let id = match (list::parse_client_id(&target.client), &change) {
+        (Some(id), _) => id,
+        (None, Change::Add { .. }) => {
+            anyhow::bail!("{} is not an identifier; pass a number, and --name", target.client)
+        }
+        (None, _) => {
+            let sequence = client.order_barrier(&identity, timeout).await;
+            let sequence = sequence.context("the cluster did not confirm its latest request")?;
+            let clients = list::fetch_clients(&connect_remote(), sequence).await?;
+            list::find_named_client(&clients, &target.client)?
+        }
+    };
     let submit_change = async |command, description: &str| {
         let accepted = client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
         println!("Client {id} {description} from sequence {} on.", accepted.sequence);
@@ -243,9 +257,7 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
                     let Some(sequence) = owners::find_refusal_sequence(&result) else {
                         return Ok(result);
                     };
-                    let cluster = RemoteCluster::connect(&connection.cluster, &administrator_key)
-                        .with_timeout(timeout);
-                    if owners::check_owners::<A>(&cluster, sequence, id).await? {
+                    if owners::check_owners::<A>(&connect_remote(), sequence, id).await? {
                         client.call_admin(&identity, AdminCommand::ConfirmOwners).await?;
                     }
                 }

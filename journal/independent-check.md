@@ -505,3 +505,16 @@ it, `demo --keep-running`, `pip install ./python`, curl, `keygen`, `client add`,
 - Backup and restore on separate machines, and the real-time order of `selex replace` there: only its sequence number is recorded.
 - Lies other than those of the product's own fault switches, and faulty clients.
 - The Rust crate called directly. All three routes use it.
+
+## Release 0.5: partitions, compaction and the hot table
+
+Each of these ran once on ten replicas, with the usual traffic and checks, on a busy machine.
+
+| Run | Result |
+|---|---|
+| 14 kinds of packet loss by nftables, 6 s each, with two workers per replica: isolation, one direction, only clients, only workers, a split, a bridge, 25% loss, only large packets, random links | No violation |
+| The same with embedded workers | No wrong or missing reply. The 13th fault left a replica demoted for 64 s, beyond the script's 40 s ([check-1](bugs/check-1-recovery-on-starved-cores.md)) |
+| `selex compact` after 230,000 imported entries had expired, with one liar, a kill of all replicas, and then three wipes | No violation. The tables went from 10.5 to 1.3 MB, and kept all 28,480 other entries. An audit and a restore matched every outcome |
+
+The run with `--hot-share 0.9` failed its coverage check: since replies stay out of an object's table, its 42,000 requests add only 4,800 entries, and a root takes about 25,000.
+That table is now imported nearly full, and must have more nodes at the end than at the start. It grew from 1 to 17.

@@ -39,6 +39,13 @@ FIRM_IDS = {FIRM: OWNER, OTHER_FIRM: OTHER_OWNER, RESTRICTED_FIRM: RESTRICTED_OW
 OTHER_OWNERS = {OTHER_PORTFOLIO: OTHER_OWNER, RESTRICTED_PORTFOLIO: RESTRICTED_OWNER}
 # Portfolios 2i and 2i + 1 are imported with opposite sides of this trade.
 IMPORTED_TRADE_ID = "I-0"
+# The four high bits of a table node's identifier.
+TABLE_NODE_KIND = 0b1011
+# The identifiers of one table's nodes differ only in this many low bits.
+NODE_INDEX_BIT_COUNT = 25
+PLACEMENT_HASH_MULTIPLIER = 0x9E3779B97F4A7C15
+# About 2,000 further entries fill a table's root.
+HOT_TABLE_ENTRY_COUNT = 25_000
 # Each symbol's typical price, tick, multiplier and risk class. `CLK7` trades around 0.
 CONTRACTS = {
     "ESH7": ("60.25", "0.25", 5, "EQUITY"),
@@ -200,3 +207,16 @@ def write_import(seed: int, directory: Path) -> None:
     for (name, header), rows in tables.items():
         with open(directory / f"{name}.csv", "w", newline="") as file:
             csv.writer(file).writerows([header.split(","), *rows])
+
+
+def write_hot_table(directory: Path) -> None:
+    """Adds trades that no request names to an import. They nearly fill the table of portfolio 0."""
+    number = compute_portfolio_number(get_portfolio_name(0))
+    table = TABLE_NODE_KIND << 60 | number * PLACEMENT_HASH_MULTIPLIER % 2**64 >> 4
+    root = table >> NODE_INDEX_BIT_COUNT << NODE_INDEX_BIT_COUNT | 1
+    # The keys decide when pages split, so they are the same in each run.
+    generator = random.Random(1)
+    with open(directory / "retained_trades.csv", "w") as file:
+        file.write("key,instrument,quantity,price,state\n")
+        for _ in range(HOT_TABLE_ENTRY_COUNT):
+            file.write(f"{root:016x}{generator.randbytes(12).hex()},ESH7,1,60.25,booked\n")

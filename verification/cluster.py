@@ -17,6 +17,7 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
+from book import NODE_INDEX_BIT_COUNT, TABLE_NODE_KIND
 from checker import Call
 from risk import Json
 
@@ -25,10 +26,6 @@ FAULT_LIMIT = 3
 # Some commands wait forever for a cluster that has stopped.
 COMMAND_TIMEOUT_S = 90
 GATEWAY_TIMEOUT_S = 5
-# The four high bits of a table node's identifier.
-TABLE_NODE_KIND = 0b1011
-# The identifiers of one table's nodes differ only in this many low bits.
-NODE_INDEX_BIT_COUNT = 25
 
 
 async def send_http_request(
@@ -236,11 +233,13 @@ class Cluster:
         output_directory = self.work_directory / "export"
         await self.run_command("export", "--output", output_directory)
         rows = csv.DictReader((output_directory / "retained_trades.csv").read_text().splitlines())
+        shutil.rmtree(output_directory)
         nodes = {int(row["key"][:16], 16) for row in rows}
         return max(
             Counter(
                 node >> NODE_INDEX_BIT_COUNT for node in nodes if node >> 60 == TABLE_NODE_KIND
-            ).values()
+            ).values(),
+            default=0,
         )
 
     async def replace_replica(self, replica: int) -> None:

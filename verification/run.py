@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
 from arrays import replace_arrays_forever
-from book import write_import
+from book import write_hot_table, write_import
 from checker import Call, StatusSample, find_status_violations, find_violations
 from cluster import Cluster
 from legs import FullModel
@@ -68,6 +68,8 @@ async def run_scenario(
 ) -> History:
     seed = options.seed
     write_import(seed, cluster.work_directory / "import")
+    if options.hot_share:
+        write_hot_table(cluster.work_directory / "import")
     await cluster.create_cluster("init", "--import", cluster.work_directory / "import")
     cluster.start_replicas(cluster.replicas)
 
@@ -105,6 +107,7 @@ async def record_history(
     cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
     seed, failures = f"{options.seed} {len(restored.calls)}", []
+    initial_node_count = await cluster.count_largest_table_nodes() if options.hot_share else 0
     proofs = ProofChecker(cluster, seed)
     traffic = Traffic(cluster, seed, options.rate, options.hot_share)
     traffic.add_earlier_calls(restored.calls)
@@ -144,8 +147,10 @@ async def record_history(
         failures.append("change feed: it has other changes when it is read again")
     failures += await proofs.find_violations(traffic.calls[len(restored.calls) :], records)
     if options.hot_share:
-        print("nodes of the largest table:", count := await cluster.count_largest_table_nodes())
-        failures += [] if count > 1 else ["coverage: no table grew; raise --rate or --hot-share"]
+        node_count = await cluster.count_largest_table_nodes()
+        print(f"nodes of the largest table: {initial_node_count}, then {node_count}")
+        if node_count <= initial_node_count:
+            failures.append("coverage: no table grew; raise --rate or --hot-share")
     changes = restored.changes + monitors.changes
     return History(calls, restored.records + records, changes, monitors.status_samples, failures)
 

@@ -24,6 +24,7 @@ mod stores;
 mod tracking;
 mod verifier;
 mod vote_file;
+mod worker_timeout;
 mod workers;
 
 use std::time::Duration;

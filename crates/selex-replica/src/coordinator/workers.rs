@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -9,11 +10,12 @@ use selex_config::{ClusterDirectory, EMBEDDED_WORKER, ReplicaSettings, WorkerSet
 use selex_protocol::coordinator::{Input, TaskBatch};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
 use selex_types::timing::REFRESH_INTERVAL;
-use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
+use selex_types::{LocalTime, PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::oneshot;
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
+use super::worker_timeout::WorkerTimeout;
 use crate::process::{CriticalTasks, Process, run_on_threads};
 use crate::worker::{EmbeddedLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
@@ -122,15 +124,16 @@ async fn run_embedded_worker(mut worker: WorkerDriver, events: EventSender) -> a
 pub(super) struct WorkerAcceptor {
     directory: ClusterDirectory,
     replica: ReplicaId,
-    worker_timeout: Duration,
+    min_timeout: Duration,
+    timeouts: Arc<Mutex<BTreeMap<WorkerId, WorkerTimeout>>>,
     events: EventSender,
     generation: u64,
 }
 
 impl WorkerAcceptor {
-    pub fn new(process: &Process, worker_timeout: Duration, events: EventSender) -> Self {
+    pub fn new(process: &Process, min_timeout: Duration, events: EventSender) -> Self {
         let (directory, replica) = (process.directory.clone(), process.id.replica);
-        Self { directory, replica, worker_timeout, events, generation: 0 }
+        Self { directory, replica, min_timeout, timeouts: Arc::default(), events, generation: 0 }
     }
 
     /// Rereads the settings, so that a worker can be removed without a restart. It never returns.
@@ -205,18 +208,30 @@ impl WorkerAcceptor {
         mut receiver: FrameReceiver,
     ) -> anyhow::Result<Infallible> {
         // Ticks are counted instead of time, so a pause of this process does not look like silence.
-        let (mut timer, mut silent_tick_count) = (create_timer(HEARTBEAT_INTERVAL), 0);
-        while HEARTBEAT_INTERVAL * silent_tick_count < self.worker_timeout {
+        let (mut timer, mut silence) = (create_timer(HEARTBEAT_INTERVAL), Duration::ZERO);
+        let mut timeout = self.update_timeout(link.worker, silence);
+        while silence < timeout {
             tokio::select! {
                 frame = receiver.receive() => {
-                    silent_tick_count = 0;
+                    if !silence.is_zero() {
+                        timeout = self.update_timeout(link.worker, std::mem::take(&mut silence));
+                    }
                     let batch = WorkerLinkEvent::Events(decode(&frame?)?);
                     self.events.send_worker_event(link, batch);
                 }
-                _ = timer.tick() => silent_tick_count += 1,
+                _ = timer.tick() => silence += HEARTBEAT_INTERVAL,
             }
         }
-        bail!("it sent nothing for {:?}", self.worker_timeout)
+        self.update_timeout(link.worker, silence);
+        bail!("it sent nothing for {silence:?}")
+    }
+
+    /// Records a `silence` of `worker`, and returns the timeout for its next one.
+    fn update_timeout(&self, worker: WorkerId, silence: Duration) -> Duration {
+        let mut timeouts = self.timeouts.lock().expect("no holder panics");
+        let (timeout, now) = (timeouts.entry(worker).or_default(), LocalTime::now());
+        timeout.record_silence(silence, now);
+        timeout.compute_timeout(self.min_timeout, now)
     }
 }
 

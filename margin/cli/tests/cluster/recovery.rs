@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use selex_config::ProcessId;
 use selex_replica::{Faults, ProcessSelection, set_faults};
@@ -188,5 +189,26 @@ fn replica_with_a_full_disk_stops_and_recovers() {
     deposits.wait_for_progress();
     cluster.restart(ReplicaId(3)).unwrap();
     workspace.wait_until_healthy();
+    deposits.finish();
+}
+
+/// Each departure of a worker restarts its replica's recovery, which takes two checkpoints.
+#[test]
+fn replica_recovers_while_its_worker_keeps_stalling_beyond_the_configured_timeout() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    workspace.wait_until_healthy();
+    let worker = ProcessId::worker(ReplicaId(0), WorkerId(1));
+    let settings = workspace.get_directory().load_replica(ReplicaId(0)).unwrap();
+    let timeout = Duration::from_millis(settings.worker_timeout_ms.into());
+    wait_until("a stall that leaves no replica faulty", || {
+        cluster.pause(worker).unwrap();
+        std::thread::sleep(2 * timeout);
+        cluster.resume(worker).unwrap();
+        std::thread::sleep(timeout);
+        let status = workspace.get_status();
+        status["faulty_count"] == 0 && status["replicas"][0]["status"]["worker_count"] == 2
+    });
     deposits.finish();
 }

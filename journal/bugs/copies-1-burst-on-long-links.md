@@ -12,4 +12,15 @@ Taking the latency of each source alone failed `queued_requests_are_neither_repe
 
 **Test.** `limit_grows_faster_only_for_small_copies_on_a_long_link`.
 
-**What remains,** by reading. A worker that has once had a copy within 100 ms, or a large one from that source, still needs eight round trips for 512 copies.
+**What remains.** The window still needs several round trips to grow, and a call without a fetch already takes 5.6 s. In the simulator, with 0.8 s of delay on the clients' links too, 500 simultaneous writes gave, with one seed:
+
+| Writes | Timeouts at 10 s | Longest wait with a timeout of 30 s |
+|---|---|---|
+| Of one object each | 0 | 8.9 s |
+| Of two objects, the first burst | 42 | 11.3 s |
+| The same, if the worker has earlier had copies within 2 ms | 197 | 14.5 s |
+| A second burst after those two cases | 0 and 70 | 9.2 and 10.7 s |
+
+That round trip is five times the supported one, so no mechanism was added.
+
+**Expected to fail:** `first_burst_of_fetches_meets_the_default_timeout_on_long_links`. With three seeds, 23 to 42 calls fail, and none of its control without fetches.

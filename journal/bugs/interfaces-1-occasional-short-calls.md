@@ -25,12 +25,18 @@ A first version took every new link for distant until its second report, and los
 
 **Cost.** A client that is distant, or whose reports are delayed by load, asks for the time up to once a second.
 
-**Open.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports.
-`first_call_with_a_timeout_of_50_ms_succeeds` is the expected failure for that, and `first_short_call_of_an_idle_client_succeeds` for a link that has become distant since the last report.
+**A limit by design.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports.
+`first_call_with_a_timeout_of_50_ms_succeeds` is the expected failure for that.
 
-Two attempts each passed the first of these tests, and not the second. Neither was kept:
+Two attempts passed that test, but failed on a link that had become distant since the last report. Neither was kept:
 
 | Attempt | Objection |
 |---|---|
 | Refresh every 12.5 round trips down to 100 ms | Once load delays reports by 10 ms, every idle client asks each replica eight times a second |
 | Sign at once with old reports, less their possible slew | The slew of a report that is 5 s old is 100 ms. That leaves no lifetime for a short call on a fast link, which succeeds now |
+
+A call is never ordered after its timeout, so it needs a report whose possible slew is a small part of that timeout. An idle client does not know its next call's timeout.
+It can either ask every replica ten times a second for ever, or let one call wait for one round trip. It does the second, so the row moved from the known issues to the known limits.
+
+`first_call_succeeds_with_a_timeout_of_100_ms_plus_three_round_trips` bounds the limit for round trips of 0 to 300 ms, after 16 idle times each. It passed eight seeds.
+A tighter bound, four round trips without the 100 ms, failed at 20 ms. There the simulator, unlike `Client`, signs the first attempt with the old report, and the tracker replaces no attempt for less than 40 ms more.

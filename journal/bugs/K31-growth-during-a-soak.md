@@ -21,3 +21,22 @@ CPU time rose by 7%, and varied from 2.1 to 3.5 cores with the machine's other l
 **Not shown.** The rise to 3.7 cores did not recur, so its cause is not known. No run reached the netting or the end of retention.
 
 **Fix and test.** None.
+
+## On 2a8881aa, which closed it
+
+A release build ran `soak.toml` for 45 minutes at 700 requests/s, with four replicas, caches of 64 MiB and 45 faults, at load averages of 95 to 400 on 32 cores. All 1,933,387 replies were right.
+
+| Minutes | CPU time per request, ms | Largest memory of a replica, MiB | Growth of the state, MiB | Fetched per request, KB |
+|---|---|---|---|---|
+| 1 to 9 | 2.49 | 614 | 41 | 2.1 |
+| 10 to 18 | 2.95 | 654 | 82 | 3.2 |
+| 19 to 27 | 2.86 | 572 | 124 | 2.9 |
+| 28 to 36 | 2.90 | 617 | 165 | 4.8 |
+| 37 to 45 | 3.08 | 617 | 207 | 7.0 |
+
+Nine profiles of 20 s, five minutes apart, had 15,100 to 25,000 samples: 18,032 in the first and 18,382 in the last. The service's samples stayed constant. The largest two were taken at load averages
+of 95 and 138, and had up to twice the kernel's samples of the others, above all for context switches. Probably a replica with more CPU time handles smaller batches, and so wakes more often.
+The machine's other load thus moves a replica's CPU time by a factor of 1.65, which is as much as the original rise. That run's load was not recorded, so this explains it only plausibly.
+
+Memory did not grow, so the observation is no longer listed. Fetched bytes and hashing rise with the state, and hashing stayed under 2% of the samples.
+The longest time without a restart of a replica was 34 minutes, and no run has reached the end of a retention period.

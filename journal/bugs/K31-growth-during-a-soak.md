@@ -34,9 +34,9 @@ A release build ran `soak.toml` for 45 minutes at 700 requests/s, with four repl
 | 28 to 36 | 2.90 | 617 | 165 | 4.8 |
 | 37 to 45 | 3.08 | 617 | 207 | 7.0 |
 
-Nine profiles of 20 s, five minutes apart, had 15,100 to 25,000 samples: 18,032 in the first and 18,382 in the last. The service's samples stayed constant. The largest two were taken at load averages
+Nine profiles of 20 s, five minutes apart, had 15,100 to 25,000 samples: 18,032 in the first and 18,382 in the last. The service's samples stayed about constant. The largest two were taken at load averages
 of 95 and 138, and had up to twice the kernel's samples of the others, above all for context switches. Probably a replica with more CPU time handles smaller batches, and so wakes more often.
-The machine's other load thus moves a replica's CPU time by a factor of 1.65, which is as much as the original rise. That run's load was not recorded, so this explains it only plausibly.
+CPU time thus varies by a factor of 1.65 without a trend, which is as much as the original rise. That may explain it, but does not prove its cause.
 
 Memory did not grow, so the observation is no longer listed. Fetched bytes and hashing rise with the state, and hashing stayed under 2% of the samples.
-The longest time without a restart of a replica was 34 minutes, and no run has reached the end of a retention period.
+The longest time without a restart of a replica was about 35 minutes, and no run has reached the end of a retention period.

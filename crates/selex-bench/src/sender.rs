@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
 use selex_client::{CallContext, CallError, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_service::{Service, plan_request};
-use selex_types::{Caller, ClientId, IdempotencyKey, RequestOptions, WallTime};
+use selex_types::{Caller, ClientId, IdempotencyKey, RequestId, RequestOptions, Rules, WallTime};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -114,6 +114,13 @@ impl RequestSender {
             Some(key) if is_write() => Action::KeyedWrite { payload, key },
             _ => Action::Service(payload),
         }
+    }
+
+    /// Returns the identifier of a signed `call` if it is a read whose reply no session retains.
+    pub fn find_repeatable_id(&self, call: &Call) -> Option<RequestId> {
+        let plan = plan_request(&*self.service, call.action.get_payload()?).ok()?;
+        let attempt = call.prepared.get_attempt()?;
+        (!Rules::UNVERSIONED.sessions.retains_reply(&plan)).then_some(attempt.body.id)
     }
 
     /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.

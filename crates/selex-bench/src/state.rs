@@ -1,7 +1,7 @@
 //! Records a cluster's state in the history, before and after the traffic.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
@@ -13,7 +13,7 @@ use selex_checker::{
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
 use selex_types::timing::OPERATION_TIMEOUT;
-use selex_types::{Command, Failure, HistoryRecord, ObjectEntry, ObjectId, Sequence};
+use selex_types::{Command, Failure, HistoryRecord, ObjectEntry, ObjectId, RequestId, Sequence};
 
 use crate::Generator;
 use crate::cluster::Cluster;
@@ -24,6 +24,22 @@ use crate::sender::RequestSender;
 const MAX_INITIAL_BYTES: u64 = 8 << 30;
 /// How many of the last written objects are read back, and how many random ones.
 const READ_BACK_COUNT: usize = 16;
+
+/// The reads that [`record_final_state`] has made.
+#[derive(Default)]
+pub struct ReadBacks {
+    count: u64,
+    /// Those with a large reply. No session retains it, so a late repeat is ordered again.
+    repeatable_ids: HashSet<RequestId>,
+}
+
+impl ReadBacks {
+    /// Returns whether `record` may have a sequence number that no caller has accepted.
+    fn may_be_repeat(&self, record: &HistoryRecord) -> bool {
+        record.outcome.write_digests.is_empty()
+            && self.repeatable_ids.contains(&record.request.body.id)
+    }
+}
 
 fn connect_administrator(cluster: &Cluster) -> anyhow::Result<RemoteCluster> {
     let key = cluster.directory.load_client_key(ADMINISTRATOR_NAME)?.key;
@@ -66,14 +82,14 @@ pub async fn record_initial_state(
 }
 
 /// Records the digest of every object in a stable checkpoint that covers `min_sequence`, and reads
-/// a sample of objects in full. Returns the last sequence number that the history now has, and the
-/// number of those reads.
+/// a sample of objects in full. Returns the last sequence number that the history now has, and
+/// those reads.
 pub async fn record_final_state(
     cluster: &Cluster,
     min_sequence: Sequence,
     sender: &RequestSender,
     history: &mut HistoryWriter,
-) -> anyhow::Result<(Sequence, u64)> {
+) -> anyhow::Result<(Sequence, ReadBacks)> {
     let snapshot = connect_administrator(cluster)?.fetch_checkpoint(min_sequence).await?.snapshot;
     let digests = snapshot.iter_objects().map(|entry| (entry.object, entry.digest)).collect();
     let sequence = snapshot.position().sequence;
@@ -87,13 +103,14 @@ pub async fn record_final_state(
     let sample =
         last_written.iter().chain(others.choose_multiple(&mut rand::rng(), READ_BACK_COUNT));
     let reads = sample.map(|entry| read_object(sender, &*cluster.generator, entry.object));
-    let (mut last_sequence, mut read_count) = (sequence, 0);
-    for record in try_join_all(reads).await?.into_iter().flatten() {
+    let (mut last_sequence, mut read_backs) = (sequence, ReadBacks::default());
+    for (record, repeatable_id) in try_join_all(reads).await?.into_iter().flatten() {
         last_sequence = record.acceptance.iter().map(|a| a.sequence).fold(last_sequence, Ord::max);
-        read_count += 1;
+        read_backs.count += 1;
+        read_backs.repeatable_ids.extend(repeatable_id);
         history.write_record(&Record::Request(record))?;
     }
-    Ok((last_sequence, read_count))
+    Ok((last_sequence, read_backs))
 }
 
 /// Records what only the cluster's history knows about the requests after `start` up to `end`:
@@ -102,21 +119,21 @@ pub async fn record_final_state(
 pub async fn record_order(
     cluster: &Cluster,
     (start, end): (Sequence, Sequence),
-    read_back_count: u64,
+    read_backs: &ReadBacks,
     recording: &Recording,
     history: &mut HistoryWriter,
 ) -> anyhow::Result<()> {
     let needs_times = matches!(cluster.generator.get_time_source(), TimeSource::ClusterHistory);
     let Recording { failed_ids, ordered_count, .. } = recording;
     // A repeat of a key reports its original's sequence number, so only `end` shows the last one used.
-    let has_gaps = end.0 > start.0 + ordered_count + read_back_count;
+    let has_gaps = end.0 > start.0 + ordered_count + read_backs.count;
     if failed_ids.is_empty() && !needs_times && !has_gaps {
         return Ok(());
     }
     let failed_ids = HashSet::<_>::from_iter(failed_ids);
     let (mut late_requests, mut retried, mut block_times) = (Vec::new(), Vec::new(), Vec::new());
-    let mut read_backs = HashMap::new();
     let handle_record = |record: HistoryRecord| {
+        let may_be_repeat = read_backs.may_be_repeat(&record);
         let HistoryRecord { sequence, time, running_time, request, outcome, .. } = record;
         let times = RequestTimes { block: time, running: running_time };
         if block_times.last().is_none_or(|&(_, last_times)| last_times != times) {
@@ -124,16 +141,11 @@ pub async fn record_order(
         }
         let id = request.body.id;
         let is_administrative = matches!(request.body.command, Command::Admin(_));
-        if is_administrative || matches!(outcome.result, Err(Failure::TableNodeFull(_))) {
+        let is_node_full = matches!(outcome.result, Err(Failure::TableNodeFull(_)));
+        if is_administrative || is_node_full || may_be_repeat {
             retried.push(sequence);
         } else if failed_ids.contains(&id) {
             late_requests.push(LateRequest { id, sequence, time, result: outcome.result });
-        } else if sequence.0 > start.0 + ordered_count
-            && outcome.write_digests.is_empty()
-            && let Some(earlier) = read_backs.insert(id, sequence)
-        {
-            // No session retains a read with a large reply, so its repeat may be ordered again.
-            retried.extend([earlier, sequence]);
         }
     };
     connect_administrator(cluster)?.read_history(start, end, handle_record).await?;
@@ -142,12 +154,13 @@ pub async fn record_order(
     Ok(history.write_record(&Record::BlockTimes(block_times))?)
 }
 
-/// Reads all of `object` through the service. The checker verifies the replies.
+/// Reads all of `object` through the service. The checker verifies the replies. Each record has the
+/// request's identifier if it may be ordered again.
 async fn read_object(
     sender: &RequestSender,
     generator: &dyn Generator,
     object: ObjectId,
-) -> anyhow::Result<Vec<RequestRecord>> {
+) -> anyhow::Result<Vec<(RequestRecord, Option<RequestId>)>> {
     let (mut records, mut replies) = (Vec::new(), Vec::new());
     while let Some((client, payload)) = generator.generate_read(object, &replies) {
         let call = sender.prepare_call(client, Action::ReadBack(payload));
@@ -158,7 +171,7 @@ async fn read_object(
         let acceptance = acceptance.with_context(|| {
             format!("object {object} was not read back within {OPERATION_TIMEOUT:?}")
         })?;
-        records.push(completion.record);
+        records.push((completion.record, sender.find_repeatable_id(&call)));
         let Ok(reply) = acceptance.result else { break };
         replies.push(reply);
     }

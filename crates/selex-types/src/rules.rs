@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{IDEMPOTENCY_KEY_RETENTION, SESSION_WINDOW};
-use crate::{ClientRecord, DatasetTable, LogicVersion, Revision, Sequence, Timestamp};
+use crate::{ClientRecord, DatasetTable, LogicVersion, Plan, Revision, Sequence, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
 pub const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
@@ -167,6 +167,12 @@ impl Default for SessionLimits {
 }
 
 impl SessionRules {
+    /// Returns false for a read with a large reply. Retained replies are part of every checkpoint until
+    /// they are acknowledged, and a repeat of a read can simply read again.
+    pub fn retains_reply(&self, plan: &Plan) -> bool {
+        plan.max_reply_bytes <= self.max_read_reply_bytes || plan.iter_writes().next().is_some()
+    }
+
     /// Returns the size of the reserve beyond `quota`. See [`Self::is_within_reserve`].
     pub fn get_reserve_bytes(quota: u64) -> u64 {
         quota / 4

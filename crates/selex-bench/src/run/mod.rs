@@ -270,7 +270,7 @@ impl<'a> Bench<'a> {
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
             let reading = async {
-                let (end, read_count) = record_final_state(
+                let (end, read_backs) = record_final_state(
                     &self.cluster,
                     recording.last_sequence,
                     sender,
@@ -280,7 +280,7 @@ impl<'a> Bench<'a> {
                 record_order(
                     &self.cluster,
                     (self.start_sequence, end),
-                    read_count,
+                    &read_backs,
                     &recording,
                     &mut history,
                 )

@@ -137,12 +137,9 @@ fn get_opening_time(session: SessionId) -> Timestamp {
     Timestamp(session.0.saturating_sub(SESSION_ID_OFFSET))
 }
 
-/// Returns false for a read with a large reply. Retained replies are part of every checkpoint until
-/// they are acknowledged, and a repeat of a read can simply read again.
+/// See [`SessionRules::retains_reply`]. Requests in the legacy format have no exemption.
 pub(crate) fn is_reply_retained(rules: &SessionRules, request: &PlannedRequest) -> bool {
-    request.plan.max_reply_bytes <= rules.max_read_reply_bytes
-        || request.plan.iter_writes().next().is_some()
-        || request.request.body.is_legacy_format()
+    rules.retains_reply(&request.plan) || request.request.body.is_legacy_format()
 }
 
 /// Retains a new request in its session, unless the client is over its quota of reply bytes.

@@ -12,9 +12,9 @@ fn get_worker(replica: u8, worker: u16) -> ProcessId {
     ProcessId::worker(ReplicaId(replica), WorkerId(worker))
 }
 
-fn wait_for_worker_counts(workspace: &Workspace, expected_counts: [u16; 4]) {
+fn wait_for_worker_counts<const N: usize>(workspace: &Workspace, expected_counts: [u16; N]) {
     workspace.wait_for_status(&format!("worker counts {expected_counts:?}"), |status| {
-        (0..4).all(|index| {
+        (0..N).all(|index| {
             status["replicas"][index]["status"]["worker_count"] == expected_counts[index]
         })
     });
@@ -43,6 +43,37 @@ fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
     workspace.wait_until_healthy();
     deposits.finish();
     cluster.check_processes().unwrap();
+}
+
+/// Workers of different replicas share buckets, so two simultaneous failures need f = 2.
+#[test]
+fn service_continues_while_workers_of_two_of_seven_replicas_fail_at_once() {
+    let workspace = Workspace::with_cluster("--replicas 7 --workers 2");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    cluster.kill(get_worker(0, 1)).unwrap();
+    cluster.wipe(get_worker(1, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 1, 2, 2, 2, 2, 2]);
+    workspace.wait_until_healthy();
+    deposits.finish();
+}
+
+/// Some buckets have no running holder until the killed worker returns.
+#[test]
+fn no_deposit_is_lost_if_workers_of_two_of_four_replicas_fail_at_once() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    cluster.kill(get_worker(0, 1)).unwrap();
+    cluster.wipe(get_worker(1, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 1, 2, 2]);
+    cluster.restart(get_worker(0, 1)).unwrap();
+    wait_for_worker_counts(&workspace, [2, 1, 2, 2]);
+    workspace.wait_until_healthy();
+    deposits.finish();
+    workspace.run_command("backup --output backup");
 }
 
 #[test]

@@ -42,4 +42,4 @@ pub use load::{Load, LoadReport};
 pub use network::Conditions;
 pub use random_run::{RunSummary, run_seed, run_seed_with_agreement};
 pub use resources::{DiskSpeed, Hardware};
-pub use service::{Ending, Operation, Predictor};
+pub use service::{Ending, Operation, Predictor, compute_write_offset};

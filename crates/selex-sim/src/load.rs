@@ -20,6 +20,8 @@ pub struct Load {
     pub transfer_share: f64,
     pub group_read_share: f64,
     pub max_group_size: usize,
+    /// Whether the writes of [`SHARED_OBJECT`] are evenly spaced, instead of random.
+    pub has_periodic_shared_writes: bool,
     /// When a caller gives up. [`Duration::MAX`] never passes.
     pub timeout: Duration,
     pub priority: RequestPriority,
@@ -38,6 +40,7 @@ impl Load {
             transfer_share: 0.12,
             group_read_share: 0.03,
             max_group_size: 4,
+            has_periodic_shared_writes: false,
             timeout: Duration::MAX,
             priority: RequestPriority::Normal,
             client: None,
@@ -198,7 +201,12 @@ impl Cluster {
 
     fn draw_load_operation(&mut self, load: &Load) -> Operation {
         let cost_us = self.random.random_range(load.cost_us.clone());
-        if self.random.random_ratio(2, load.requests_per_second.max(20)) {
+        let rate = load.requests_per_second.max(20);
+        let is_shared_write = match load.has_periodic_shared_writes {
+            true => self.get_submissions().len().is_multiple_of(rate as usize / 2),
+            false => self.random.random_ratio(2, rate),
+        };
+        if is_shared_write {
             return Operation { cost_us, ..Operation::write(SHARED_OBJECT) };
         }
         let kind: f64 = self.random.random();

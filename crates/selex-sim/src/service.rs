@@ -129,6 +129,15 @@ impl Service for DigestService {
     }
 }
 
+/// Returns where the request with the reply `digest` writes it in an object of `byte_count` bytes.
+pub fn compute_write_offset(digest: &[u8], byte_count: usize) -> usize {
+    let last_offset = byte_count - digest.len();
+    match byte_count % PAGE_BYTES == TAIL_BYTES {
+        true => last_offset,
+        false => usize::from(u16::from_le_bytes([digest[0], digest[1]])) % (last_offset + 1),
+    }
+}
+
 fn execute_operation(
     context: &Context,
     payload: &[u8],
@@ -144,11 +153,7 @@ fn execute_operation(
         } else if access.is_write() && !matches!(operation.ending, Ending::ReplyWithoutWrites) {
             let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
             object.resize(byte_count.max(digest.len()));
-            let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
-            let last_offset = object.len() - digest.len();
-            let has_tail = object.len() % PAGE_BYTES == TAIL_BYTES;
-            object
-                .write_at(if has_tail { last_offset } else { offset % (last_offset + 1) }, &digest);
+            object.write_at(compute_write_offset(&digest, object.len()), &digest);
             if let Ending::ReplyAfterReset = operation.ending {
                 object.write_at(0, &vec![0; object.len()]);
             }

@@ -229,12 +229,12 @@ mod tests {
 
     #[test]
     fn only_a_slow_and_large_copy_halves_the_limit() {
-        for (latency_ms, byte_count, is_halved) in
-            [(3000, 1 << 20, true), (1000, 1 << 20, false), (3000, 1000, false)]
+        for (latency_ms, byte_count, expected_limit) in
+            [(3000, 1 << 20, 8), (1000, 1 << 20, 17), (3000, 1000, 47)]
         {
             let window = SourceWindow { window: Window::new(16, 1), ..SourceWindow::default() };
             let limit = measure_limit(window, latency_ms, byte_count);
-            assert!(if is_halved { limit == 8 } else { limit > 16 }, "the limit is {limit}");
+            assert_eq!(limit, expected_limit);
         }
     }
 }

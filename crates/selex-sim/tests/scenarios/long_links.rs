@@ -69,7 +69,7 @@ fn load_is_accepted_after_pauses_on_long_links() {
 
 #[test]
 fn load_is_accepted_after_the_link_delay_rises() {
-    let mut cluster = start_loaded_cluster(1, MILLISECOND);
+    let mut cluster = start_loaded_cluster(Options::new(1).seed, MILLISECOND);
     cluster.set_one_way_delay(LONG_DELAY);
     assert_load_is_accepted_again(&mut cluster);
 }

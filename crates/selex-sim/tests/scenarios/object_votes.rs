@@ -392,7 +392,10 @@ fn backlog_on_a_lost_object_is_rejected_although_a_replica_fails_meanwhile() {
     let submit_write =
         |index| cluster.submit_with_key(CLIENT, Operation::write(OBJECT), &format!("{index}"));
     let requests = Vec::from_iter((0..100).map(submit_write));
-    cluster.wait_for_answer(requests[20]);
+    // The writes are ordered in any order, and those after the listing need no search.
+    while requests.iter().all(|&request| cluster.get_submission(request).get_answer().is_none()) {
+        cluster.run_for(MILLISECOND / 10);
+    }
     cluster.crash_replica(ReplicaId(3), DataLoss::None);
     cluster.run_for(30 * SECOND);
     assert!(

@@ -452,7 +452,9 @@ fn repeats_of_a_keyed_call_whose_answer_is_late_are_not_ordered() {
 fn offer_short_calls(share: f64, cost_us: RangeInclusive<u32>) -> (ClusterStatus, u8) {
     let mut cluster = start_loaded_cluster();
     let load = create_load(share * 8000.0 / f64::from(cost_us.start() + cost_us.end()));
-    let load = Load { timeout: 100 * MILLISECOND, cost_us, ..load };
+    // Every request waits for the shared writes before it, so two in a row could exceed the timeout.
+    let load =
+        Load { timeout: 100 * MILLISECOND, cost_us, has_periodic_shared_writes: true, ..load };
     offer_load(&mut cluster, &load, 3 * SECOND, |_| vec![]);
     let earlier_sequence = cluster.get_status(ReplicaId(0)).applied_sequence;
     let [handles, _] = offer_load(&mut cluster, &load, 5 * SECOND, |_| vec![]);

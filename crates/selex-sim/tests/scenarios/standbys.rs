@@ -1,6 +1,6 @@
 //! Outdated copies: what they save, and that nothing depends on them.
 
-use selex_sim::{Damage, Load, Operation, OutdatedCopyFault};
+use selex_sim::{Damage, Load, Operation, OutdatedCopyFault, compute_write_offset};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{DiskSpace, Sequence, WorkerId};
 
@@ -21,6 +21,17 @@ fn crash_until_demoted(cluster: &mut Cluster, replica: ReplicaId) {
     cluster.wait_until_demoted(ReplicaSet::single(replica));
 }
 
+/// Asserts that `replica` has fetched only the bytes from the write `index` to the end of its page.
+#[track_caller]
+fn assert_only_suffix_is_fetched(cluster: &Cluster, replica: ReplicaId, index: usize) {
+    const OBJECT_BYTES: usize = 2 * PAGE_BYTES + 104;
+    let digest = cluster.get_submissions()[index].get_result().as_ref().unwrap();
+    let offset = compute_write_offset(digest, OBJECT_BYTES);
+    let max_bytes = (offset + digest.len()).next_multiple_of(PAGE_BYTES).min(OBJECT_BYTES) - offset;
+    let fetched_bytes = cluster.get_status(replica).worker_counters.fetched_bytes as usize;
+    assert!((1..=max_bytes).contains(&fetched_bytes), "{fetched_bytes} of {max_bytes} bytes");
+}
+
 #[test]
 fn standby_gets_no_changes_until_it_replaces_a_maintainer_and_then_only_changed_pages() {
     let (mut cluster, ranking) = start_cluster_with_outdated_copy();
@@ -32,8 +43,7 @@ fn standby_gets_no_changes_until_it_replaces_a_maintainer_and_then_only_changed_
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..3));
-    let fetched_bytes = cluster.get_status(standby).worker_counters.fetched_bytes;
-    assert!((1..=PAGE_BYTES as u64).contains(&fetched_bytes), "{fetched_bytes}");
+    assert_only_suffix_is_fetched(&cluster, standby, 0);
 
     // The peers prune their blocks, so the maintainer cannot execute the write.
     cluster.run_for(15 * SECOND);
@@ -41,8 +51,7 @@ fn standby_gets_no_changes_until_it_replaces_a_maintainer_and_then_only_changed_
     cluster.wait_until_settled();
     assert_eq!(cluster.list_stored_versions(standby, OBJECT), [Sequence(2)]);
     // The maintainer's superseded version was the base of its repair.
-    let repaired_bytes = cluster.get_status(ranking[0]).worker_counters.fetched_bytes;
-    assert!((fetched_bytes..=PAGE_BYTES as u64).contains(&repaired_bytes), "{repaired_bytes}");
+    assert_only_suffix_is_fetched(&cluster, ranking[0], 1);
 }
 
 /// The simulation also compares each claim with the voter's intact versions.

@@ -168,7 +168,13 @@ fn leader_that_overfills_a_node_cannot_get_another_clients_write_rejected() {
 /// Admission expects a child for each write of a full node, but a request adds only one.
 #[test]
 fn writes_that_get_no_child_of_a_full_node_are_not_rejected() {
-    let mut cluster = Cluster::start(create_options());
+    // The entries' digests depend on the seed. With about a fifth of the seeds, they all fit in the node.
+    let mut retry_counts = (create_options().seed..).take(8).map(count_retries_of_a_full_node);
+    assert_eq!(retry_counts.find(|&count| count > 0), Some(1));
+}
+
+fn count_retries_of_a_full_node(seed: u64) -> usize {
+    let mut cluster = Cluster::start(Options { seed, ..create_options() });
     let all = cluster.get_replicas();
     set_disk_speeds(&mut cluster, all, STALLED_DISK);
     // The first key belongs to `first_child` of the root, and the others to child 15.
@@ -196,6 +202,7 @@ fn writes_that_get_no_child_of_a_full_node_are_not_rejected() {
         let request = cluster.prepare_operation(CLIENT, operation, RequestOptions::default());
         send_until_accepted(&mut cluster, &request)
     };
-    assert_eq!((1..15).map(count_retries).sum::<usize>(), 1);
+    let retry_count = (1..15).map(count_retries).sum();
     cluster.wait_until_settled();
+    retry_count
 }

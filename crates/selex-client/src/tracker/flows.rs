@@ -157,9 +157,13 @@ impl<S> Flows<S> {
             flow.is_ready = false;
             // Calls with little time are sent last, the newest first. In a lasting overload, each call would
             // otherwise leave just before its deadline, and expire on its way or be answered too late.
-            let preferred = flow.queue.range((now + PROGRESS_TIMEOUT, 0)..).next();
-            let (&key, _) =
-                preferred.or(flow.queue.last_key_value()).filter(|_| !flow.is_full())?;
+            let find_key = |lifetime| Some(*flow.queue.range((now + lifetime, 0)..).next()?.0);
+            // Refusals keep the replicas' queues short, so a call that has the time for a retry then keeps its turn.
+            let retryable = flow.limited_until.and_then(|_| find_key(GRACE_PERIOD));
+            let keys = find_key(PROGRESS_TIMEOUT).into_iter().chain(retryable);
+            let preferred = keys.min_by_key(|&(_, arrival_number)| arrival_number);
+            let newest = || flow.queue.keys().next_back().copied();
+            let key = preferred.or_else(newest).filter(|_| !flow.is_full())?;
             flow.queue.remove(&key)
         })
     }
@@ -263,5 +267,34 @@ impl<S> Flows<S> {
             self.flows.remove(&id);
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClusterId, SecretKey};
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn call_with_under_3_s_left_is_sent_last_unless_refusals_limit_its_flow() {
+        let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
+        let timeouts = [3, 5].map(Duration::from_secs);
+        let id = FlowId::for_calls(ClientId(1), RequestPriority::Normal, timeouts[0]);
+        for (is_limited, expected_timeout) in [(false, timeouts[1]), (true, timeouts[0])] {
+            let (mut flows, now) = (Flows::default(), Instant::now());
+            if is_limited {
+                flows.open_request(id);
+                flows.record_overload(id, ReplicaSet::all(2), 2, Digest::ZERO, now);
+            }
+            for timeout in timeouts {
+                let request = identity.prepare_request(Default::default());
+                let call = Queued::Call(request, Waiter::for_sending((), timeout, now));
+                flows.push_message(id, call, now);
+            }
+            let Some(Queued::Call(_, waiter)) = flows.pop_message(now) else { panic!("no call") };
+            assert_eq!(waiter.timeout, expected_timeout);
+        }
     }
 }

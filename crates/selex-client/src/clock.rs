@@ -48,6 +48,17 @@ pub(crate) struct TimeSample {
     refreshed_at: Instant,
     /// How long the report was awaited.
     round_trip: Duration,
+    /// The least of that since the connection was opened, which load does not raise.
+    min_round_trip: Duration,
+}
+
+/// Returns the interval that keeps the reports of a distant link recent enough for a timeout of
+/// one round trip. The first call with a short timeout then need not wait for new ones.
+fn compute_refresh_interval(round_trip: Duration) -> Duration {
+    match round_trip < MIN_POLL_DELAY {
+        true => MAX_REFRESH_INTERVAL,
+        false => get_max_report_age(round_trip).max(REFRESH_INTERVAL),
+    }
 }
 
 impl TimeSample {
@@ -80,15 +91,6 @@ impl TimeSample {
         self.get_time(now).min(self.get_earliest_block_clock(now) + allowed_lead)
     }
 
-    /// Returns the interval that keeps the reports of a distant link recent enough for a timeout of
-    /// one round trip. The first call with a short timeout then need not wait for new ones.
-    fn get_refresh_interval(self) -> Duration {
-        match self.round_trip < MIN_POLL_DELAY {
-            true => MAX_REFRESH_INTERVAL,
-            false => get_max_report_age(self.round_trip).max(REFRESH_INTERVAL),
-        }
-    }
-
     /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
         let max_age = get_max_report_age(timeout).max(POLL_INTERVAL);
@@ -109,6 +111,7 @@ pub(crate) struct ClusterClock {
     refresh_interval: Duration,
     /// When a call last needed that interval.
     limited_at: Instant,
+    called_at: Instant,
     is_doubtful: bool,
 }
 
@@ -124,6 +127,7 @@ impl ClusterClock {
             requested_at: now,
             refresh_interval: MAX_REFRESH_INTERVAL,
             limited_at: now,
+            called_at: now,
             is_doubtful: false,
         }
     }
@@ -141,13 +145,21 @@ impl ClusterClock {
         round_trip: Duration,
         now: Instant,
     ) {
+        let mut min_round_trip = round_trip;
         if let Some(previous) = self.samples[replica.index()] {
+            min_round_trip = round_trip.min(previous.min_round_trip);
             time = (previous.time + previous.get_min_advance(now)).clamp(time, time + round_trip);
             block_clock =
                 previous.get_earliest_block_clock(now).clamp(block_clock, block_clock + round_trip);
         }
-        self.samples[replica.index()] =
-            Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now, round_trip });
+        self.samples[replica.index()] = Some(TimeSample {
+            time,
+            block_clock,
+            received_at: now,
+            refreshed_at: now,
+            round_trip,
+            min_round_trip,
+        });
         self.update_median();
     }
 
@@ -177,6 +189,7 @@ impl ClusterClock {
     /// Keeps the reports recent enough for calls with `timeout`, until there has been none for
     /// [`IDLE_TIMEOUT`]. The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
     pub fn limit_refresh_interval(&mut self, timeout: Duration, now: Instant) {
+        self.called_at = now;
         let interval =
             (get_max_report_age(timeout) * 7 / 8).clamp(POLL_INTERVAL, MAX_REFRESH_INTERVAL);
         if interval <= self.refresh_interval {
@@ -184,9 +197,15 @@ impl ClusterClock {
         }
     }
 
+    /// While calls continue, only the least round trip counts. Otherwise a load that delays the reports would
+    /// make every client ask for five times as many.
     pub fn get_refresh_time(&self) -> Instant {
         let median = self.median.filter(|_| !self.is_doubtful);
-        let interval = median.map_or(POLL_INTERVAL, TimeSample::get_refresh_interval);
+        let interval = median.map_or(POLL_INTERVAL, |sample| {
+            let [least, latest] =
+                [sample.min_round_trip, sample.round_trip].map(compute_refresh_interval);
+            least.min(latest + self.called_at.saturating_duration_since(self.requested_at))
+        });
         self.requested_at + interval.min(self.refresh_interval)
     }
 
@@ -219,6 +238,7 @@ impl ClusterClock {
                 received_at: latest,
                 refreshed_at: oldest.received_at,
                 round_trip: select_median(samples.iter().map(|sample| sample.round_trip)),
+                min_round_trip: select_median(samples.iter().map(|sample| sample.min_round_trip)),
             }
         });
     }
@@ -261,6 +281,20 @@ mod tests {
                 assert_eq!(clock.get_refresh_time() - start, Duration::from_millis(expected_ms));
             }
         }
+    }
+
+    #[test]
+    fn delayed_report_shortens_the_refresh_interval_only_without_calls() {
+        let (start, delay) = (Instant::now(), 2 * MIN_POLL_DELAY);
+        let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+        for round_trip in [Duration::ZERO, delay] {
+            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), round_trip, start + delay);
+        }
+        let intervals = [0, 2, 9].map(|elapsed_s| {
+            clock.limit_refresh_interval(IDLE_TIMEOUT, start + Duration::from_secs(elapsed_s));
+            (clock.get_refresh_time() - start).as_secs()
+        });
+        assert_eq!(intervals, [1, 3, 5]);
     }
 
     #[test]

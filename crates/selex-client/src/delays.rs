@@ -13,8 +13,8 @@ pub(crate) const MIN_POLL_DELAY: Duration = Duration::from_millis(15);
 /// Bound the time until a submission is repeated. An attempt that adds less than the first is not signed.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Bound the time until a request goes to a further entry replica. The second also bounds the time until
-/// a poll, so it is the most that a slow replica adds on a fast link.
+/// Bound the time until a request through an entry replica is overdue. The second also bounds the time until
+/// a poll, so it is the most that a slow replica adds in a fast cluster.
 pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The least time until a message without a response is repeated.

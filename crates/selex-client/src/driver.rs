@@ -187,10 +187,11 @@ impl Driver {
             LinkEvent::Disconnected(error) => {
                 tracing::debug!(%replica, %error, "connection failed");
                 self.handle_disconnected(replica, &error.to_string());
-                // Thousands of clients must not keep asking for the membership while a replica is down.
+                // Thousands of clients must not ask all replicas for the membership when one fails. While
+                // a quorum reports the time, its reports show a new epoch.
                 let failure_count = &mut self.failure_counts[replica.index()];
                 *failure_count += 1;
-                if failure_count.is_power_of_two()
+                if failure_count.is_power_of_two() && self.tracker.get_time_sample().is_none()
                     || matches!(error, TransportError::KeyMismatch { .. })
                 {
                     self.shared.membership_check.notify_one();
@@ -259,6 +260,28 @@ mod tests {
             futures::FutureExt::now_or_never(driver.shared.membership_check.notified()).is_some()
         });
         assert_eq!(checks, [false, false, false, true]);
+    }
+
+    #[tokio::test]
+    async fn failed_connection_starts_a_check_of_the_membership_only_without_a_quorum() {
+        let (mut driver, time) = (create_driver(4), Timestamp(0));
+        for replica in ReplicaSet::all(4).iter() {
+            let message = ServerMessage::Time {
+                time,
+                block_clock: time,
+                ordering_delay_ms: 0,
+                epoch: 0,
+                marker: 0,
+            };
+            driver.handle_event(replica, LinkEvent::Frame(Ok(message)), Instant::now());
+        }
+        let checks = [0, 1].map(|replica| {
+            let error = std::io::Error::from(std::io::ErrorKind::ConnectionReset);
+            let event = LinkEvent::Disconnected(error.into());
+            driver.handle_event(ReplicaId(replica), event, Instant::now());
+            futures::FutureExt::now_or_never(driver.shared.membership_check.notified()).is_some()
+        });
+        assert_eq!(checks, [false, true]);
     }
 
     #[tokio::test]

@@ -239,6 +239,11 @@ impl<S: ResultSender> Pending<S> {
         })
     }
 
+    /// Returns the time of the latest submission, retry or poll. A probe does not count.
+    pub fn get_contact_time(&self) -> Instant {
+        self.last_polled_at.max(self.retried_at.unwrap_or(self.submitted_at))
+    }
+
     pub fn get_answered(&self) -> ReplicaSet {
         self.answers.iter().fold(ReplicaSet::EMPTY, |all, &(_, senders)| all.union(senders))
     }
@@ -345,8 +350,8 @@ impl<S: ResultSender> Pending<S> {
 
     pub fn get_next_timeout(&self, quorums: Quorums) -> Instant {
         let timeouts = self.waiters.iter().map(|waiter| waiter.ends_at).chain(self.retry_due_at);
-        let fallback_at = self.forwarding.and_then(|forwarding| forwarding.fallback_at);
-        let timeouts = timeouts.chain(self.renewal_due_at).chain(fallback_at);
+        let check_at = self.forwarding.and_then(|forwarding| forwarding.check_at);
+        let timeouts = timeouts.chain(self.renewal_due_at).chain(check_at);
         timeouts.chain(self.poll_due_at).fold(self.get_expiry_poll_time(quorums), Instant::min)
     }
 

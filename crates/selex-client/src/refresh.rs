@@ -15,8 +15,8 @@ use crate::clock::MAX_REFRESH_INTERVAL;
 use crate::delays::MAX_RETRY_DELAY;
 use crate::driver::{Command, Shared};
 
-/// Checks at the start, after connection failures and reports of a newer epoch, and periodically while
-/// too few replicas report, until the client is dropped.
+/// Checks at the start, after a wrong key or reports of a newer epoch, and repeatedly while too few
+/// replicas report, until the client is dropped.
 pub(crate) async fn follow_membership(
     commands: mpsc::WeakUnboundedSender<Command>,
     shared: Arc<Shared>,

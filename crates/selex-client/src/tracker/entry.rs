@@ -1,8 +1,8 @@
 //! Which replicas are sent a new request.
 //!
 //! It goes to one entry replica, which forwards it to the others. Their replies come directly, to the
-//! reply address that this client has subscribed to. A request without an answer goes to f further
-//! entry replicas, one at a time, and the poll after silence finally reaches all.
+//! reply address that this client has subscribed to. Once an entry replica has disconnected or failed a
+//! [probe](super::silence), its requests *fall back* to another, at most f times each.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -37,21 +37,25 @@ pub(super) struct EntrySelector {
     replaced: ReplicaSet,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
-    /// The least fallback delay. Fallbacks that did not help show that the cluster itself is slow, and
-    /// raise it. One entry replica cannot.
-    backoff: Duration,
 }
 
 /// The state of a request that some replicas have only through an entry replica, if at all.
 #[derive(Clone, Copy)]
 pub(crate) struct Forwarding {
     /// The replicas that were sent the request.
-    recipients: ReplicaSet,
-    entries: ReplicaSet,
+    pub(super) recipients: ReplicaSet,
+    pub(super) entries: ReplicaSet,
+    pub(super) latest_entry: ReplicaId,
+    /// Whether `latest_entry` has failed.
+    needs_fallback: bool,
+    /// The time from a submission until the request is overdue.
     delay: Duration,
-    pub fallback_at: Option<Instant>,
-    /// The time until the request went to a second entry replica.
-    first_fallback_delay: Option<Duration>,
+    /// When to send a fallback or a probe.
+    pub check_at: Option<Instant>,
+    pub(super) is_overdue: bool,
+    pub(super) probed: ReplicaSet,
+    /// The polled replicas whose `UnknownRequest` shows a failure of `latest_entry`.
+    pub(super) awaited: ReplicaSet,
 }
 
 impl Forwarding {
@@ -74,7 +78,6 @@ impl EntrySelector {
             draw,
             replaced: ReplicaSet::EMPTY,
             heard_at: vec![None; quorums.replica_count],
-            backoff: Duration::ZERO,
         }
     }
 
@@ -84,16 +87,6 @@ impl EntrySelector {
 
     pub fn record_message(&mut self, replica: ReplicaId, now: Instant) {
         self.heard_at[replica.index()] = Some(now);
-    }
-
-    /// Records a request that was accepted `latency` after its first submission.
-    pub fn record_acceptance(&mut self, forwarding: Forwarding, latency: Duration) {
-        self.backoff = match forwarding.first_fallback_delay {
-            Some(delay) => {
-                self.backoff.max(2 * latency.saturating_sub(delay)).min(REFRESH_INTERVAL)
-            }
-            None => self.backoff.min((7 * self.backoff + 2 * latency) / 8),
-        };
     }
 
     /// A replica's first confirmation is answered with the keys, if some were added since its proof was sent.
@@ -121,6 +114,7 @@ impl EntrySelector {
     }
 
     pub fn remove_replica(&mut self, replica: ReplicaId) {
+        self.replace_entry(ReplicaSet::single(replica));
         self.subscribed.remove(replica);
     }
 
@@ -145,17 +139,16 @@ impl EntrySelector {
         }
     }
 
-    /// Draws another entry replica if the present one is among `failed`, and returns that one. If all
+    /// Draws another entry replica if the present one is among `failed`. If all
     /// clients took the next slot, a rolling restart would gather them at one replica.
-    pub fn replace_entry(&mut self, failed: ReplicaSet) -> Option<ReplicaId> {
-        let entry = self.get_entry().filter(|&entry| failed.contains(entry))?;
+    pub fn replace_entry(&mut self, failed: ReplicaSet) {
+        let Some(entry) = self.get_entry().filter(|&entry| failed.contains(entry)) else { return };
         self.draw = Digest::of_value("selex entry replica", &self.draw);
         let (active, tried) = (self.list_active(), self.replaced.union(failed));
         self.replaced = if active.difference(tried).is_empty() { failed } else { tried };
         let candidates = active.difference(self.replaced);
         let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
         self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
-        Some(entry)
     }
 
     /// Returns the subscribed replicas, without those that were silent while f + 1 others were not.
@@ -189,8 +182,10 @@ impl<S: ResultSender> Tracker<S> {
         // A low priority waits by design, which says nothing about its entry replica.
         let has_low_priority = pending.request.has_low_priority();
         let delay = if has_low_priority { REFRESH_INTERVAL } else { self.get_fallback_delay() };
-        // In a slower cluster, a further hop makes calls miss their timeouts.
-        let is_hop_short = self.clock.get_ordering_delay() < MAX_RETRY_DELAY;
+        // In a slower cluster, a further hop makes short attempts expire. Sending the long ones to all too
+        // would multiply the load of a cluster that is slow because of it.
+        let lifetime = pending.expires_at.saturating_duration_since(now);
+        let is_hop_short = self.clock.get_ordering_delay() < MAX_RETRY_DELAY.max(lifetime / 8);
         let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.link);
         let entry = self
             .entries
@@ -202,15 +197,17 @@ impl<S: ResultSender> Tracker<S> {
             self.link.push_frame(entries, pending.encode_routed_submission(true, false, now), now);
             // A replica without the subscription could not reply.
             recipients = recipients.difference(self.entries.subscribed);
-            let delay = delay.min(pending.expires_at.saturating_duration_since(now) / 4);
-            let delay = delay + self.link.round_trip.get_tentative_estimate();
-            let fallback_at = Some(now + delay);
+            let delay = delay.min(lifetime / 4) + self.link.round_trip.get_tentative_estimate();
             pending.forwarding = Some(Forwarding {
                 recipients: recipients.union(entries),
                 entries,
+                latest_entry: entry,
+                needs_fallback: false,
                 delay,
-                fallback_at,
-                first_fallback_delay: None,
+                check_at: Some(now + delay),
+                is_overdue: false,
+                probed: ReplicaSet::EMPTY,
+                awaited: ReplicaSet::EMPTY,
             });
         }
         if !recipients.is_empty() {
@@ -237,48 +234,52 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Returns how long a request waits for one entry replica, besides the link's round trip.
-    fn get_fallback_delay(&self) -> Duration {
-        (2 * self.typical_latency).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY).max(self.entries.backoff)
+    /// Returns the time until a request is overdue, besides the link's round trip. Forwarding it takes less
+    /// than the ordering delay.
+    pub(super) fn get_fallback_delay(&self) -> Duration {
+        (2 * self.typical_latency)
+            .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+            .max(self.clock.get_ordering_delay())
     }
 
-    /// Sends an unanswered request to a further entry replica, if that is due.
-    pub(super) fn send_due_fallback(&mut self, pending: &mut Pending<S>, now: Instant) {
+    /// Sends the fallback or the probe of a request, if one is due.
+    pub(super) fn check_forwarding(&mut self, pending: &mut Pending<S>, now: Instant) {
         let Some(mut forwarding) = pending.forwarding else { return };
-        if forwarding.fallback_at.take_if(|time| *time <= now).is_none() {
+        if forwarding.check_at.take_if(|time| *time <= now).is_none() {
             return;
         }
-        let candidates = self.entries.subscribed.difference(forwarding.recipients);
-        // One of f + 1 entry replicas is correct. Fewer answers than that may all be from faulty replicas.
-        if forwarding.entries.len() < self.quorums.weak() {
-            if let Some(failed) = self.entries.replace_entry(forwarding.entries) {
-                // The echoes show which replicas are silent, before the next one is chosen.
-                self.link.request_marker(REFRESH_INTERVAL);
-                self.advance_fallbacks(failed, now);
-            }
-            let active = candidates.intersection(self.entries.list_active());
-            let find_entry = |replicas| find_next_replica(replicas, self.entries.first_slot);
-            if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
-                let frame = pending.encode_routed_submission(true, true, now);
-                self.link.push_frame(ReplicaSet::single(entry), frame, now);
-                forwarding.first_fallback_delay.get_or_insert(now - pending.submitted_at);
-                forwarding.entries.insert(entry);
-                forwarding.recipients.insert(entry);
-                forwarding.fallback_at = Some(now + forwarding.delay);
-            }
+        if std::mem::take(&mut forwarding.needs_fallback) {
+            self.send_fallback(pending, &mut forwarding, now);
+        } else if pending.first_answer_at.is_none() {
+            self.send_probe(pending, &mut forwarding, now);
         }
         pending.forwarding = Some(forwarding);
     }
 
-    /// Ends the wait of the other requests that depend on `failed`.
-    fn advance_fallbacks(&mut self, failed: ReplicaId, now: Instant) {
-        for pending in self.pending.values_mut() {
-            if let Some(Forwarding { entries, fallback_at: Some(time), .. }) =
-                &mut pending.forwarding
-                && entries.contains(failed)
-                && pending.first_answer_at.is_none()
+    fn send_fallback(&mut self, pending: &Pending<S>, forwarding: &mut Forwarding, now: Instant) {
+        let candidates = self.entries.subscribed.difference(forwarding.recipients);
+        let active = candidates.intersection(self.entries.list_active());
+        let find_entry = |replicas| find_next_replica(replicas, self.entries.first_slot);
+        if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
+            let frame = pending.encode_routed_submission(true, true, now);
+            self.link.push_frame(ReplicaSet::single(entry), frame, now);
+            forwarding.entries.insert(entry);
+            forwarding.recipients.insert(entry);
+            (forwarding.latest_entry, forwarding.awaited) = (entry, ReplicaSet::EMPTY);
+            (forwarding.check_at, forwarding.is_overdue) = (Some(now + forwarding.delay), false);
+        }
+    }
+
+    /// Makes the fallbacks of the requests that depend on `failed` due, in the order of their submission.
+    pub(super) fn start_fallbacks(&mut self, failed: ReplicaId) {
+        for pending in self.pending.values_mut().filter(|it| it.first_answer_at.is_none()) {
+            // One of f + 1 entry replicas is correct.
+            if let Some(forwarding) = &mut pending.forwarding
+                && forwarding.latest_entry == failed
+                && forwarding.entries.len() < self.quorums.weak()
             {
-                *time = now;
+                (forwarding.needs_fallback, forwarding.check_at) =
+                    (true, Some(pending.submitted_at));
                 update_timer(&mut self.timers, pending, self.quorums);
             }
         }

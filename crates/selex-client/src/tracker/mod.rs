@@ -4,12 +4,13 @@
 //! |---|---|
 //! | a new request | submit to the entry replica, once the link's window and the identity's congestion window allow it |
 //! | a refusal from the entry replica | submit to all others at once, and change the entry replica |
-//! | no result for twice the typical latency | change the entry replica, and submit to the new one |
+//! | no answer for twice the typical latency | probe one other replica, for the newest such request |
+//! | `UnknownRequest` for a probe, or a closed connection | change the entry replica, and submit its requests to the new one |
 //! | a new connection | subscribe, and submit all pending requests |
 //! | f + 1 matching answers | accept |
 //! | differing answers | poll the other replicas at once |
 //! | too few answers | poll after as long again as the first answer took |
-//! | no answer for several typical latencies | poll, with backoff |
+//! | no answer for several typical latencies | poll, with backoff, unless the request is probably queued |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
 //! | `Overloaded` from the entry replica, within 2 s of that | the same, and end the calls with little time left |
@@ -30,6 +31,7 @@ mod flows;
 mod link;
 mod quota;
 mod scheduling;
+mod silence;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -49,10 +51,11 @@ pub(crate) use self::flows::FlowId;
 use self::flows::Flows;
 use self::link::Link;
 use self::quota::ReplyCredits;
-use crate::clock::{ClusterClock, TimeSample};
+use self::silence::Silence;
+use crate::clock::{ClusterClock, MAX_REFRESH_INTERVAL, TimeSample};
 use crate::delays::{
-    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY, MIN_SILENCE_DELAY,
-    add_jitter,
+    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY,
+    MIN_SILENCE_DELAY, add_jitter,
 };
 use crate::pending::{Pending, scale_lifetime};
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -88,6 +91,7 @@ pub struct Tracker<S> {
     credits: ReplyCredits,
     connected: ReplicaSet,
     entries: EntrySelector,
+    silence: Silence,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
     /// Describes the latest failure of a connection.
@@ -106,6 +110,7 @@ impl<S: ResultSender> Tracker<S> {
     pub fn with_secret(quorums: Quorums, secret: Digest, now: Instant) -> Self {
         Self {
             entries: EntrySelector::new(quorums, secret),
+            silence: Silence::default(),
             quorums,
             clock: ClusterClock::new(quorums, now),
             unsigned: BTreeMap::new(),
@@ -262,6 +267,7 @@ impl<S: ResultSender> Tracker<S> {
         self.connected.remove(replica);
         self.clock.remove_replica(replica);
         self.entries.remove_replica(replica);
+        self.start_fallbacks(replica);
         self.connection_error = format!(" (replica {replica}: {cause})");
     }
 
@@ -302,6 +308,9 @@ impl<S: ResultSender> Tracker<S> {
             }
             ServerMessage::Refusal { request_digest, reason } => {
                 tracing::debug!(%replica, ?reason, "a request was refused");
+                if reason == Refusal::UnknownRequest {
+                    self.handle_unknown_request(replica, request_digest);
+                }
                 self.handle_refusal(replica, request_digest, reason, now);
             }
             ServerMessage::Time { time, block_clock, ordering_delay_ms, marker, .. } => {
@@ -333,8 +342,8 @@ impl<S: ResultSender> Tracker<S> {
         let first_answer_at = *pending.first_answer_at.get_or_insert(now);
         if pending.polled_at.is_none() {
             // Executors finish further apart when queues are long, and polls would then only add load.
-            let delay =
-                (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, MAX_HEDGE_DELAY);
+            let max_delay = self.typical_latency.clamp(MAX_HEDGE_DELAY, REFRESH_INTERVAL);
+            let delay = (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, max_delay);
             pending.poll_due_at =
                 Some(if pending.has_mismatch() { now } else { first_answer_at + delay });
             update_timer(&mut self.timers, pending, self.quorums);
@@ -359,10 +368,15 @@ impl<S: ResultSender> Tracker<S> {
         self.credits.end_request(pending.attempt.id, digest);
         self.credits.record_acceptance(&pending);
         let wrong_senders = pending.get_answered().difference(senders);
+        // A late answer to an idle client may mean that its link has become longer.
+        if self.last_accepted_at.is_none_or(|time| now >= time + MAX_REFRESH_INTERVAL)
+            && now > pending.submitted_at + self.link.round_trip.get_timeout(MIN_HEDGE_DELAY)
+        {
+            self.link.request_marker(REFRESH_INTERVAL);
+        }
         // An answer that a poll or a retry has just fetched says nothing about the queue. Counting it would
         // postpone the polls of all other requests whose replies were lost.
-        let contacted_at =
-            pending.last_polled_at.max(pending.retried_at.unwrap_or(pending.submitted_at));
+        let contacted_at = pending.get_contact_time();
         if contacted_at == pending.submitted_at || now - contacted_at > MIN_SILENCE_DELAY {
             // A client with few calls would otherwise take a slow cluster for a silent one.
             let length = self.statistics.answered_count.min(63) as u32 + 1;
@@ -371,10 +385,13 @@ impl<S: ResultSender> Tracker<S> {
         }
         self.link.acknowledge_bytes(pending.link_offset);
         self.link.round_trip.record_upper_bound(now - pending.submitted_at);
+        self.record_overtaking(&pending, now);
+        // Its entry replica may have changed the reply address.
         if let Some(forwarding) = pending.forwarding
-            && !pending.request.has_low_priority()
+            && !forwarding.probed.is_empty()
+            && pending.polled_at.is_some()
         {
-            self.entries.record_acceptance(forwarding, now - pending.submitted_at);
+            self.entries.replace_entry(forwarding.entries);
         }
         self.widen_flows(&pending, now);
         self.statistics.answered_count += 1;

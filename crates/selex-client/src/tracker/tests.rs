@@ -111,6 +111,12 @@ impl Fixture {
         self.tracker.handle_answer(ReplicaId(replica), digest, answer, self.now);
     }
 
+    /// Has a further request accepted, so that each earlier one polls after its silence.
+    fn overtake_requests(&mut self) {
+        let digest = self.submit_request();
+        (0..2).for_each(|replica| self.deliver_answer(replica, digest, 1));
+    }
+
     /// Returns the messages that are sent within `duration_ms`.
     fn advance_clock(&mut self, duration_ms: u64) -> Vec<ClientMessage> {
         self.tracker.link.frames.clear();
@@ -147,6 +153,7 @@ fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
     for _ in 0..3 * crate::driver::BATCH_SIZE {
         fixture.submit_request();
     }
+    fixture.overtake_requests();
     fixture.now += 4 * SECOND;
     for _ in 0..3 {
         fixture.tracker.link.frames.clear();
@@ -186,6 +193,7 @@ fn growing_queue_causes_no_polls() {
 fn paced_requests_resume_when_the_backlog_is_gone() {
     let mut fixture = Fixture::new();
     let digests: Vec<_> = (0..20_000).map(|_| fixture.submit_request()).collect();
+    fixture.overtake_requests();
     for expected_count in [1, 0] {
         fixture.tracker.handle_refusal(ReplicaId(0), digests[0], Refusal::NotReady, fixture.now);
         assert_eq!(count_submissions(fixture.advance_clock(1000)), expected_count);

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::ReplicaSet;
 use selex_types::timing::REFRESH_INTERVAL;
+use selex_types::{Digest, ReplicaSet};
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
@@ -67,7 +67,7 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
-        self.send_due_fallback(pending, now);
+        self.check_forwarding(pending, now);
         if pending.renewal_due_at.take_if(|due_at| *due_at <= now).is_some()
             && pending.first_answer_at.is_none()
         {
@@ -165,20 +165,25 @@ impl<S: ResultSender> Tracker<S> {
         self.bound_silence_delay(2 * self.typical_latency)
     }
 
-    /// Returns false for an unanswered request that is refused, or probably waits in the pools because
-    /// others are being accepted after similar waits.
+    /// Returns false for an unanswered request that is refused, or probably waits in the pools: others are
+    /// being accepted after similar waits, or nothing shows that it is lost.
     fn can_poll_help(&self, pending: &Pending<S>, now: Instant) -> bool {
-        let is_probably_pooled = now < pending.expires_at
+        let has_usual_age = now < pending.expires_at
             && now - pending.submitted_at < 4 * self.typical_latency
             && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY);
+        let is_probably_pooled = has_usual_age || !self.is_silence_suspect(pending, now);
         let is_refused = self.connected.difference(pending.refusing).is_empty();
         pending.first_answer_at.is_some() || !(is_probably_pooled || is_refused)
     }
 
-    /// Returns as many of `candidates` as the missing answers need, if f of them are faulty.
-    fn select_poll_recipients(&self, candidates: ReplicaSet, pending: &Pending<S>) -> ReplicaSet {
-        let count = self.quorums.strong().saturating_sub(pending.get_answered().len());
-        let (active, offset) = (self.entries.list_active(), pending.attempt.digest.0[1]);
+    /// Returns `count` of `candidates` for the request with `digest`, the active ones first.
+    pub(super) fn select_poll_recipients(
+        &self,
+        candidates: ReplicaSet,
+        digest: Digest,
+        count: usize,
+    ) -> ReplicaSet {
+        let (active, offset) = (self.entries.list_active(), digest.0[1]);
         let mut replicas = Vec::from_iter(candidates.iter());
         replicas.sort_by_key(|&replica| (!active.contains(replica), replica.0 ^ offset));
         replicas.into_iter().take(count).collect()
@@ -193,7 +198,12 @@ impl<S: ResultSender> Tracker<S> {
         let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
         let mut recipients = self.connected.difference(skipped);
         if is_first && is_ordered && !pending.has_mismatch() {
-            recipients = self.select_poll_recipients(recipients, pending);
+            // That suffices for the missing answers if f of the recipients are faulty.
+            let count = self.quorums.strong().saturating_sub(pending.get_answered().len());
+            recipients = self.select_poll_recipients(recipients, pending.attempt.digest, count);
+        }
+        if !is_ordered {
+            self.record_silence_poll(pending, recipients, now);
         }
         self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
         pending.last_polled_at = now;

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use selex_sim::byzantine::{Behavior, FaultyEntry, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
-use selex_types::ForwardedRequest;
+use selex_types::{ForwardedRequest, Refusal};
 
 use crate::*;
 
@@ -67,8 +67,9 @@ fn faulty_entry_replica_costs_only_a_short_delay() {
             is_replaced || matches!(fault, FaultyEntry::Equivocate),
             "{agreement:?}, {fault:?}"
         );
-        // No correct replica answers a forged attempt, as overloaded or otherwise.
-        assert!(cluster.get_submissions().iter().all(|write| write.refusals.is_empty()));
+        // No correct replica answers a forged attempt, as overloaded or otherwise. Only a poll is refused as unknown.
+        let mut refusals = cluster.get_submissions().iter().flat_map(|write| &write.refusals);
+        assert!(refusals.all(|&(_, reason)| reason == Refusal::UnknownRequest));
         let latency = measure_writes(&mut cluster, 50);
         assert!(
             latency < 60 * MILLISECOND || !is_replaced,

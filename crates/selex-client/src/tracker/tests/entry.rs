@@ -148,3 +148,88 @@ fn refusal_pauses_only_the_calls_with_a_similar_timeout() {
     fixture.advance_clock(50);
     assert_eq!(fixture.refuse_short_call(0), (true, false));
 }
+
+impl Fixture {
+    /// Returns the submissions and polls of the next `duration_ms`, each with its recipients.
+    fn list_routed_messages(&mut self, duration_ms: u64) -> Vec<(ReplicaSet, ClientMessage)> {
+        self.advance_clock(duration_ms);
+        let frames = self.tracker.drain_frames();
+        let messages = frames.map(|(recipients, frame)| (recipients, decode(&frame).unwrap()));
+        Vec::from_iter(messages.filter(|(_, message)| {
+            matches!(message, ClientMessage::Submit(..) | ClientMessage::Poll { .. })
+        }))
+    }
+
+    fn deliver_unknown_request(&mut self, replica: ReplicaId, request_digest: Digest) {
+        let message = ServerMessage::Refusal { request_digest, reason: Refusal::UnknownRequest };
+        self.tracker.handle_message(replica, message, self.now);
+    }
+}
+
+#[test]
+fn sudden_delay_of_the_cluster_adds_few_messages() {
+    const REQUEST_COUNT: usize = 300;
+    // One request is sent every 20 ms, and answered after that many further ones.
+    for lag in [15, 100] {
+        let (mut fixture, mut digests) = (Fixture::with_subscriptions(), Vec::new());
+        let (entry, mut message_count) = (fixture.tracker.get_entry_replica(), 0);
+        for index in 0..REQUEST_COUNT + lag {
+            digests.extend((index < REQUEST_COUNT).then(|| fixture.submit_request()));
+            if let Some(answered) = index.checked_sub(lag) {
+                (0..2).for_each(|replica| fixture.deliver_answer(replica, digests[answered], 1));
+            }
+            let messages = fixture.list_routed_messages(20);
+            message_count += messages.iter().map(|(recipients, _)| recipients.len()).sum::<usize>();
+        }
+        assert!(message_count < REQUEST_COUNT / 4, "{message_count} messages with a lag of {lag}");
+        assert_eq!(fixture.tracker.get_entry_replica(), entry);
+    }
+}
+
+#[test]
+fn all_requests_fall_back_once_a_probed_replica_lacks_one() {
+    let mut fixture = Fixture::with_subscriptions();
+    let entry = fixture.tracker.get_entry_replica().unwrap();
+    let digests = [(); 20].map(|()| fixture.submit_request());
+    let [(probed, ClientMessage::Poll { request_digest, .. })] =
+        fixture.list_routed_messages(60)[..]
+    else {
+        panic!("expected exactly one probe");
+    };
+    let unprobed = ReplicaSet::all(4).difference(probed).without(entry);
+    fixture.deliver_unknown_request(unprobed.iter().next().unwrap(), request_digest);
+    assert_eq!(fixture.list_routed_messages(1), []);
+    assert_eq!(fixture.tracker.get_entry_replica(), Some(entry));
+    fixture.deliver_unknown_request(probed.iter().next().unwrap(), request_digest);
+    assert_eq!(count_submissions(fixture.advance_clock(1)), digests.len());
+    assert_ne!(fixture.tracker.get_entry_replica(), Some(entry));
+}
+
+#[test]
+fn requests_fall_back_as_soon_as_their_entry_replica_disconnects() {
+    let mut fixture = Fixture::with_subscriptions();
+    let entry = fixture.tracker.get_entry_replica().unwrap();
+    (0..3).for_each(|_| _ = fixture.submit_request());
+    fixture.tracker.handle_disconnected(entry, "its process has ended");
+    let expected = ReplicaSet::single(fixture.tracker.get_entry_replica().unwrap());
+    let messages = fixture.list_routed_messages(1);
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.0)), [expected; 3]);
+}
+
+#[test]
+fn overtaken_request_polls_all_replicas_although_the_probed_one_is_silent() {
+    let mut fixture = Fixture::with_subscriptions();
+    let withheld = fixture.submit_request();
+    let mut polled = ReplicaSet::EMPTY;
+    for _ in 0..26 {
+        let digest = fixture.submit_request();
+        (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+        for (recipients, message) in fixture.list_routed_messages(10) {
+            assert!(
+                matches!(message, ClientMessage::Poll { request_digest, .. } if request_digest == withheld)
+            );
+            polled = polled.union(recipients);
+        }
+    }
+    assert_eq!(polled, ReplicaSet::all(4));
+}

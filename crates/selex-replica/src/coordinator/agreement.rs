@@ -206,6 +206,7 @@ impl Application for DriverApplication {
         let (events, verified) = (self.0.clone(), OrderingInput::SignaturesVerified(block.digest));
         let block = Arc::new(DecodedBlock::new(&block, &copies));
         self.0.send_agreement_event(AgreementEvent::CheckBlock {
+            height,
             block: block.clone(),
             ancestors,
             verdict,

@@ -11,7 +11,7 @@ use selex_protocol::coordinator::{
 };
 use selex_service::Service;
 use selex_types::{
-    Block, ClientMessage, Digest, ProposedPayload, PublicKey, Query, ReplySubscription,
+    Block, ClientMessage, Digest, Height, ProposedPayload, PublicKey, Query, ReplySubscription,
     RequestBatch, RequestId, Timestamp, WorkerEvent, WorkerId, WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -36,6 +36,7 @@ pub(super) enum AgreementEvent {
         payload: oneshot::Sender<ProposedPayload>,
     },
     CheckBlock {
+        height: Height,
         block: Arc<DecodedBlock>,
         ancestors: Vec<Block>,
         verdict: oneshot::Sender<CheckedBlock>,

@@ -11,6 +11,7 @@ mod batch_codec;
 mod client_shard;
 mod client_table;
 mod clients;
+mod deferred_polls;
 mod draining;
 mod events;
 mod forwarding;

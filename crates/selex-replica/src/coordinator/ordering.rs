@@ -10,14 +10,15 @@ use std::time::Instant;
 use selex_protocol::coordinator::{
     AgreementCommand, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
 };
-use selex_types::Now;
+use selex_types::{Height, Now, RequestBatch};
 use tokio::time::Interval;
 
 use super::agreement::AgreementLink;
 use super::client_shard::ClientPermit;
 use super::client_table::ClientTable;
+use super::deferred_polls::DeferredPolls;
 use super::events::{AgreementEvent, ClientBatch, EventSender, OrderingInbox, OrderingMessage};
-use super::forwarding::EntryQueue;
+use super::forwarding::{BatchPermit, EntryQueue};
 use super::rounds::Driver;
 use super::verifier::{Origin, VerifiedBatch, Verifier};
 use crate::coalescing::count_request;
@@ -29,8 +30,10 @@ pub(super) struct OrderingDriver {
     half: OrderingHalf,
     inbox: OrderingInbox,
     verifier: Verifier,
-    /// The check of a block, which waits until the driver has taken this many of the verifier's batches.
-    deferred_check: Option<(AgreementEvent, usize)>,
+    deferred_check: Option<DeferredCheck>,
+    /// The event after `deferred_check`, if it must not pass that.
+    blocked_event: Option<AgreementEvent>,
+    deferred_polls: DeferredPolls,
     entry_queue: EntryQueue,
     agreement: AgreementLink,
     clients: ClientTable,
@@ -41,6 +44,14 @@ pub(super) struct OrderingDriver {
     /// When the current round or call began.
     now: Now,
     is_voting: bool,
+}
+
+/// The check of the block at `height`, which waits until the driver has taken `batch_count` of the
+/// verifier's batches.
+struct DeferredCheck {
+    event: AgreementEvent,
+    height: Height,
+    batch_count: usize,
 }
 
 impl Driver for OrderingDriver {
@@ -98,6 +109,8 @@ impl OrderingDriver {
             clients,
             events,
             deferred_check: None,
+            blocked_event: None,
+            deferred_polls: DeferredPolls::default(),
             entry_queue: EntryQueue::new(),
             query_permits: Vec::new(),
             timer: create_timer(TICK_INTERVAL),
@@ -149,9 +162,8 @@ impl OrderingDriver {
 
     fn poll_agreement(&mut self, context: &mut Context) -> anyhow::Result<usize> {
         let (_, taken_count) = self.verifier.count_batches();
-        let event = match self.deferred_check {
-            Some((_, batch_count)) if taken_count < batch_count => None,
-            Some(_) => self.deferred_check.take().map(|(event, _)| event),
+        let event = match self.deferred_check.take_if(|check| check.batch_count <= taken_count) {
+            Some(check) => Some(check.event),
             None => self.poll_agreement_event(context)?,
         };
         let Some(event) = event else { return Ok(0) };
@@ -165,9 +177,19 @@ impl OrderingDriver {
         &mut self,
         context: &mut Context,
     ) -> anyhow::Result<Option<AgreementEvent>> {
-        let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) else {
-            return Ok(None);
+        if self.blocked_event.is_none()
+            && let Poll::Ready(event) = self.inbox.agreement.poll_recv(context)
+        {
+            self.blocked_event = event;
+        }
+        // An earlier final block needs none of the requests for which the check waits.
+        let can_pass = |event: &mut AgreementEvent| match (&self.deferred_check, event) {
+            (Some(check), AgreementEvent::Input(OrderingInput::Block(block))) => {
+                block.height < check.height
+            }
+            (check, event) => check.is_none() || matches!(event, AgreementEvent::Input(_)),
         };
+        let Some(event) = self.blocked_event.take_if(can_pass) else { return Ok(None) };
         let needs_waiting_requests = match &event {
             AgreementEvent::Propose { .. } => true,
             AgreementEvent::CheckBlock { block, .. } => !self.half.has_all_requests(block),
@@ -175,16 +197,27 @@ impl OrderingDriver {
         };
         if needs_waiting_requests {
             self.now = self.agreement.slot.read_clocks();
-            // The block's requests would otherwise be planned and verified twice.
             self.poll_forwarded_requests(context, usize::MAX);
+            // The block's requests would otherwise be planned and verified twice, just when the verifier is
+            // saturated. The peers' budgets bound these batches.
+            while matches!(event, AgreementEvent::CheckBlock { .. })
+                && let Ok((batch, permit)) = self.inbox.forwarded.try_recv()
+            {
+                self.add_forwarded_batch(batch, permit);
+            }
             if let Some(batch) = self.verifier.verify_waiting_requests() {
                 self.handle_verified_batch(batch);
             }
             // A batch must precede the proposal that refers to it.
             self.perform_actions()?;
             let (started_count, taken_count) = self.verifier.count_batches();
-            if taken_count < started_count && matches!(event, AgreementEvent::CheckBlock { .. }) {
-                self.deferred_check = Some((event, started_count));
+            if let AgreementEvent::CheckBlock { height, .. } = event
+                && taken_count < started_count
+            {
+                self.deferred_check =
+                    Some(DeferredCheck { event, height, batch_count: started_count });
+                // The next round looks for an event that can pass it.
+                context.waker().wake_by_ref();
                 return Ok(None);
             }
         }
@@ -211,7 +244,7 @@ impl OrderingDriver {
                 drop(payload.send(self.half.propose(self.now, time, &ancestors)));
             }
             // A replica that is too late to vote would otherwise decode and hash the final block, and lag more.
-            AgreementEvent::CheckBlock { block, ancestors, verdict } => {
+            AgreementEvent::CheckBlock { block, ancestors, verdict, .. } => {
                 let result = self.half.check_block(self.now, &block, &ancestors);
                 drop(block);
                 drop(verdict.send((result, self.verifier.get_checker())));
@@ -249,12 +282,18 @@ impl OrderingDriver {
             && !self.verifier.is_saturated()
             && let Poll::Ready(Some((batch, permit))) = self.inbox.forwarded.poll_recv(context)
         {
-            let request_count = self.verifier.add_forwarded_batch(batch, permit);
-            (0..request_count).for_each(|_| count_request());
-            message_count += request_count;
+            message_count += self.add_forwarded_batch(batch, permit);
         }
         self.notify_unverified_work(message_count);
         message_count
+    }
+
+    /// Returns how many requests the batch counts as.
+    fn add_forwarded_batch(&mut self, batch: RequestBatch, permit: BatchPermit) -> usize {
+        self.deferred_polls.record_received_batch();
+        let request_count = self.verifier.add_forwarded_batch(batch, permit);
+        (0..request_count).for_each(|_| count_request());
+        request_count
     }
 
     fn notify_unverified_work(&self, message_count: usize) {
@@ -294,7 +333,13 @@ impl OrderingDriver {
             self.clients.send_message(connection, invalid.into_reply());
         }
         for (connection, id, request_digest, deadline) in batch.polls {
-            self.handle_input(OrderingInput::Poll { connection, id, request_digest, deadline });
+            let poll = OrderingInput::Poll { connection, id, request_digest, deadline };
+            match self.deferred_polls.find_awaited_count(self.inbox.forwarded.len()) {
+                Some(count) if self.half.is_request_unknown(id, request_digest, deadline) => {
+                    self.deferred_polls.push_poll(count, poll, permit.clone())
+                }
+                _ => self.handle_input(poll),
+            }
         }
         for (connection, marker) in batch.time_requests {
             self.handle_input(OrderingInput::GetTime(connection, marker));
@@ -309,6 +354,9 @@ impl OrderingDriver {
         for (permit, requests) in batch.forwarded {
             let redundant_count = self.half.submit_forwarded_batch(self.now, &requests);
             permit.entry.charge_redundant_requests(redundant_count);
+        }
+        for poll in self.deferred_polls.record_verified_batches(batch.forwarded_count) {
+            self.half.handle_input(self.now, poll);
         }
         for (origin, invalid) in batch.invalid {
             self.clients.send_message(origin.connection, invalid.into_reply());

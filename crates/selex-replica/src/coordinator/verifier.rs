@@ -79,6 +79,8 @@ pub(super) struct VerifiedBatch {
     pub submitted: Option<(PlannedBatch, Vec<Origin>)>,
     pub invalid: Vec<(Origin, InvalidRequest)>,
     pub forwarded: Vec<(BatchPermit, PlannedBatch)>,
+    /// Includes the batches that are ignored or malformed.
+    pub forwarded_count: usize,
 }
 
 impl UnverifiedBatch {
@@ -89,6 +91,7 @@ impl UnverifiedBatch {
         service: &dyn Service,
         context: &BatchContext,
     ) -> VerifiedBatch {
+        let forwarded_count = self.forwarded.len();
         let (mut requests, mut lengths) = (self.submitted, Vec::new());
         for (batch, permit) in
             self.forwarded.into_iter().filter(|(_, permit)| !permit.entry.is_banned())
@@ -126,6 +129,7 @@ impl UnverifiedBatch {
             submitted,
             invalid,
             forwarded: lengths.into_iter().map(take_results).collect(),
+            forwarded_count,
         }
     }
 }

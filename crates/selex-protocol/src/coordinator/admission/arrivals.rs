@@ -218,25 +218,30 @@ impl Arrivals {
         self.iter_from(self.first).map(|(number, _)| number).collect()
     }
 
-    /// Lists the arrivals through the last one that was received before `received_before`, or whose timer
-    /// precedes `time`. The caller must remove them.
+    /// Lists the arrivals through the last one whose timer precedes `time`, and the unproposed ones that were
+    /// received before `received_before`. The caller must remove them.
     pub fn list_due(&mut self, received_before: LocalTime, time: Timestamp) -> Vec<ArrivalNumber> {
         self.batches.retain(|_, offsets| offsets.last().is_some_and(|last| last.1 >= self.first));
-        let is_old = |(_, it): &(_, &Arrival)| it.request.received_at < Some(received_before);
-        let mut last =
-            self.iter_from(self.first).take_while(is_old).last().map(|(number, _)| number);
+        let mut last = None;
         if self.min_timer < time {
             let mut min_timer = Timestamp(u64::MAX);
             for (number, arrival) in self.iter_from(self.first) {
                 match arrival.timer < time {
-                    true => last = last.max(Some(number)),
+                    true => last = Some(number),
                     false => min_timer = min_timer.min(arrival.timer),
                 }
             }
             self.min_timer = min_timer;
         }
-        let numbers = self.iter_from(self.first).map(|(number, _)| number);
-        numbers.take_while(|&number| Some(number) <= last).collect()
+        // A block retains its requests anyway, so moving them would only slow a replica that lags.
+        let is_timed = |number| Some(number) <= last;
+        (self.iter_from(self.first))
+            .filter(|&(number, it)| is_timed(number) || !it.is_proposed)
+            .take_while(|&(number, it)| {
+                is_timed(number) || it.request.received_at < Some(received_before)
+            })
+            .map(|(number, _)| number)
+            .collect()
     }
 
     /// Iterates over the arrivals that are in no block, and that no proposer has visited.

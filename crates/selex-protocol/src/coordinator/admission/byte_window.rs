@@ -121,14 +121,23 @@ impl ByteWindow {
         limit_bytes.saturating_sub(unapplied_bytes).max(open_link_bytes)
     }
 
-    /// Returns the limit on the pooled requests that this replica has forwarded. Their batches share the
-    /// links with blocks and votes, so it is a part of the limit on blocks, and 0 after a link had a queue.
-    pub fn get_forwarding_bytes(&self, now: LocalTime) -> usize {
-        if self.get_least_bytes() < INITIAL_BYTES {
-            0
-        } else {
-            self.get_limit_bytes(now) / FORWARDING_DIVISOR
-        }
+    /// Returns whether this replica may forward a further request. Of those that it has forwarded, `pooled_bytes`
+    /// are not yet ordered, and `unacknowledged_bytes` may still be on the links.
+    ///
+    /// Batches share the links with blocks and votes, so they get a part of the limit on blocks. On a slow link,
+    /// they also stop at a backlog and after a queue. On a fast one they must not: each client would then send
+    /// to all replicas, which makes a stall or an overload last.
+    pub fn can_forward(
+        &self,
+        pooled_bytes: usize,
+        unacknowledged_bytes: usize,
+        now: LocalTime,
+    ) -> bool {
+        let limit_bytes = self.get_limit_bytes(now);
+        let fast_link_bytes = limit_bytes.saturating_sub(MAX_SAMPLE_BYTES);
+        pooled_bytes.min(unacknowledged_bytes) < fast_link_bytes / FORWARDING_DIVISOR
+            || self.get_least_bytes() == INITIAL_BYTES
+                && pooled_bytes < limit_bytes / FORWARDING_DIVISOR
     }
 
     fn get_limit_bytes(&self, now: LocalTime) -> usize {
@@ -144,4 +153,23 @@ impl ByteWindow {
 
 fn apply_decay(byte_count: usize, age: Duration, decay_time: Duration) -> usize {
     (byte_count as f64 * (-age.div_duration_f64(decay_time)).exp()) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_acknowledgement_or_backlog_stops_forwarding_only_at_a_low_rate() {
+        for (byte_count, is_fast) in [(50_000, false), (5_000_000, true)] {
+            let (mut window, now) = (ByteWindow::default(), LocalTime(1 << 50));
+            window.record_final_block(byte_count, Duration::ZERO, Duration::ZERO, now);
+            assert!(window.can_forward(0, byte_count, now));
+            assert!(!window.can_forward(byte_count, byte_count, now));
+            assert_eq!(window.can_forward(10 * byte_count, 0, now), is_fast);
+            window.record_round_trip(Duration::from_millis(1), now);
+            window.record_round_trip(DECAY_TIME, now + DECAY_TIME);
+            assert_eq!(window.can_forward(0, 0, now + DECAY_TIME), is_fast);
+        }
+    }
 }

@@ -3,13 +3,14 @@
 //! A faulty entry replica can alter an attempt without changing its digest. So a forwarded request is
 //! refused only after its signature check, and is never answered as invalid.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use selex_service::Service;
+use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
     BatchOffset, Command, DecodeError, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
-    ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, append_encoded, decode,
-    decode_prefix, encode,
+    ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, Timestamp, append_encoded,
+    decode, decode_prefix, encode,
 };
 
 use super::arrivals::ArrivalNumber;
@@ -45,9 +46,21 @@ pub(super) struct Forwarder {
     /// The requests for the next batch, each with its number if it is an arrival.
     queue: Vec<(SharedRequest, ReplyAddress, Option<ArrivalNumber>)>,
     queued_bytes: usize,
+    /// The time and the size of each batch that a quorum may not have received, and the sum of those sizes.
+    sent_batches: VecDeque<(Timestamp, usize)>,
+    sent_bytes: usize,
 }
 
 impl Forwarder {
+    /// Returns the bytes of the requests that are queued, or may still be on the links.
+    fn count_unacknowledged_bytes(&mut self, context: &Context) -> usize {
+        let time = context.acknowledged_time.max(context.block_clock - STALL_TIMEOUT);
+        while let Some((_, byte_count)) = self.sent_batches.pop_front_if(|sent| sent.0 < time) {
+            self.sent_bytes -= byte_count;
+        }
+        self.queued_bytes + self.sent_bytes
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(ReplyFilter { address, keys }) = self.filters.remove(&connection) {
             self.version += 1;
@@ -169,8 +182,9 @@ impl Admission {
         number: Option<ArrivalNumber>,
     ) {
         let forwarded_bytes = self.pool.get_forwarded_bytes() + self.arrivals.get_forwarded_bytes();
+        let unacknowledged_bytes = self.forwarder.count_unacknowledged_bytes(context);
         let has_capacity = !context.conditions.is_draining
-            && forwarded_bytes < self.byte_window.get_forwarding_bytes(context.now);
+            && self.byte_window.can_forward(forwarded_bytes, unacknowledged_bytes, context.now);
         let Some(filter) = self.forwarder.filters.get(&connection).filter(|_| has_capacity) else {
             let message = ServerMessage::NotForwarded { request_digest: request.digest };
             return outbox.send_to_client(connection, message);
@@ -188,10 +202,12 @@ impl Admission {
     }
 
     pub(super) fn send_batch(&mut self, context: &Context, outbox: &mut Outbox) {
-        let Forwarder { queue, queued_bytes, .. } = &mut self.forwarder;
+        let Forwarder { queue, queued_bytes, sent_batches, sent_bytes, .. } = &mut self.forwarder;
         if queue.is_empty() {
             return;
         }
+        sent_batches.push_back((context.block_clock, *queued_bytes));
+        *sent_bytes += *queued_bytes;
         let (mut bytes, mut offsets) =
             (Vec::with_capacity(size_of::<u32>() + std::mem::take(queued_bytes)), Vec::new());
         append_encoded(&mut bytes, &(queue.len() as u32));

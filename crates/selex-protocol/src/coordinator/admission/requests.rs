@@ -172,6 +172,17 @@ impl Admission {
         }
     }
 
+    pub fn is_request_unknown(
+        &self,
+        context: &Context,
+        (id, digest, deadline): (RequestId, Digest, Timestamp),
+    ) -> bool {
+        let disposition = find_ordered_request(context, &self.recent_reads, id, digest, deadline);
+        matches!(disposition, Disposition::New)
+            && self.pool.get(digest).is_none()
+            && self.find_recent_arrival(id, digest).is_none()
+    }
+
     pub fn handle_poll(
         &mut self,
         context: &Context,

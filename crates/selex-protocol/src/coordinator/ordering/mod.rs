@@ -15,7 +15,10 @@ use std::mem::take;
 use std::sync::Arc;
 
 use selex_service::Service;
-use selex_types::{Block, DecodeError, Height, Now, ReplicaSet, ServerMessage, Snapshot};
+use selex_types::{
+    Block, DecodeError, Digest, Height, Now, ReplicaSet, RequestId, ServerMessage, Snapshot,
+    Timestamp,
+};
 
 use super::admission::{Admission, ProposalContents};
 use super::clock::TimerClock;
@@ -144,6 +147,11 @@ impl OrderingHalf {
         self.admission.has_all_requests(block)
     }
 
+    /// Returns whether a poll for the request would probably be refused as unknown.
+    pub fn is_request_unknown(&self, id: RequestId, digest: Digest, deadline: Timestamp) -> bool {
+        self.admission.is_request_unknown(&self.context, (id, digest, deadline))
+    }
+
     /// Starts this replica's executions of the latest proposal. That only saves latency, so call it
     /// when no input is waiting.
     pub fn predict_proposal(&mut self) {
@@ -228,7 +236,7 @@ impl OrderingHalf {
 mod tests {
     use bytes::Bytes;
     use selex_testing::IncrementService;
-    use selex_types::{Digest, LocalTime, Timestamp};
+    use selex_types::LocalTime;
 
     use super::*;
     use crate::coordinator::exchange::{Progress, TrackingEvents};

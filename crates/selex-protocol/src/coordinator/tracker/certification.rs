@@ -238,10 +238,10 @@ impl RequestTracker {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
         let executors = stored.executors;
+        // The substitute of a missing executor replies in its place.
         let is_replier = executors.is_empty()
             || executors.contains(context.config.replica)
-            || stored.execution != Execution::NotStarted
-            || !executors.difference(stored.tally.get_senders()).is_empty();
+            || stored.execution != Execution::NotStarted;
         for &(connection, _) in stored.subscribers.0.iter().filter(|it| is_replier || it.1) {
             let answer = Answer::Ordered { sequence, result: outcome.share_result() };
             let request_digest = stored.descriptor.summary.digest;

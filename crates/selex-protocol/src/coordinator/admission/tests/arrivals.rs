@@ -169,6 +169,19 @@ fn only_a_second_subscriber_moves_a_session_to_the_pool() {
 }
 
 #[test]
+fn old_arrival_moves_to_the_pool_only_while_it_is_in_no_block() {
+    let mut fixture = create_fixture();
+    fixture.forward_numbers(BUSY, 1..4);
+    assert_eq!(fixture.propose_block(), [1, 2, 3]);
+    fixture.forward_numbers(BUSY, [4]);
+    fixture.advance_clock(300 * MILLISECOND);
+    assert_eq!(fixture.count_arrivals_and_pooled(), (3, 1));
+    fixture.ancestors.clear();
+    assert_eq!(fixture.order_and_skip_requests(), (4, 0));
+    assert_eq!(fixture.count_arrivals_and_pooled(), (0, 0));
+}
+
+#[test]
 fn poll_subscribes_to_an_arrival() {
     let mut fixture = create_fixture();
     fixture.forward_numbers(BUSY, [1]);

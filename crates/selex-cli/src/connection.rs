@@ -9,11 +9,9 @@ use futures::stream::FuturesUnordered;
 use selex_client::{Client, ClientOptions, ClusterStatus, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
-use selex_types::{PROGRESS_TIMEOUT, Query, Sequence};
-
-const DEFAULT_TIMEOUT_S: u32 = 10;
 /// The timeout of a command without `--timeout`.
-pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_TIMEOUT_S as u64);
+pub use selex_types::timing::STALL_TIMEOUT as DEFAULT_TIMEOUT;
+use selex_types::{PROGRESS_TIMEOUT, Query, Sequence};
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -37,7 +35,7 @@ pub struct CallerArguments {
     #[arg(long, global = true, env = "SELEX_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Give up after this many seconds
-    #[arg(long, global = true, default_value_t = DEFAULT_TIMEOUT_S, value_name = "SECONDS")]
+    #[arg(long, global = true, default_value_t = DEFAULT_TIMEOUT.as_secs() as u32, value_name = "SECONDS")]
     timeout: u32,
 }
 

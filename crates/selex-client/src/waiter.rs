@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub(crate) use selex_types::timing::MAX_TIMEOUT;
 use tokio::sync::oneshot;
 
 use crate::identity::{CallGuard, SHORT_ATTEMPT_LIFETIME};
@@ -11,8 +12,6 @@ use crate::{Accepted, CallError};
 /// An attempt expires this long before its call's timeout, or a quarter of a short timeout before
 /// it. That leaves time to execute the request, or to learn that it has expired.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
-/// Stands for a timeout that never passes, which an `Instant` cannot represent.
-pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// The result of one call.
 pub type CallResult = Result<Accepted, CallError>;

@@ -41,24 +41,35 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 print_versions(&connection.fetch_status().await)
             }
             Action::Set { version, cluster, caller, force } => {
-                let directory = cluster.get_directory();
-                let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
-                let status = connection.fetch_status().await;
-                check_support(&status, &format!("logic version {version}"), force, |status| {
-                    status.max_logic_version >= version
-                })?;
-                let command = AdminCommand::SetLogicVersion { version };
-                let sequence = connection
-                    .client
-                    .call_admin(&identity, command)
-                    .await
-                    .map_err(convert_admin_error)?
-                    .sequence;
-                println!("{}", describe_activation(&status, version, sequence));
-                Ok(())
+                let (status, sequence) = activate_version(
+                    cluster,
+                    caller,
+                    force,
+                    AdminCommand::SetLogicVersion { version },
+                    &format!("logic version {version}"),
+                    |status| status.max_logic_version >= version,
+                )
+                .await?;
+                print_line(describe_activation(&status, version, sequence))
             }
         }
     })
+}
+
+/// Calls `command` if [`check_support`] passes. Returns the status before it, and its sequence.
+pub(super) async fn activate_version(
+    cluster: ClusterArgument,
+    caller: CallerArguments,
+    force: bool,
+    command: AdminCommand,
+    version_name: &str,
+    is_supported: impl Fn(&ReplicaStatus) -> bool,
+) -> anyhow::Result<(ClusterStatus, Sequence)> {
+    let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
+    let status = connection.fetch_status().await;
+    check_support(&status, version_name, force, is_supported)?;
+    let call = connection.client.call_admin(&identity, command);
+    Ok((status, call.await.map_err(convert_admin_error)?.sequence))
 }
 
 /// `status` is from before the command, which was ordered at `sequence`.
@@ -87,7 +98,7 @@ fn print_versions(status: &ClusterStatus) -> anyhow::Result<()> {
 }
 
 /// Fails unless all replicas report that they implement `version_name`. With `force`, f may lack it.
-pub(super) fn check_support(
+fn check_support(
     status: &ClusterStatus,
     version_name: &str,
     force: bool,

@@ -2,12 +2,10 @@
 
 use anyhow::ensure;
 use selex_client::ClusterStatus;
-use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, Revision, SupportedVersions, VersionStatus};
 
-use super::logic::check_support;
+use super::logic::activate_version;
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
-use crate::outcome::convert_admin_error;
 use crate::output::{print_line, print_table};
 use crate::runtime::block_on;
 
@@ -62,15 +60,15 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 summary.into_iter().try_for_each(print_line)
             }
             Action::Activate { revision, cluster, caller, force } => {
-                let directory = cluster.get_directory();
-                let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
-                let status = connection.fetch_status().await;
-                check_support(&status, &format!("revision {revision}"), force, |status| {
-                    status.versions.common_revision >= revision
-                })?;
-                let command = AdminCommand::SetRevision { revision };
-                let call = connection.client.call_admin(&identity, command);
-                let sequence = call.await.map_err(convert_admin_error)?.sequence;
+                let (status, sequence) = activate_version(
+                    cluster,
+                    caller,
+                    force,
+                    AdminCommand::SetRevision { revision },
+                    &format!("revision {revision}"),
+                    |status| status.versions.common_revision >= revision,
+                )
+                .await?;
                 print_line(match find_revision(&status) == Some(revision) {
                     true => format!("Revision {revision} was already in force."),
                     false => format!("Revision {revision} is in force after sequence {sequence}."),

@@ -28,7 +28,7 @@ The rebuilt client, `SourceWindow` and the shared estimator in admission did rep
 
 **A mistake.** Rounding the history's inventories from 250 to 200 ms shifted the simulator's random delays, and two scenarios' preconditions failed. The interval is back, and those preconditions still depend on the seed.
 
-## From 193 constants to 171
+## From 193 constants to 170
 
 The count is of lines with `const NAME: Duration` in `crates/*/src`, which includes the simulator and unit tests. Release 0.4 had 344, and the goal was half of that.
 
@@ -37,10 +37,10 @@ The count is of lines with `const NAME: Duration` in `crates/*/src`, which inclu
 | The dashboard had its own detector of pauses, beside the server's. It now uses that one, and awaits a status until the next sample is due | 3 |
 | Values that follow from others: a block's backdating and the longest gap between blocks in the monitor, the client's time lead, the grace for leases after a start, the longest hedge delay of downloads, and the poll for a delayed exit | 6 |
 | One decision that several constants stated: a search's timeout, the probes of a starting replica, a timeout that never passes, and the simulator's limit for liveness | 5 |
-| Private constants with the purpose of a shared one | 8 |
+| Private constants with the purpose of a shared one | 9 |
 
-Only the first row removes a mechanism. Five values changed: the dashboard's query timeout (0.8 to 1 s) and time to reconnect (1.5 to 2 s), the longest hedge delay of downloads (4 to 5 s),
-their retry delay (50 to 100 ms), and the poll for a delayed exit (1 to 10 ms). None is in the protocol, so every simulation has the schedule that it had.
+Only the first row removes a mechanism. Six values changed: the dashboard's query timeout (0.8 to 1 s) and time to reconnect (1.5 to 2 s), the longest hedge delay of downloads (4 to 5 s),
+their retry delay (50 to 100 ms), the load generator's check for a stop (20 to 100 ms), and the poll for a delayed exit (1 to 10 ms). None is in the protocol, so every simulation has the schedule that it had.
 
 The other estimators stay, because they do not estimate a link's round trip:
 

@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
 use selex_client::{CallContext, CallError, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_service::{Service, plan_request};
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{Caller, ClientId, IdempotencyKey, RequestId, RequestOptions, Rules, WallTime};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -30,7 +31,6 @@ pub(crate) const BATCH_WINDOW_US: u64 = 400;
 const MAX_BATCH_SIZE: usize = 64;
 /// From this size on, a thread's batch with over twice its share is spread over all threads.
 const MIN_SHARED_BATCH_SIZE: usize = 4;
-const MAX_SLEEP: Duration = Duration::from_millis(20);
 
 /// What became of one transmission of a request.
 pub struct Completion {
@@ -262,7 +262,7 @@ impl RequestSender {
         while !stop.is_cancelled() {
             match self.clock.get_duration_until(time_us) {
                 Duration::ZERO => return true,
-                remaining => std::thread::sleep(remaining.min(MAX_SLEEP)),
+                remaining => std::thread::sleep(remaining.min(POLL_INTERVAL)),
             }
         }
         false

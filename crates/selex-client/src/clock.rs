@@ -16,20 +16,19 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
-use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, Quorums, ReplicaId, Timestamp};
+use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, MAX_BLOCK_TIME_LEAD, Quorums, ReplicaId, Timestamp};
 
 use crate::delays::MIN_POLL_DELAY;
 use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time.
 pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// How far a recent time can be ahead of the block clocks. They slew back by up to 100 ms between
-/// two refreshes, and a leader may date its block 100 ms ahead.
-const MAX_TIME_LEAD: Duration = Duration::from_millis(200);
 
-/// Returns whether the margin of `timeout` does not cover [`MAX_TIME_LEAD`].
+/// Returns whether the margin of `timeout` does not cover how far a recent time can be ahead of the
+/// block clocks. They slew back between two refreshes, and a leader may date its block ahead.
 pub(crate) fn is_short_timeout(timeout: Duration) -> bool {
-    get_answer_margin(timeout) < MAX_TIME_LEAD
+    get_answer_margin(timeout)
+        < MAX_REFRESH_INTERVAL / BLOCK_CLOCK_SLEW_DIVISOR + MAX_BLOCK_TIME_LEAD
 }
 
 /// Returns the age of a report at which the possible slew equals the margin of `timeout`.

@@ -96,7 +96,11 @@ impl Behavior for ReplayingEntry {
 
 #[test]
 fn entry_replica_cannot_make_others_repeat_a_reply() {
-    let (mut cluster, entry) = start_settled_cluster(3, AgreementKind::Model);
+    let mut cluster = start_cluster(3);
+    cluster.run_for(SECOND);
+    // A key's first request can overtake its subscription, and the client then polls further replicas.
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    let entry = cluster.get_entry_replica().unwrap();
     cluster.add_behavior(entry, ReplayingEntry::default());
     let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.run_for(SECOND);

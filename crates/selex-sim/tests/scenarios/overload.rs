@@ -15,9 +15,14 @@ const ROOFLINE: u32 = 2000;
 const GREEDY_CLIENT: ClientId = ClientId(5);
 
 fn start_loaded_cluster() -> Cluster {
+    start_loaded_cluster_with_seed(Options::new(1).seed)
+}
+
+fn start_loaded_cluster_with_seed(seed: u64) -> Cluster {
     // As with a clearing house, a few clients with a high weight send a fifth of the requests.
     let client_weights = (0..80).map(|client| if client < 64 { 1 } else { 256 }).collect();
     Cluster::start(Options {
+        seed,
         object_count: 2000,
         thread_count: 4,
         worker_count: 1,
@@ -262,7 +267,18 @@ fn client_with_a_hot_object_gets_its_other_requests_accepted_promptly() {
 
 #[test]
 fn stall_below_the_capacity_causes_no_refusal() {
-    let mut cluster = start_loaded_cluster();
+    assert_stall_causes_no_refusal(Options::new(1).seed);
+}
+
+/// See journal/bugs/entry-2-refusal-after-a-stall.md. About one seed in 40 shows it.
+#[test]
+#[should_panic(expected = "refusals after the stall")]
+fn stall_below_the_capacity_causes_no_refusal_with_any_seed() {
+    (30..330).for_each(assert_stall_causes_no_refusal);
+}
+
+fn assert_stall_causes_no_refusal(seed: u64) {
+    let mut cluster = start_loaded_cluster_with_seed(seed);
     let load = Load { timeout: 1500 * MILLISECOND, ..create_load(0.15) };
     let busy_load = Load { client: Some(GREEDY_CLIENT), ..load.clone() };
     let mut time_ms = 0;
@@ -280,8 +296,9 @@ fn stall_below_the_capacity_causes_no_refusal() {
     let handles = offer_load(&mut cluster, &load, 3 * SECOND, &mut add_traffic).concat();
     cluster.run_for(2 * SECOND);
     let figures = compute_figures(&cluster, &handles, 3 * SECOND);
+    let refusal_count = cluster.sum_statuses(|status| status.counters.refused_request_count);
+    assert!(refusal_count == 0, "{refusal_count} refusals after the stall");
     assert!(figures.p99 < 600 * MILLISECOND && figures.failure_p99.is_none(), "{figures:?}");
-    assert_eq!(cluster.sum_statuses(|status| status.counters.refused_request_count), 0);
 }
 
 #[test]

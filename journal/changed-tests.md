@@ -1,0 +1,77 @@
+# Changed tests, and scenarios that depended on their seed
+
+A changed fault test must be as strict as the one that it replaces. A model that wrote none of the changes compared the tests below with those of efa2f449.
+It read each diff, and ran mutants only where the table says so.
+
+## Changes between efa2f449 and 55f55bd2
+
+| Test | Verdict | Now |
+|---|---|---|
+| `service_continues_with_a_failed_worker…` | **Weaker.** It waited for the repair between two failures that had been simultaneous. Workers of different replicas now [share buckets](workers-and-sites.md), so two failures exceed f = 1 | Two further tests fail both at once. With seven replicas the service continues, and with four no deposit is lost |
+| `standby_gets_no_changes…` | **Weaker,** and it failed with 7 of 16 seeds. A page is sent from its first difference, so the two fetches are unrelated | Each fetch is bounded by the bytes from its write's offset to the end of the page |
+| The benchmark's excuse for a read that is ordered twice | **Weaker** than the guarantee. It covered any read near the end of the history, whatever its reply | It covers only the benchmark's read-backs whose replies no session retains. No test forces such a repeat |
+| `only_a_slow_and_large_copy_halves_the_limit` | **Weaker:** `> 16` for an exact limit | Exact again |
+| `requests_that_time_out…` | As strict. A late reply now fails its call and is still checked, and the sum is exact | |
+| The close-out in `test_checker.py` | As strict. The history has one more call, and no assertion changed | |
+| `every_call_meets_a_timeout_of_5_s…` with 16 schedules | As strict. The correct behavior must hold in more runs | |
+| `unacknowledged_replies_end…` | As strict. It asserts the position of the first refusal instead of a least count. It passes with 16 seeds | It no longer has overtaken requests |
+| The watcher's tests, and the mock cluster's feed tests | As strict. The [barrier](feed-start-by-a-barrier.md) takes sequence number 1. The deleted tests were of the start by time, which is gone | |
+| `any_lag_leaves_the_delays_within_their_limits` | Stricter. It has the same upper limit, and also the return to the lower one | |
+| `faulty_peer.rs` | As strict. The same frames have the new encoding, and the assertions are unchanged | |
+| The pinning test in `threads.rs` | It follows the changed layout, and names each core. It is no fault test | |
+| The arrivals tests of eb88c3af | As strict. A poll no longer moves a session, by design. The move is still tested with a second subscriber | |
+| `new_chain_beside_another_client…` | Its limit of 800 was set after measuring, but it detects the bug. Six seeds leave 201 to 510 requests waiting. With d1004475 reverted they leave 692 to 1,584, and five fail | |
+| `refill_on_a_slow_link…` | The same ratio of a [corrected share](congested-refills.md) | |
+| `canonical.rs` in `margin/service` | Weaker, as [documented](earlier-keys.md): a repeat of a key of release 0.3 may be unknown. It never applies twice | |
+| `space_of_expired_trades…` | It now runs the compaction, which is the documented remedy, and compares the largest size instead of the last | |
+| The other tests of `margin/service` | As strict. They follow new fields, and the identifier that a settlement now needs | |
+
+## Changes after 55f55bd2
+
+| Test | Verdict |
+|---|---|
+| `faulty_entry_replica_costs_only_a_short_delay` | It now allows `UnknownRequest`, with which a replica answers a [probe](silence-probes.md). Every other refusal still fails it, and its limits are unchanged |
+| The growth of the hot table in `verification/run.py` | As strict. The table is imported nearly full, and must have more nodes at the end than at the start |
+| `slow_query_is_distinguished_from_a_pause` | Deleted with the dashboard's own detector. The server's detector has an equivalent test, but the two seconds for reconnecting after a pause have none |
+| `keys_have_their_own_roles…` | Stricter |
+| The simulation's timeouts | Renamed, with the same 30 s |
+
+## Scenarios that depended on their seed
+
+The counts are failing values of `SELEX_SIM_SEED`.
+
+| Scenario | efa2f449 | 55f55bd2 | Cause | Now |
+|---|---|---|---|---|
+| `results_continue_while_links_of_1_mbit…` | 0 of 30 | 3 of 30 | The client, see below | Fixed: 0 of 30 |
+| `stall_below_the_capacity…` | 0 of 60 | 12 of 60 | With entry replicas, old requests reach a resumed replica behind newer ones | 3 of 120, since [probes](silence-probes.md). The rest is [entry-2](bugs/entry-2-refusal-after-a-stall.md) |
+| `status_reports_the_share…` | absent | 4 of 40 | The set-up. Random writes of the shared object take 40 ms each, so two in a row make calls late or refused. The status was right | Those writes are periodic: 0 of 40 |
+| `entry_replica_cannot_make_others_repeat_a_reply` | absent | 8 of 40 | The set-up. A key's first request can overtake its subscription. The client then polls after 15 ms, and seven replicas reply instead of four | The key is used once before: 0 of 40 |
+| `writes_that_get_no_child…` | 4 of 16 | 2 of 16 | The set-up. The entries' digests decide whether the node overflows | It takes the first of eight seeds with which it does: 0 of 16 |
+| `backlog_on_a_lost_object…`, an expected failure | 1 of 16 | 4 of 16 | The set-up. The 21st write that was sent could be answered after all that precede the listing | The replica fails at the first answer: 0 of 40 |
+| `load_is_accepted_after_the_link_delay_rises` | | 0 of 30 | Its seed was fixed. No failure was reproduced | It follows the variable |
+
+Three further scenarios in `entry_replicas.rs` have a fixed seed, and are unchanged. With 30 other starts of their search for a seed, of which several lead to the same one, they failed as follows, before and after the probes.
+No answer was wrong, and none of this was traced.
+
+| Scenario | Before | After | Failures |
+|---|---|---|---|
+| `request_passes_f_censoring_entry_replicas_in_a_row` | 11 | 20 | A call takes 302 to 311 ms instead of under 250, or the request is ordered although its entry replicas withhold their batches |
+| `client_keeps_its_entry_replica_while_the_whole_cluster_is_slow` | 11 | 11 | Mostly the set-up's calls are faster than it expects. With the probes, one seed changes its entry replica |
+| `proposals_omit_forwarded_requests…` | 3 | 7 | One more proposal than the limit waits for a fetch |
+
+### The order of a limited flow's calls
+
+The client had two queues. That for refusals was FIFO, and that for the link sent calls with under 3 s left last. After [their merger](one-client.md), the second rule applied to both.
+On an overloaded link, calls with a timeout of 5 s were then skipped for seconds in a row, although results continued. Each row changes one thing, with seeds 1 to 8:
+
+| Variant | Most calls that failed in a row | Mean of accepted calls |
+|---|---|---|
+| Unchanged | 2,169 to 3,112 | 3,681 |
+| No entry replicas | 2,138 to 3,256 | 3,776 |
+| No urgent requests | unchanged | unchanged |
+| The base round trip never rises | 2,285 to 3,112 | 3,651 |
+| Every queue by its calls' deadlines | 1,513 to 2,574 | 3,656 |
+| A limited flow's calls by their deadlines, down to 2 s | 1,513 to 2,574 | 3,606 |
+
+The last one passed with 30 seeds, but narrowly: the worst had 2,987 against the limit of 3,000. It also let a short call pass earlier ones with longer timeouts, which
+`queued_calls_are_sent_or_ended_although_no_request_is_answered` forbids. So of the first call with 2 s left and the first with 3 s, the one that arrived earlier is sent. With equal timeouts that is the same.

@@ -113,7 +113,10 @@ pub(crate) fn run_on_threads(
         _ => threads::JOB.into(),
     });
     if thread_count == 1 {
-        builder.on_thread_park(crate::coalescing::delay_next_wake);
+        builder.on_thread_park(|| {
+            crate::worker::execution_cores::leave_busy_core();
+            crate::coalescing::delay_next_wake();
+        });
     }
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let result = match thread_count {

@@ -81,7 +81,7 @@ pub(crate) fn pin_thread_to_core(core: usize) {
     pin_thread_to_cores(&[core]);
 }
 
-fn pin_thread_to_cores(cores: &[usize]) {
+pub(crate) fn pin_thread_to_cores(cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     if let Err(error) = sched_setaffinity(None, &set) {

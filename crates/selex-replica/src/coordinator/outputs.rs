@@ -59,6 +59,7 @@ impl Outputs {
     pub fn perform_actions(&mut self, actions: &mut Vec<Action>) -> anyhow::Result<()> {
         actions.drain(..).try_for_each(|action| self.perform_action(action))?;
         self.clients.flush();
+        crate::worker::execution_cores::record_coordinator_core();
         self.workers.flush_commands();
         Ok(())
     }

@@ -24,6 +24,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::crash_log::CrashLog;
+use super::execution_cores::ExecutionCores;
 use super::priority::{list_execution_cores, lower_thread_priority};
 use super::watchdog::{ExecutionGuard, watch_thread};
 use crate::threads::pin_thread_to_core;
@@ -58,8 +59,7 @@ struct Job {
 struct Shared {
     /// In ascending order of rank, in which nearly all jobs arrive.
     jobs: Mutex<VecDeque<Job>>,
-    /// One per thread.
-    is_parked: Vec<AtomicBool>,
+    cores: Arc<ExecutionCores>,
     /// Never read: readiness is edge-triggered, and each write is an edge.
     event: Arc<OwnedFd>,
     /// The event has been written since the driver last began to collect results.
@@ -78,8 +78,6 @@ impl Shared {
 pub struct Executor {
     shared: Arc<Shared>,
     threads: Vec<(Thread, rtrb::Consumer<Input>)>,
-    /// The core of each thread. Empty if they are not pinned.
-    cores: Vec<usize>,
     event: AsyncFd<Arc<OwnedFd>>,
     pub sleeping_execution_count: u64,
 }
@@ -95,26 +93,23 @@ impl Executor {
         let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let shared = Arc::new(Shared {
             jobs: Mutex::default(),
-            is_parked: (0..thread_count).map(|_| AtomicBool::new(false)).collect(),
+            cores: ExecutionCores::new(list_execution_cores(thread_count)?, thread_count),
             event: event.clone(),
             is_announced: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
             execution_lock: RwLock::default(),
         });
+        if is_embedded {
+            shared.cores.share_with_coordinator();
+        }
         let event = register_event(event)?;
-        let mut executor = Self {
-            shared,
-            threads: Vec::new(),
-            cores: list_execution_cores(thread_count)?,
-            event,
-            sleeping_execution_count: 0,
-        };
+        let mut executor = Self { shared, threads: Vec::new(), event, sleeping_execution_count: 0 };
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
             let guard = Arc::new(ExecutionGuard::new(crash_log.get_files(), index, is_embedded));
             let thread = ExecutionThread { index, shared, service, guard: guard.clone(), outputs };
-            let core = executor.cores.get(index).copied();
+            let core = executor.shared.cores.cores.get(index).copied();
             let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
                 if let Some(core) = core {
                     pin_thread_to_core(core);
@@ -148,12 +143,9 @@ impl Executor {
         self.unpark_threads(job_count);
     }
 
-    /// Wakes up to `count` parked threads. The one that is pinned to the caller's core is the last choice.
+    /// Wakes up to `count` parked threads.
     fn unpark_threads(&self, count: usize) {
-        let (own_core, is_parked) = (rustix::thread::sched_getcpu(), &self.shared.is_parked);
-        let first = self.cores.partition_point(|&core| core <= own_core);
-        let indexes = (first..is_parked.len()).chain(0..first);
-        let parked = indexes.filter(|&index| is_parked[index].swap(false, SeqCst));
+        let parked = self.shared.cores.take_parked_threads(rustix::thread::sched_getcpu());
         parked.take(count).for_each(|index| self.threads[index].0.unpark());
     }
 
@@ -270,7 +262,7 @@ impl ExecutionThread {
     }
 
     fn wait_for_job(&self) {
-        let is_parked = &self.shared.is_parked[self.index];
+        let is_parked = &self.shared.cores.is_parked[self.index];
         is_parked.store(true, SeqCst);
         if self.shared.lock_jobs().is_empty() {
             std::thread::park();

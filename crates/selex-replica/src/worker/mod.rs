@@ -8,6 +8,7 @@ mod crash_handlers;
 mod crash_log;
 pub(crate) mod datasets;
 mod disk;
+pub(crate) mod execution_cores;
 mod executor;
 mod faults;
 mod fetch_frames;

@@ -65,7 +65,7 @@ struct Flow<S> {
     timer: Option<Instant>,
     /// Set while refusals limit a flow of calls.
     limited_until: Option<Instant>,
-    /// The replicas that have refused a request since `limited_until` was last extended.
+    /// The replicas that have refused a request since a quorum of them last had.
     refusing: ReplicaSet,
     /// The first refusal since the last acceptance.
     refused_since: Option<Instant>,
@@ -218,7 +218,8 @@ impl<S> Flows<S> {
     }
 
     /// Halves the window, since `replicas` have refused its request with `digest`. If that was its only
-    /// one, it pauses for as long as it has had only refusals. Only `quorum_size` replicas extend the limit.
+    /// one, it pauses for as long as it has had only refusals. Only `quorum_size` replicas start a limit.
+    /// Its pauses space the refusals, so each further replica extends it, and fewer cannot do so for ever.
     pub fn record_overload(
         &mut self,
         id: FlowId,
@@ -234,6 +235,9 @@ impl<S> Flows<S> {
             if flow.open_count == 0 {
                 let pause = age.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 flow.paused_until = Some(now + add_jitter(pause, digest));
+            }
+            if flow.limited_until.is_some() && !replicas.difference(flow.refusing).is_empty() {
+                flow.limited_until = Some(now + GRACE_PERIOD);
             }
             flow.refusing = flow.refusing.union(replicas);
             if flow.refusing.len() >= quorum_size {

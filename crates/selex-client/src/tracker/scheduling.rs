@@ -7,6 +7,7 @@ use selex_types::{Digest, ReplicaId, ReplicaSet};
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
+use crate::clock::is_short_timeout;
 use crate::delays::{MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
@@ -37,8 +38,11 @@ impl<S: ResultSender> Tracker<S> {
         };
         // Replicas answer a repeated call even in an overload. A request that must move takes no capacity.
         let is_repeat = request.was_sent() || request.must_move();
-        let is_shed =
-            !is_repeat && has_no_time_to_retry(&waiter, now) && self.flows.is_closed(flow, now);
+        // A program that cannot keep up with its calls would read their replies late too.
+        let is_delayed = waiter.has_queued_too_long(now) && self.flows.is_limited(flow, now);
+        let is_shed = !is_repeat
+            && has_no_time_to_retry(&waiter, now)
+            && (is_delayed || self.flows.is_closed(flow, now));
         request.set_shedding(is_shed);
         if is_shed {
             return refuse_call(waiter);
@@ -151,6 +155,32 @@ impl<S: ResultSender> Tracker<S> {
             pending.waiters.drain(..).for_each(refuse_call);
         });
         true
+    }
+
+    /// Returns whether `pending` has only short calls of a limited flow. Their silence is the overload's,
+    /// so a probe or a poll for their expiry would only add to it.
+    pub(super) fn has_only_limited_calls(&self, pending: &Pending<S>, now: Instant) -> bool {
+        pending.waiters.iter().all(|waiter| {
+            let flow = pending.request.get_flow(waiter.timeout);
+            waiter.order_by.is_some()
+                && is_short_timeout(waiter.timeout)
+                && flow.is_some_and(|flow| self.flows.is_limited(flow, now))
+        })
+    }
+
+    /// Pauses the flow of such calls like a refusal once they have timed out, without extending its limit.
+    /// Their entry replica may have dropped them, so it changes.
+    pub(super) fn pause_after_timeout(&mut self, pending: &mut Pending<S>, now: Instant) {
+        if pending.last_timeout_at <= now
+            && self.has_only_limited_calls(pending, now)
+            && let Some(flow) = pending.flow.take()
+        {
+            let (digest, quorum_size) = (pending.attempt.digest, self.quorums.weak());
+            self.flows.record_overload(flow, ReplicaSet::EMPTY, quorum_size, digest, now);
+            if let Some(forwarding) = pending.forwarding {
+                self.entries.replace_entry(forwarding.entries);
+            }
+        }
     }
 
     /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is

@@ -32,6 +32,7 @@ impl<S: ResultSender> Tracker<S> {
                 break;
             };
             self.modify_request(digest, now, |this, pending| {
+                this.pause_after_timeout(pending, now);
                 this.end_timed_out_calls(pending, now);
                 if !pending.waiters.is_empty() {
                     this.send_due_messages(pending, now);
@@ -67,7 +68,11 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
-        self.check_forwarding(pending, now);
+        let is_limited = self.has_only_limited_calls(pending, now);
+        match &mut pending.forwarding {
+            Some(forwarding) if is_limited => forwarding.check_at = None,
+            _ => self.check_forwarding(pending, now),
+        }
         if pending.renewal_due_at.take_if(|due_at| *due_at <= now).is_some()
             && pending.first_answer_at.is_none()
         {
@@ -94,6 +99,7 @@ impl<S: ResultSender> Tracker<S> {
         // These polls are useless after their calls' timeouts, so they are not queued.
         if pending.get_expiry_poll_time(self.quorums) <= now
             && (pending.expiry_polled_at.replace(now).is_none() || !self.link.is_full())
+            && !is_limited
         {
             self.link.push_frame(self.connected, pending.attempt.encode_poll(), now);
         }

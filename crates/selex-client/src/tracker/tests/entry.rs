@@ -121,14 +121,52 @@ fn entry_replica_ends_a_call_only_soon_after_refusals_by_a_weak_quorum() {
     fixture.advance_clock(200);
     assert_eq!(fixture.refuse_short_call(4), (true, true));
     fixture.advance_clock(700);
+    let faulty = fixture.tracker.get_entry_replica().unwrap();
     assert_eq!(fixture.refuse_short_call(1), (true, true));
-    // That refusal was from one replica, so it has not extended the limit.
-    fixture.advance_clock(1400);
-    for replica in ReplicaSet::all(4).iter() {
-        let time = Timestamp(2_300_000);
-        fixture.tracker.handle_time(replica, time, time, Duration::ZERO, fixture.now);
+    // That refusal has extended the limit until 2,900 ms. A further one by that replica does not.
+    for (time_ms, duration_ms, has_ended) in [(2300, 1400, true), (3000, 700, false)] {
+        fixture.advance_clock(duration_ms);
+        for replica in ReplicaSet::all(4).iter() {
+            let time = Timestamp(time_ms * 1000);
+            fixture.tracker.handle_time(replica, time, time, Duration::ZERO, fixture.now);
+        }
+        while let Some(entry) = fixture.tracker.get_entry_replica().filter(|&it| it != faulty) {
+            fixture.tracker.entries.replace_entry(ReplicaSet::single(entry));
+        }
+        assert_eq!(fixture.refuse_short_call(1), (true, has_ended), "at {time_ms} ms");
     }
-    assert_eq!(fixture.refuse_short_call(1), (true, false));
+}
+
+#[test]
+fn unanswered_short_call_of_a_limited_flow_is_not_polled_and_pauses_the_flow() {
+    let mut fixture = Fixture::with_subscriptions();
+    fixture.refuse_short_call(4);
+    fixture.advance_clock(50);
+    let entry = fixture.tracker.get_entry_replica();
+    assert_eq!(fixture.refuse_short_call(0), (true, false));
+    assert_eq!(fixture.advance_clock(100).len(), 0);
+    assert_ne!(fixture.tracker.get_entry_replica(), entry);
+    assert_eq!(fixture.refuse_short_call(0), (false, true));
+    // A timeout does not extend the limit, so an outage is not reported as an overload.
+    fixture.advance_clock(1900);
+    let flow = FlowId::for_calls(ClientId(1), Default::default(), SHORT_TIMEOUT);
+    assert!(!fixture.tracker.flows.is_limited(flow, fixture.now));
+}
+
+#[test]
+fn call_that_was_delayed_in_its_program_is_shed_only_in_a_limited_flow() {
+    let send_delayed_call = |fixture: &mut Fixture| {
+        let request = fixture.identity.prepare_request(Bytes::new());
+        let (sender, _receiver) = oneshot::channel();
+        let waiter = Waiter::for_sending(sender, SHORT_TIMEOUT, fixture.now);
+        fixture.advance_clock(50);
+        fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
+        request.was_sent()
+    };
+    assert!(send_delayed_call(&mut Fixture::with_subscriptions()));
+    let mut fixture = Fixture::with_subscriptions();
+    fixture.refuse_short_call(4);
+    assert!(!send_delayed_call(&mut fixture));
 }
 
 #[test]

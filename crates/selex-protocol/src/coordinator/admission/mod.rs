@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Prepare requests, on any thread | `verification`, `signatures`, `batch`, `stored_inputs`, `decoded_block` |
 //! | Admit the usual request | `fast_path`, `known_sessions`, `arrivals` |
-//! | Answer, refuse or queue any other | `requests`, `shedding`, `pool`, `hash_index`, `fairness`, `lanes`, `timers` |
+//! | Answer, refuse or queue any other | `requests`, `shedding`, `refused_calls`, `pool`, `hash_index`, `fairness`, `lanes`, `timers` |
 //! | Pass requests between replicas | `forwarding` |
 //! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `chain_bound`, `table_space`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `selection`, `block_builder`, `voting` |
@@ -33,6 +33,7 @@ mod pool;
 mod prefetching;
 mod proposing;
 mod recent_reads;
+mod refused_calls;
 mod requests;
 mod selection;
 mod shedding;
@@ -74,6 +75,7 @@ pub(super) struct Admission {
     pool: pool::Pool,
     forwarder: forwarding::Forwarder,
     recent_reads: recent_reads::RecentReads,
+    refused_calls: refused_calls::RefusedCalls,
     recent_roles: batch::RecentRoles,
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
@@ -98,6 +100,7 @@ impl Admission {
             pool: Default::default(),
             forwarder: Default::default(),
             recent_reads: Default::default(),
+            refused_calls: Default::default(),
             recent_roles: Default::default(),
             forbidden_request_limits: Default::default(),
             costs: Default::default(),
@@ -148,6 +151,7 @@ impl Admission {
         self.drop_expired_requests(context, outbox);
         self.drop_requests_without_history_space(context, outbox);
         self.recent_reads.remove_old_reads(context.now);
+        self.refused_calls.remove_old_refusals(context.now);
         if self.count_pooled_requests() > 0 {
             outbox.notify_work();
         }
@@ -195,7 +199,8 @@ impl Admission {
             };
         }
         let Some(AdmittedCall { request: attempt, subscribers, is_low, .. }) = admitted else {
-            return PendingCall::default();
+            let subscribers = self.refused_calls.take_subscribers(request.digest);
+            return PendingCall { subscribers, ordering_wait: None };
         };
         let received_at = attempt.received_at.unwrap_or(context.now);
         let client_wait = Duration::from_millis(attempt.call_progress.wait_ms.into());

@@ -337,6 +337,9 @@ impl Admission {
         digest: Digest,
         disposition: &Disposition,
     ) {
+        if matches!(disposition, Disposition::Refused(Refusal::Overloaded | Refusal::Throttled)) {
+            self.refused_calls.add_subscriber(digest, connection, context.now);
+        }
         let not_ready = Disposition::Refused(Refusal::NotReady);
         let disposition = if context.is_ready() { disposition } else { &not_ready };
         self.answer_connection(outbox, connection, has_polled, digest, disposition);

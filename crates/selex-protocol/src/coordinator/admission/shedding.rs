@@ -6,6 +6,8 @@
 //! sharp. Each attempt draws its own limit from its signature, and replicas with similar queues then
 //! refuse the same attempts.
 
+use std::time::Duration;
+
 use selex_service::call_service;
 use selex_types::{
     Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimit, RateLimiter, Refusal,
@@ -133,13 +135,15 @@ impl Admission {
             > self.compute_remaining_s(context, request) * wait_share
     }
 
-    /// Returns the seconds until `request` must be proposed.
+    /// Returns the seconds until `request` must be proposed, so that it is also executed by its deadline.
     fn compute_remaining_s(&self, context: &Context, request: &PlannedRequest) -> f64 {
         let remaining = request
             .get_deadline()
             .duration_since(context.block_clock + self.window.get_ordering_delay());
+        // Its admission shortens the window to less than half of that time.
+        let backlog = Duration::from_nanos(self.backlog.get_normal_time_ns()).min(remaining / 2);
         // A slow cluster's pool has many requests that are already proposed, and its clients renew attempts.
-        (remaining + compute_excess_delay(context)).as_secs_f64()
+        (remaining - backlog + compute_excess_delay(context)).as_secs_f64()
     }
 
     /// Returns the seconds until a new request would be proposed.

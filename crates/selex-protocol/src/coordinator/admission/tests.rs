@@ -182,6 +182,23 @@ fn many_clients_with_one_request_each_are_admitted_only_as_far_as_they_can_be_se
 }
 
 #[test]
+fn unfinished_work_counts_against_the_time_of_a_short_call() {
+    let count_admitted = |unfinished_count: u32| {
+        let mut fixture = Fixture::new();
+        let submit_writes = |fixture: &mut Fixture, clients: Range<u32>| -> usize {
+            clients.map(|client| fixture.submit_writes(ClientId(client), [client.into()])).sum()
+        };
+        submit_writes(&mut fixture, 0..unfinished_count);
+        assert_eq!(fixture.order_block().len(), unfinished_count as usize);
+        fixture.lifetime = 80 * MILLISECOND;
+        submit_writes(&mut fixture, 100..CLIENT_COUNT)
+    };
+    assert_within(count_admitted(0), 36..42);
+    assert_within(count_admitted(20), 26..32);
+    assert_within(count_admitted(60), 17..22);
+}
+
+#[test]
 fn backlog_gets_only_its_own_client_and_lower_priorities_refused() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.submit_writes(BUSY, 0..245), 245);

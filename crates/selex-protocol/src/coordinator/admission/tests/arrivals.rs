@@ -305,3 +305,29 @@ fn backlog_of_one_client_keeps_no_other_off_the_fast_path() {
         assert_eq!(fixture.count_arrivals_and_pooled().0, number as usize);
     }
 }
+
+#[test]
+fn refused_request_that_the_leader_orders_keeps_its_subscriber() {
+    let mut fixture = create_fixture();
+    let (quorums, replica) = (fixture.context.quorums, fixture.context.config.replica);
+    let subscription = selex_types::ReplySubscription {
+        proof: Some(AddressProof::new(Digest::ZERO, quorums, replica)),
+        keys: vec![PublicKey([0; 32])],
+    };
+    let Fixture { admission, context, outbox, .. } = &mut fixture;
+    admission.handle_subscription(context, outbox, ConnectionId(7), &subscription);
+    fixture.submit_writes(BUSY, 1000..3000);
+    fixture.lifetime = MILLISECOND;
+    let (request, pooled_count) =
+        (fixture.create_request(BUSY, 5000), fixture.admission.count_pooled_requests());
+    fixture.forward_requests(std::slice::from_ref(&request));
+    assert_eq!(fixture.admission.count_pooled_requests(), pooled_count);
+
+    let block = fixture.create_block(vec![request]);
+    let Fixture { admission, context, outbox, .. } = &mut fixture;
+    let block = admission.begin_final_block(context, &block).unwrap();
+    let sequenced = context.state.sequence_request(&block.requests[0]).ok().unwrap();
+    let call =
+        admission.handle_ordered_request(context, outbox, &block, &block.requests[0], &sequenced);
+    assert_eq!(call.subscribers.0[..], [(ConnectionId(7), false)]);
+}

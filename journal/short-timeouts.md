@@ -94,8 +94,7 @@ One failed call took effect, and its 1,196 checked replies had no violation. It 
 
 ## Next
 
-- Repeat the runs above with the last two changes. At loads 3 and 10, only one run on a shared machine has met the target.
-- At load 10 the generator's two cores are still the limit. A call that ends in the client is signed first, and each client asks all replicas for the time about once a second.
+- [Replies to refused requests](replies-to-refused-requests.md) has the later runs, and the causes of the loss at load 10.
 - The estimates assume the nominal speed until the pool counts as saturated, which a pool of short calls rarely does. A cluster that is slower than its costs thus orders some requests too late.
 - A skipped request stays pooled until its deadline, and its caller learns of the failure only at the proof of expiry or the timeout.
 - A request whose own cost exceeds its timeout is still ordered. Refusing it needs the measured cost, since a declared one may be too high.

@@ -207,6 +207,47 @@ fn bucket_without_a_holder_stops_only_its_own_requests() {
     cluster.wait_until_healthy();
 }
 
+/// Crashes all workers during a write of `object`, and restarts all but the holders of `OBJECT`.
+fn assert_write_is_answered_without_holders(cluster: &mut Cluster, object: ObjectId) {
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let holders = Vec::from_iter(
+        maintainers.iter().map(|it| (it, cluster.find_storing_worker(it, OBJECT).unwrap())),
+    );
+    let operation = Operation { cost_us: 100_000, ..Operation::write(object) };
+    let request = cluster.submit_operation(CLIENT, operation);
+    cluster.run_for(50 * MILLISECOND);
+    for replica in cluster.get_replicas().iter() {
+        cluster.get_workers(replica).into_iter().for_each(|it| cluster.crash_worker(replica, it));
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(ReplicaId(0)).uncertified_request_count, 1);
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
+    holders.into_iter().for_each(|(replica, worker)| cluster.crash_worker(replica, worker));
+    cluster.wait_for_answer(request);
+    assert_ne!(cluster.get_cluster_status().buckets_without_holder, []);
+}
+
+#[test]
+fn overdue_request_is_executed_while_another_bucket_has_no_holder() {
+    let mut cluster =
+        Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(1) });
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_until_settled();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let has_holder = |&object: &ObjectId| cluster.get_maintainers(object) != maintainers;
+    let other_object = (0..).map(ObjectId).find(has_holder).unwrap();
+    assert_write_is_answered_without_holders(&mut cluster, other_object);
+    cluster.call_operation(CLIENT, Operation::write(other_object)).unwrap();
+}
+
+#[test]
+fn ordered_request_is_executed_from_a_standby_while_its_bucket_has_no_holder() {
+    let mut cluster =
+        Cluster::start(Options { worker_count: 2, max_standby_count: 1, ..Options::new(1) });
+    cluster.wait_until_settled();
+    assert_write_is_answered_without_holders(&mut cluster, OBJECT);
+}
+
 #[test]
 fn outputs_do_not_close_admission_while_a_bucket_has_no_holder() {
     let mut options =

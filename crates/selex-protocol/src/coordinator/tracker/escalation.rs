@@ -58,6 +58,9 @@ impl RequestTracker {
     }
 
     /// Checks the timers of the oldest open requests, and returns their number.
+    ///
+    /// A blocked request may still be executable, from a standby's or a cached copy. So it keeps its
+    /// timers, but uses neither budget.
     pub(super) fn check_open_requests(
         &mut self,
         context: &Context,
@@ -69,18 +72,14 @@ impl RequestTracker {
             * context.workers.count_threads();
         // No timer of a younger request has expired, and most requests never reach this age.
         let min_age = context.suspicion.hedge_delay.min(MAX_QUERY_DELAY);
-        let head = self
-            .log
-            .iter_open()
-            .filter(|stored| !context.blocked.contains_request(stored.sequence))
-            .take_while(|stored| {
-                let is_in_head = head_cost_us > 0
-                    && (stored.timing.is_late || context.now > stored.timing.ordered_at + min_age);
-                if !stored.tally.is_certified() {
-                    head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
-                }
-                is_in_head
-            });
+        let head = self.log.iter_open().take_while(|stored| {
+            let is_in_head = head_cost_us > 0
+                && (stored.timing.is_late || context.now > stored.timing.ordered_at + min_age);
+            if !stored.tally.is_certified() && !context.blocked.contains_request(stored.sequence) {
+                head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
+            }
+            is_in_head
+        });
         let head: Vec<Sequence> = head.map(|stored| stored.sequence).collect();
         let mut queries = Vec::new();
         let mut is_behind = false;
@@ -111,6 +110,7 @@ impl RequestTracker {
             let stored = &self.log[sequence];
             if timeouts > 0
                 && matches!(stored.execution, Execution::Running(_, Purpose::Substitute))
+                && !context.blocked.contains_request(sequence)
             {
                 budget_us = budget_us.saturating_sub(stored.get_charged_cost_us());
             }

@@ -518,3 +518,7 @@ Each of these ran once on ten replicas, with the usual traffic and checks, on a 
 
 The run with `--hot-share 0.9` failed its coverage check: since replies stay out of an object's table, its 42,000 requests add only 4,800 entries, and a root takes about 25,000.
 That table is now imported nearly full, and must have more nodes at the end than at the start. It grew from 1 to 17.
+
+`inject_random_faults` with seed 21 reported a trade that was ordered 0.3 s after its deadline. A killed gateway had ended its call 0.54 s after the start, and the recorder had allowed it 0.3 s more.
+The recorder has that error for a call that it means to cancel after 0.3 s: such a call has a timeout of 30 s, and its request may last 1 s. It applied that bound only if its own cancellation came first, and now does so always.
+The record does not state which kind of call it was. But the trade was in one block with five other calls of that gateway, whose requests lasted 1 s.

@@ -211,8 +211,9 @@ class Traffic:
             except TimeoutError:
                 # The event loop closes a socket in its next iteration.
                 await asyncio.sleep(0)
-                timeout_s = max(CANCELLED_REQUEST_LIFETIME_S, time.monotonic() - started_at)
                 outcome = "disconnected"
+            # The request does not have `timeout_s`, also if a killed gateway has ended the call.
+            timeout_s = max(CANCELLED_REQUEST_LIFETIME_S, time.monotonic() - started_at)
         if isinstance(outcome, str):
             # Only these failures can be reported before the timeout has ended.
             is_early = outcome in ("overloaded", "disconnected") or call.route == "command"

@@ -16,7 +16,7 @@ use selex_types::{
 use super::link::Link;
 use super::{Tracker, update_timer};
 use crate::ResultSender;
-use crate::delays::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY};
+use crate::delays::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_POLL_DELAY};
 use crate::pending::Pending;
 
 pub(super) struct EntrySelector {
@@ -37,6 +37,8 @@ pub(super) struct EntrySelector {
     replaced: ReplicaSet,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
+    /// Each replica's shortest round trip on its present connection.
+    round_trips: Vec<Option<Duration>>,
 }
 
 /// The state of a request that some replicas have only through an entry replica, if at all.
@@ -78,6 +80,7 @@ impl EntrySelector {
             draw,
             replaced: ReplicaSet::EMPTY,
             heard_at: vec![None; quorums.replica_count],
+            round_trips: vec![None; quorums.replica_count],
         }
     }
 
@@ -94,6 +97,7 @@ impl EntrySelector {
         self.confirmed_key_counts[replica.index()] = key_count as usize;
         if !self.subscribed.contains(replica) {
             self.subscribed.insert(replica);
+            self.replace_distant_entry(replica);
             self.send_subscriptions(ReplicaSet::single(replica), link);
         }
     }
@@ -116,6 +120,7 @@ impl EntrySelector {
     pub fn remove_replica(&mut self, replica: ReplicaId) {
         self.replace_entry(ReplicaSet::single(replica));
         self.subscribed.remove(replica);
+        self.round_trips[replica.index()] = None;
     }
 
     /// Changes the address, since a former member could claim it at its successor.
@@ -146,9 +151,44 @@ impl EntrySelector {
         self.draw = Digest::of_value("selex entry replica", &self.draw);
         let (active, tried) = (self.list_active(), self.replaced.union(failed));
         self.replaced = if active.difference(tried).is_empty() { failed } else { tried };
-        let candidates = active.difference(self.replaced);
+        let untried = active.difference(self.replaced);
+        let near = untried.difference(self.list_distant());
+        let candidates = if near.is_empty() { untried } else { near };
         let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
         self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
+    }
+
+    fn record_round_trip(&mut self, replica: ReplicaId, sample: Duration) {
+        let round_trip = &mut self.round_trips[replica.index()];
+        *round_trip = Some(round_trip.map_or(sample, |shortest| shortest.min(sample)));
+        self.replace_distant_entry(replica);
+    }
+
+    /// Replaces the entry replica if it is `replica` and distant, unless all near ones have failed.
+    fn replace_distant_entry(&mut self, replica: ReplicaId) {
+        if self.get_entry() != Some(replica) {
+            return;
+        }
+        let distant = self.list_distant();
+        if !self.list_active().difference(self.replaced.union(distant)).is_empty() {
+            self.replace_entry(distant);
+        }
+    }
+
+    /// Returns the replicas whose round trip is clearly above the median. As an entry replica, each would add
+    /// that round trip to every call. The median of 2f + 1 is at least a correct replica's.
+    fn list_distant(&self) -> ReplicaSet {
+        let mut known = Vec::from_iter(self.round_trips.iter().flatten());
+        if known.len() < self.quorums.strong() {
+            return ReplicaSet::EMPTY;
+        }
+        known.sort_unstable();
+        let limit = Some(*known[known.len() / 2] + MIN_POLL_DELAY);
+        self.quorums
+            .all()
+            .iter()
+            .filter(|replica| self.round_trips[replica.index()] > limit)
+            .collect()
     }
 
     /// Returns the subscribed replicas, without those that were silent while f + 1 others were not.
@@ -223,6 +263,7 @@ impl<S: ResultSender> Tracker<S> {
     /// window sends no request whose fallback would do that.
     pub(super) fn handle_echo(&mut self, replica: ReplicaId, marker: u64, now: Instant) {
         self.link.record_echo(replica, marker);
+        self.entries.record_round_trip(replica, now - self.link.get_sending_time(marker));
         let is_overdue = |&entry: &ReplicaId| self.link.is_entry_overdue(entry, now);
         if let Some(entry) = self.entries.get_entry().filter(is_overdue) {
             self.entries.replace_entry(ReplicaSet::single(entry));

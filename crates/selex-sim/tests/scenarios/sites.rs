@@ -1,6 +1,6 @@
 //! Replicas in several sites, as in `workloads/sites.toml`.
 
-use selex_sim::{AgreementKind, Load};
+use selex_sim::{AgreementKind, Load, Operation};
 
 use crate::*;
 
@@ -48,4 +48,20 @@ fn distant_replica_delays_calls_only_after_the_loss_of_a_site() {
     println!("{healthy}\n{degraded}");
     assert!(degraded.get_latency(99) <= 150 * MILLISECOND, "{degraded}");
     assert!(degraded.get_latency(100) <= SECOND && degraded.unanswered_count < 50, "{degraded}");
+}
+
+#[test]
+fn distant_replica_is_no_entry_replica() {
+    let distant = ReplicaId(3);
+    let sites = vec![
+        (ReplicaSet::all(4).without(distant), 2 * MILLISECOND),
+        (ReplicaSet::single(distant), 25 * MILLISECOND),
+    ];
+    let find_entry = |seed| {
+        let mut cluster = Cluster::start(Options { seed, sites: sites.clone(), ..Options::new(1) });
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.run_for(SECOND);
+        cluster.get_entry_replica().unwrap()
+    };
+    assert_eq!(ReplicaSet::from_iter((1..=24).map(find_entry)), sites[0].0);
 }

@@ -4,7 +4,8 @@
 //! step takes shared writes first, then the oldest task. Admission bounds the bytes that waiting
 //! tasks keep in memory. Later tasks return to the backlog to make room for earlier ones, which they
 //! may be waiting for, so the bound cannot deadlock. Only a ready task yields to later ones, since it
-//! waits for none of them.
+//! waits for none of them. A task that gets no input for `PROGRESS_TIMEOUT` stops counting against the
+//! bound until it gets one, or those that wait for a bucket without a holder would stop all later tasks.
 //!
 //! Usually the backlog is empty and the inputs are in memory. A task is then ready when it is added.
 
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_service::EarlyExecution;
+use selex_types::timing::{POLL_INTERVAL, PROGRESS_TIMEOUT};
 use selex_types::{
     Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
     TaskInput, TaskMode, create_absent_input,
@@ -163,6 +165,7 @@ pub struct Scheduler {
     /// The chained tasks that have all inputs. They need a thread only without a valid early execution.
     ready_chained: BTreeSet<Sequence>,
     prefetch_bytes: usize,
+    next_stall_check_at: LocalTime,
     missing_inputs: MissingInputs,
     /// Missing inputs that may have to be acquired now.
     inputs_to_request: Vec<(ObjectVersion, Sequence)>,
@@ -316,6 +319,9 @@ impl Scheduler {
 
     /// Admits tasks, and requests their inputs.
     pub fn collect_inputs(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
+        if !self.backlog.is_empty() && context.now >= self.next_stall_check_at {
+            self.exempt_stalled_tasks(context.now);
+        }
         loop {
             for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
                 if self.missing_inputs.contains(key, sequence)
@@ -378,6 +384,18 @@ impl Scheduler {
             }
         }
         None
+    }
+
+    fn exempt_stalled_tasks(&mut self, now: LocalTime) {
+        self.next_stall_check_at = now + POLL_INTERVAL;
+        for rank in &self.admitted {
+            let pending = self.tasks.get_mut(&rank.sequence).expect("an admitted task is pending");
+            if now >= pending.progress.ready_at + PROGRESS_TIMEOUT
+                && pending.inputs.iter().any(Option::is_none)
+            {
+                self.prefetch_bytes -= std::mem::take(&mut pending.prefetch_bytes);
+            }
+        }
     }
 
     fn pop_admissible_task(&mut self) -> Option<Rank> {

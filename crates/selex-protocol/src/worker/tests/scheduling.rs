@@ -80,6 +80,17 @@ fn prefetch_is_bounded_but_admits_an_older_task() {
 }
 
 #[test]
+fn tasks_whose_inputs_never_arrive_do_not_stop_later_ones() {
+    let mut harness = Harness::new();
+    (10..600).for_each(|sequence| harness.submit_task(sequence, create_key(sequence, 1), None));
+    harness.send_command(create_task(2000, ObjectId(2000), TaskInput::Absent));
+    harness.assert_executions(&[]);
+    harness.advance_ms(selex_types::timing::PROGRESS_TIMEOUT.as_millis() as u64);
+    harness.send_command(create_task(2001, ObjectId(2001), TaskInput::Absent));
+    harness.assert_executions(&[(2000, 1), (2001, 1)]);
+}
+
+#[test]
 fn outputs_exceed_the_cache_until_they_are_stable_and_shared_objects_stay() {
     let mut harness = Harness::new();
     let shared = ObjectVersion { object: ObjectId::shared(0), version: Sequence(1) };

@@ -42,6 +42,8 @@ pub struct ReplicaSettings {
     pub history_retention_s: u32,
     /// The most disk space for that. Defaults to a fifth of the space that the history could use.
     pub history_max_bytes: Option<u64>,
+    /// The most memory for the requests that no stable checkpoint covers. Defaults to 5 GiB.
+    pub stored_request_bytes: Option<u64>,
     /// Absent on a dedicated coordinator.
     pub embedded_worker: Option<WorkerSettings>,
     /// The separate worker processes that may connect. A running coordinator rereads this list.
@@ -62,6 +64,7 @@ impl Default for ReplicaSettings {
             worker_timeout_ms: 300,
             history_retention_s: 24 * 3600,
             history_max_bytes: None,
+            stored_request_bytes: None,
             embedded_worker: None,
             workers: Vec::new(),
         }
@@ -175,6 +178,8 @@ impl ConfigFile for ReplicaSettings {
             1 << 20,
             1 << 50,
         )?;
+        self.stored_request_bytes
+            .map_or(Ok(()), |bytes| check_range("stored_request_bytes", bytes, 1 << 28, 1 << 50))?;
         let worker_count = self.list_worker_ids().len();
         check_range("the count of embedded_worker and workers", worker_count, 1, MAX_WORKER_COUNT)?;
         let (mut ids, mut keys) = (BTreeSet::new(), BTreeSet::new());

@@ -100,7 +100,7 @@ impl Default for Tuning {
             max_prompt_copy_count: 256,
             persist_batch_entry_count: 1024,
             max_replay_time: Duration::from_secs(60),
-            max_stored_request_bytes: 3 << 30,
+            max_stored_request_bytes: 5 << 30,
             history_repair_bytes_per_second: WorkerConfig::DEFAULT_REPAIR_BYTES_PER_SECOND,
 
             // Workers

@@ -247,6 +247,8 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
                 .clone()
                 .unwrap_or_default()
                 .repair_bytes_per_second,
+            max_stored_request_bytes: (settings.stored_request_bytes)
+                .map_or(Tuning::default().max_stored_request_bytes, |bytes| bytes as usize),
             ..Tuning::default()
         },
     }

@@ -10,10 +10,16 @@ use selex_types::{
 
 use super::signatures::are_all_signed;
 
+use crate::coordinator::descriptor::RequestDescriptor;
+use crate::coordinator::tracker::StoredRequest;
+
 /// What a request is charged at least, for the work of ordering it.
 pub(super) const MIN_COST_US: u32 = 50;
-/// The memory that a stored request takes beyond its encoding and its reply.
+/// The memory that a pooled request takes beyond its encoding.
 const OVERHEAD_BYTES: usize = 1024;
+/// What an ordered request takes besides: its entry in the log, its descriptor and its outcome's digests.
+const ORDERED_OVERHEAD_BYTES: usize =
+    size_of::<StoredRequest>() + size_of::<RequestDescriptor>() + 4 * size_of::<Digest>();
 /// A failed batch is split into batches of this length before signatures are checked one by one.
 const RECHECK_BATCH_LENGTH: usize = 16;
 
@@ -197,7 +203,9 @@ impl PlannedRequest {
     pub fn get_charge(&self, input_bytes: u32) -> Charge {
         Charge {
             cost_us: compute_cost_us(self.get_charged_cost_us(), input_bytes.into()) as u32,
-            byte_count: self.get_charged_bytes() as u32,
+            // Its block has a second copy of the encoding.
+            byte_count: (self.get_charged_bytes() + self.byte_count + ORDERED_OVERHEAD_BYTES)
+                as u32,
         }
     }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -51,7 +52,9 @@ class Cluster:
     def list_arguments(self, replica, worker):
         role = ["worker", f"--worker={worker}"] if worker else ["replica"]
         threads = ["--execution-thread-count=2"] if worker or not self.options.workers else []
-        return [*role, f"--replica={replica}", *threads]
+        # Coordinators that each use all cores would pin their threads to the same ones.
+        core_count = max(len(os.sched_getaffinity(0)) // self.options.replicas, 1)
+        return [*role, f"--replica={replica}", f"--core-count={core_count}", *threads]
 
     def start_process(self, replica, worker, program=None):
         command = [program or self.options.selex, *self.list_arguments(replica, worker)]
@@ -108,6 +111,8 @@ class Cluster:
         ]
         self.check_command("init", *flags, f"--workload={self.workload_path}")
         for replica in self.replicas:
+            path = self.directory / f"cluster/replica-{replica}/replica.toml"
+            path.write_text("\n".join([*self.options.settings, path.read_text()]))
             for worker in [None, *range(1, self.options.workers + 1)]:
                 self.start_process(replica, worker)
         self.wait_until_healthy()
@@ -157,6 +162,7 @@ def add_cluster_arguments(parser, worker_count, portfolio_count, rate):
     parser.add_argument("--portfolio-count", type=int, default=portfolio_count)
     parser.add_argument("--rate", type=int, default=rate, help="requests per second")
     parser.add_argument("--duration-s", type=int, help="the length of the load")
+    parser.add_argument("--settings", nargs="+", default=[], help="KEY=VALUE of replica.toml")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output", type=Path, help="keep the cluster, logs and report there")
 

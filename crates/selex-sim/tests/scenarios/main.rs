@@ -5,6 +5,7 @@ mod aborts;
 mod administration;
 mod admission;
 mod barriers;
+mod bucket_outages;
 mod catch_up;
 mod checkpoints;
 mod deadlines;

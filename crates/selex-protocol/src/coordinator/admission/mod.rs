@@ -54,6 +54,7 @@ use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{ClientId, Command, LocalTime, ReplicaId, Sequence, Stage};
 
 use super::exchange::{ExecutionCost, Progress};
+use super::monitor::Blocked;
 use super::ordering::{Context, Outbox};
 use super::state::{OrderedRequest, SequencedRequest, session};
 use crate::PeerError;
@@ -89,6 +90,8 @@ pub(super) struct Admission {
     /// The blocks whose requests are the proposed ones of `backlog`.
     unapplied_blocks: VecDeque<Arc<PlannedBlock>>,
     backlog: backlog::Backlog,
+    /// No pooled request waits for these buckets and objects.
+    blocked: Arc<Blocked>,
 }
 
 impl Admission {
@@ -111,6 +114,7 @@ impl Admission {
             near_wait_limit_until: LocalTime(0),
             unapplied_blocks: VecDeque::new(),
             backlog: Default::default(),
+            blocked: Default::default(),
         }
     }
 
@@ -248,6 +252,7 @@ impl Admission {
     }
 
     pub fn record_progress(&mut self, context: &Context, outbox: &mut Outbox, progress: &Progress) {
+        self.drop_requests_without_holder(context, outbox);
         self.backlog.finish_requests(&progress.finished);
         for &size in &progress.full_node_sizes {
             if self.backlog.tables.record_size(size) {

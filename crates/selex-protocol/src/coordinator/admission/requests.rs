@@ -1,5 +1,7 @@
 //! Clients' submissions and polls, and the replies to them.
 
+use std::sync::Arc;
+
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
 };
@@ -266,6 +268,24 @@ impl Admission {
             .collect();
         for digest in digests {
             self.drop_request(outbox, digest, &Disposition::Refused(Refusal::Throttled));
+        }
+    }
+
+    /// Refuses the pooled requests that wait for a bucket without a holder, before the ordered ones leave
+    /// the window. Each would otherwise be ordered too, and block all other objects that it writes.
+    pub(super) fn drop_requests_without_holder(&mut self, context: &Context, outbox: &mut Outbox) {
+        let blocked = &context.conditions.blocked;
+        if blocked.is_empty() || Arc::ptr_eq(blocked, &self.blocked) {
+            return;
+        }
+        self.blocked = blocked.clone();
+        self.pool_all_arrivals(context);
+        let digests: Vec<_> = (self.pool.iter().map(|pooled| &pooled.request))
+            .filter(|it| blocked.blocks_plan(&context.state.placement, it.get_declared_plan()))
+            .map(|request| request.digest)
+            .collect();
+        for digest in digests {
+            self.drop_request(outbox, digest, &Disposition::Refused(Refusal::NoHolder));
         }
     }
 

@@ -13,6 +13,7 @@ use selex_types::{
     Sequence,
 };
 
+use super::stranded::StrandedVersions;
 use crate::coordinator::{Context, Outbox, RequestLog};
 
 /// What waits for a holder to return. It is empty while every bucket has one.
@@ -49,11 +50,16 @@ impl Blocked {
         self.requests.len() as u64
     }
 
-    fn compute(context: &Context, log: &RequestLog, buckets: BucketSet) -> Self {
+    fn compute(
+        context: &Context,
+        log: &RequestLog,
+        buckets: BucketSet,
+        stranded: &StrandedVersions,
+    ) -> Self {
         let mut blocked = Self { buckets: Some(buckets), ..Self::default() };
         for stored in log.iter_open().filter(|stored| !stored.tally.is_certified()) {
             let plan = &stored.request.plan;
-            if blocked.blocks_plan(&context.state.placement, plan) {
+            if blocked.blocks_plan(&context.state.placement, plan) || stranded.has_input(stored) {
                 blocked.objects.extend(plan.iter_writes());
             } else if context.block_clock > stored.block_time + GRACE_PERIOD {
                 // Only the missing workers had one of its inputs, which a request for their buckets wrote.
@@ -63,6 +69,7 @@ impl Blocked {
             }
             blocked.requests.insert(stored.sequence);
         }
+        blocked.objects.extend(stranded.iter_objects());
         blocked
     }
 }
@@ -74,6 +81,7 @@ pub(crate) struct HolderMonitor {
     /// Until then, a peer may count an earlier report of this replica.
     report_until: LocalTime,
     next_update_at: LocalTime,
+    stranded: StrandedVersions,
 }
 
 impl HolderMonitor {
@@ -123,9 +131,11 @@ impl HolderMonitor {
         };
         let buckets: BucketSet = placement.iter_buckets().filter(lacks_holder).collect();
         if buckets.is_empty() {
+            self.stranded = StrandedVersions::default();
             return Arc::default();
         }
-        let blocked = Blocked::compute(context, log, buckets);
+        self.stranded.scan_log(context, log, &buckets);
+        let blocked = Blocked::compute(context, log, buckets, &self.stranded);
         outbox.progress.finished.extend(&blocked.requests);
         Arc::new(blocked)
     }

@@ -4,6 +4,7 @@ mod continuity;
 mod holders;
 mod late_replies;
 mod recovery;
+mod stranded;
 mod traffic;
 
 use std::collections::VecDeque;

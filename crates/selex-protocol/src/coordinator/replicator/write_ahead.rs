@@ -4,6 +4,9 @@
 //! the workers would thus keep all their outputs in memory, and soon close admission for all buckets.
 //! So each replica writes the versions that its jobs for each cut will name, and then releases its
 //! outputs. No vote claims these writes. If one is released too early, the stored requests rebuild it.
+//!
+//! That would happen to the outputs of the requests that have waited for the holder, since their cuts
+//! were written without them. So after its return, releases wait for a stable checkpoint that has those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -26,6 +29,8 @@ pub(super) struct WriteAhead {
     requested_through: Sequence,
     /// The unfinished jobs of each cut, with the cut before it.
     open_cuts: Vec<(Range<PersistJobId>, Sequence)>,
+    /// The last request that had no outcome when its cut was written.
+    last_skipped: Sequence,
     /// The last request that was ordered while a bucket had no holder, and the cost of all stored
     /// requests then. `None` once the stable checkpoint covers it.
     outage_end: Option<(Sequence, u64)>,
@@ -64,21 +69,25 @@ impl Replicator {
         let is_written =
             |(ids, _): &mut (Range<_>, _)| self.sent_jobs.range(ids.clone()).next().is_none();
         // Peers write at the same pace, and may still fetch the outputs of the finished cut itself.
-        if let Some((_, previous)) = state.open_cuts.extract_if(.., is_written).last() {
+        if let Some((_, previous)) = state.open_cuts.extract_if(.., is_written).last()
+            && (!context.blocked.is_empty() || state.last_skipped <= stable)
+        {
             for worker in context.workers.iter_ids() {
                 outbox.send_to_worker(worker, WorkerCommand::ReleaseOutputs(previous));
             }
         }
+        let iter_uncertified = |cut: Position| {
+            let open = log.iter_open().take_while(move |stored| stored.sequence <= cut.sequence);
+            open.filter(|stored| !stored.tally.is_certified()).map(|stored| stored.sequence)
+        };
         let is_complete = |cut: &mut Position| {
-            let mut open = log.iter_open().take_while(|stored| stored.sequence <= cut.sequence);
             cut.sequence <= context.state.position.sequence
-                && open.all(|stored| {
-                    stored.tally.is_certified() || context.blocked.contains_request(stored.sequence)
-                })
+                && iter_uncertified(*cut).all(|sequence| context.blocked.contains_request(sequence))
         };
         if state.open_cuts.len() < MAX_JOBS_PER_BUCKET
             && let Some(cut) = state.cuts.pop_front_if(is_complete)
         {
+            state.last_skipped = iter_uncertified(cut).fold(state.last_skipped, Sequence::max);
             let previous = std::mem::replace(&mut state.requested_through, cut.sequence);
             let first_id = self.inventory.allocate_job_id();
             self.write_changes(context, outbox, log, previous, cut);

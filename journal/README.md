@@ -11,6 +11,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [agreement-leaders](agreement-leaders.md) | Replacing and skipping silent, slow and demoted leaders |
 | [exit-after-a-pause](exit-after-a-pause.md) | A feedback in the peers' lag limit that ended a resumed replica |
 | [agreement-latency](agreement-latency.md) | Checking a block on arrival, sockets on agreement's thread, and why votes are not batched |
+| [light-load-latency](light-load-latency.md) | The stages of a wait, protocol threads that leave busy cores, and why blocks are not more frequent |
 | [agreement-tests](agreement-tests.md) | Testing agreement on a simulated clock |
 | [block-pacing](block-pacing.md) | The block interval, pinning and memory as a replica's overhead |
 | [block-time](block-time.md) | Block time that survives wrong system clocks |
@@ -24,6 +25,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [admission-two-controllers](admission-two-controllers.md) | Admission with a window and a cost, hot objects, and refusals |
 | [flooding-clients](flooding-clients.md) | Bursts, floods with a high weight, and single long waits under overload |
 | [short-timeouts](short-timeouts.md) | Admission by the time until the reply |
+| [replies-to-refused-requests](replies-to-refused-requests.md) | Why ordered calls missed a short timeout at ten times the capacity |
 | [deadlines](deadlines.md) | Signed deadlines, and sessions without the client's clock |
 | [evicted-sessions](evicted-sessions.md) | Proving that a request in an evicted session was never ordered |
 | [client-retries](client-retries.md) | When the client polls and retries |
@@ -123,6 +125,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [checkpoint-tables](checkpoint-tables.md) | Base and delta tables |
 | [two-level-checkpoints](two-level-checkpoints.md) | Certified and stable checkpoints, and budgets for copies |
 | [checkpoint-jobs](checkpoint-jobs.md) | Spreading a checkpoint's jobs, and storing changed pages without a load |
+| [staggered-checkpoints](staggered-checkpoints.md) | Why replicas do not stagger their checkpoints, and where the disk bytes go |
 | [outdated-copies](outdated-copies.md) | Standbys' outdated copies: verification, pruning and full disks |
 | [checkpoint-reader](checkpoint-reader.md) | Reading a checkpoint and the history from replicas that may lie |
 | [verified-loss](verified-loss.md) | Why a backup asks the cluster whether an object is lost |

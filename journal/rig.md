@@ -88,3 +88,7 @@ These are single runs of 55f55bd2 at 40,000/s for 8 s with separate connections,
 | No pinning | 84/256 | 0.11 to 0.21 |
 
 With one replica killed and two lying, this set accepted all 40,000/s at 87/395, with a longest wait of 1.7 s and 4% polled. A coordinator received and sent about one packet per request.
+
+## The fifth question
+
+Do [probes in place of repeats](silence-probes.md) end the collapse under faults? One machine does not reproduce it, since its packets are cheap. The two builds alternate on 36 machines.

@@ -92,3 +92,18 @@ With one replica killed and two lying, this set accepted all 40,000/s at 87/395,
 ## The fifth question
 
 Do [probes in place of repeats](silence-probes.md) end the collapse under faults? One machine does not reproduce it, since its packets are cheap. The two builds alternate on 36 machines.
+
+55f55bd2 and b70eed3e ran alternately at 60,000/s from connected firms, for 6 s and then 10 s with one replica killed and two lying. The hosts stole 6 to 101 core-seconds from each coordinator in a run.
+A 64th of the portfolios of b70eed3e's runs was checked: 52,923 replies and no violation. The earlier build's were not.
+
+| | 55f55bd2 | b70eed3e |
+|---|---|---|
+| Without faults: accepted per second | 58,068; 33,169; 43,956 | 59,226; 58,930; 58,393 |
+| p50/p99, ms | 201/489; 2,461/8,031; 758/3,929 | 108/318; 122/343; 118/440 |
+| With faults: accepted per second | 39,508; 42,310; 44,223 | 49,237; 42,207; 37,561 |
+| Longest wait, s | 13.8; 20.0; 16.9 | 7.0; 11.4; 14.4 |
+| Polled | 67 to 78% | 20% |
+| Packets of one correct coordinator in a run, millions | 3.3 to 3.7 | 2.1 |
+
+**Without faults the collapse is gone at this rate. With three faulty replicas, 60,000/s is still an overload,** and the accepted rate did not improve. Every block and checkpoint then waits for the slowest of the seven correct replicas:
+agreement takes 40 to 120 ms, checkpoints are 9 to 13 s old, and requests wait in the pool, while the observed coordinator's serial threads use at most 0.6 cores.

@@ -57,9 +57,25 @@ the traffic of `rig.toml` on 100,000 portfolios, and seed 61043. A 32nd of the r
 **One machine does not reproduce the waits of 8 s under faults**, since its packets are cheap. The earlier commit also lost more time to the host in those runs, so only the overload shows the gain clearly.
 In it, arrivals moved to the pool on 5 to 10 of the ten replicas, nearly all because of their age. The row on arrivals came from that count, and its gain was not measured.
 
+## Retries of many short backlogs
+
+`verification/faults.toml` had seemed slower than with release 0.4. I did not compare the releases. With one execution thread per replica it is overloaded, and its 300 clients then sent up to
+140,000 submissions per second for 250 accepted requests. Each client's backlog was shorter than its least window of 512 repeats, so every waiting request went to all replicas about every 2 s.
+
+A refusal for overload now shrinks that window to the square of the backlog divided by 512, and at least 4. A backlog of 512 or more is treated as before.
+
+| Least window | Result |
+|---|---|
+| 4 | A backlog of 49,000 drained at 21 requests/s while ordering took 2 s. A repeat that takes over 250 ms frees its slot, and does not widen the window |
+| An eighth of the backlog | A backlog of 1,000 beyond the reply quota missed its test's 10 s |
+| The square | Both tests pass |
+
+One pair of runs on a busy machine had that workload without its faults, at 1,135 requests/s for 20 s, with seed 7719 and an eighth of the replies checked. At the end of the traffic, submissions per new request fell from 98 to 32,
+and the generator's mean use from 1.25 to 0.78 cores. **The accepted rate did not rise:** it was 536 and then 510 per second, and the longest wait 41 and then 40 s. The executors were the limit there.
+
 ## What remains
 
-1. An overloaded entry replica's refusal still sends the request to all replicas, and a light client's retries have no effective window.
+1. An overloaded entry replica's refusal still sends the request to all replicas, and so does each retry.
 2. Forwarded batches have no priority over new submissions in the verifier, except at a vote. No replica refuses a request because its verifier lags.
 3. Arrivals that wait 200 ms for a block still move to the pool on every replica.
 4. Five messages per request remain. [Relaying replies](one-client.md#next) through the entry replica would make them two, but changes the wire.

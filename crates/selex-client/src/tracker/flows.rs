@@ -21,8 +21,10 @@ use crate::delays::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, add_jitter};
 use crate::waiter::MAX_TIMEOUT;
 use crate::{PreparedRequest, Waiter};
 
-/// The least window of a client's repeats.
-const MIN_REPEAT_COUNT: u64 = 512;
+/// The window of a client's repeats, until they are refused for overload.
+const INITIAL_REPEAT_COUNT: u64 = 512;
+/// A few requests for a hot object must not hold back the client's other repeats.
+const MIN_REPEAT_COUNT: u64 = 4;
 
 /// The messages that share a queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,7 +44,7 @@ impl FlowId {
     fn create_window(self) -> Window {
         match self {
             Self::Calls(..) => Window::new(u64::MAX, 1),
-            Self::Repeats(_) => Window::new(MIN_REPEAT_COUNT, MIN_REPEAT_COUNT),
+            Self::Repeats(_) => Window::new(INITIAL_REPEAT_COUNT, MIN_REPEAT_COUNT),
         }
     }
 }
@@ -209,11 +211,15 @@ impl<S> Flows<S> {
         });
     }
 
-    /// Closes a repeat that was refused for overload.
+    /// Closes a repeat that was refused for overload, and lets no other take its slot. Otherwise
+    /// each of hundreds of clients would repeat its whole backlog, which is shorter than its initial window.
     pub fn record_failed_repeat(&mut self, id: FlowId) {
         self.modify_flow(id, |flow| {
             flow.open_count -= 1;
-            flow.window.shrink_to(flow.window.get_limit() - 1);
+            let backlog_length = flow.open_count + flow.queue.len() as u64;
+            // A long backlog needs the whole initial window to drain in time, and a short one little of it.
+            let min_limit = backlog_length.min(INITIAL_REPEAT_COUNT).pow(2) / INITIAL_REPEAT_COUNT;
+            flow.window.shrink_to(flow.open_count.max(min_limit));
         });
     }
 

@@ -247,6 +247,33 @@ fn retries_exceed_their_window_only_if_the_cluster_accepts_them() {
 }
 
 #[test]
+fn short_refused_backlog_is_retried_slowly_until_the_cluster_accepts_again() {
+    const REQUEST_COUNT: usize = 100;
+    let mut fixture = Fixture::new();
+    let digests = [(); REQUEST_COUNT].map(|()| fixture.submit_request());
+    digests.iter().for_each(|&digest| fixture.deliver_refusals(0..4, digest, Refusal::Overloaded));
+    let answer_retries = |fixture: &mut Fixture, duration_s: u32, is_overloaded: bool| {
+        let earlier_count = fixture.tracker.statistics.retry_count;
+        for _ in 0..20 * duration_s {
+            for message in fixture.advance_clock(50) {
+                let ClientMessage::Submit(request, _) = message else { continue };
+                let digest = request.compute_digest();
+                match is_overloaded {
+                    true => fixture.deliver_refusals(0..4, digest, Refusal::Overloaded),
+                    false => (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1)),
+                }
+            }
+        }
+        fixture.tracker.statistics.retry_count - earlier_count
+    };
+    answer_retries(&mut fixture, 3, true);
+    let retry_count = answer_retries(&mut fixture, 6, true);
+    assert!(retry_count <= 100, "{retry_count} retries in 6 s");
+    answer_retries(&mut fixture, 3, false);
+    assert_eq!(fixture.tracker.statistics.answered_count, REQUEST_COUNT as u64);
+}
+
+#[test]
 fn lost_replies_are_all_polled_once_the_queue_has_drained() {
     let mut fixture = Fixture::new();
     let digests: Vec<_> = (0..2000).map(|_| fixture.submit_request()).collect();

@@ -33,6 +33,8 @@ It read each diff, and ran mutants only where the table says so.
 | `faulty_entry_replica_costs_only_a_short_delay` | It now allows `UnknownRequest`, with which a replica answers a [probe](silence-probes.md). Every other refusal still fails it, and its limits are unchanged |
 | The growth of the hot table in `verification/run.py` | As strict. The table is imported nearly full, and must have more nodes at the end than at the start |
 | `slow_query_is_distinguished_from_a_pause` | Deleted with the dashboard's own detector. The server's detector has an equivalent test, but the two seconds for reconnecting after a pause have none |
+| The deadline of a call that is to be cancelled, in `verification/traffic.py` | Looser by up to 1 s for those calls, and correctly so: their requests never had the shorter timeout. That the [reported late trade](independent-check.md) was such a call is an inference |
+| `entry_replica_ends_a_call_only_soon_after_refusals_by_a_weak_quorum` | It follows a changed rule: each further replica extends a limit once. It still shows that one replica can neither start a limit nor keep it |
 | `keys_have_their_own_roles…` | Stricter |
 | The simulation's timeouts | Renamed, with the same 30 s |
 

@@ -94,6 +94,10 @@ The host withheld about 200 core-seconds in the first and in the third.
 | `load` of a worker, cold cache | 1.0 GB in 1.0 s | 4.2 GB in 3.4 s |
 | Replies checked | 36,090 | 99,829 |
 
+With all changes, `workers.py outage --workload trading_day --portfolio-count 100000 --rate 1500 --duration-s 325 --seed 4521` ran the five minutes, in a development build on an overloaded machine.
+With 23 buckets without a holder, 6.5% of the calls failed, and 466,264 replies were checked without a violation. The accepted rate stayed near 1,400/s, and a coordinator grew from 244 to 1,722 MB, of which the limit counted 1,200.
+Checkpoints caught up 13 s after the return, and the longest wait was 1.5 s. The run had 37,331 replays, whose cause is unknown. The run at 15,000/s has not been repeated.
+
 A load is linear in the worker's share, and a restore in its requests: 5,700/s on 32 cores, with 25 of them busy. Extrapolated to 400 GB, each worker loads its 14 GB in 14 s if the backup's storage keeps up, which
 takes [5 to 15 minutes](incremental-backups.md) in all. Five minutes at 40,000 requests/s take 35 minutes on this machine, so 30 minutes need about 64 cores and 10 GB/s. The expected age of a continuous backup, 160 s, takes 19 minutes.
 

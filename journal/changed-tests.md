@@ -77,3 +77,15 @@ On an overloaded link, calls with a timeout of 5 s were then skipped for seconds
 
 The last one passed with 30 seeds, but narrowly: the worst had 2,987 against the limit of 3,000. It also let a short call pass earlier ones with longer timeouts, which
 `queued_calls_are_sent_or_ended_although_no_request_is_answered` forbids. So of the first call with 2 s left and the first with 3 s, the one that arrived earlier is sent. With equal timeouts that is the same.
+
+## The reviewer's own changes, and three scenarios with a fixed seed
+
+A second model reviewer read 31973ad6 and 4ef10854, and found them as strict as before. `status_reports…` has a changed workload, with evenly spaced shared writes.
+
+Three scenarios of `entry_replicas.rs` were run with 21 other seeds. Every request was accepted wherever the set-up held.
+
+| Scenario | Failures | Cause |
+|---|---|---|
+| `request_passes_f_censoring…` | 11 | In nine, the request was accepted before three replicas could censor it. In two, it took 302 and 311 ms, against a limit of 250 |
+| `client_keeps_its_entry…` | 6 | In four, the slow cluster was not slow enough for the set-up's assertion. In two, the client changed its entry replica |
+| `proposals_omit…` | 2 | One more proposal than the limit waited for a fetch |

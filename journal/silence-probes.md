@@ -62,7 +62,9 @@ In it, arrivals moved to the pool on 5 to 10 of the ten replicas, nearly all bec
 `verification/faults.toml` had seemed slower than with release 0.4. I did not compare the releases. With one execution thread per replica it is overloaded, and its 300 clients then sent up to
 140,000 submissions per second for 250 accepted requests. Each client's backlog was shorter than its least window of 512 repeats, so every waiting request went to all replicas about every 2 s.
 
-A refusal for overload now shrinks that window to the square of the backlog divided by 512, and at least 4. A backlog of 512 or more is treated as before.
+A refusal for overload now shrinks that window to the square of the backlog divided by 512, and at least 4. A backlog of 512 or more keeps a window of 512.
+At first, that minimum was computed only at a refusal, so a window of 4 from the start of an overload outlasted the short backlog. In the simulator, with one of four replicas running at a time,
+a client with 45,000 open calls then got 2 answers in 30 s from empty pools. The minimum now follows the backlog.
 
 | Least window | Result |
 |---|---|

@@ -216,10 +216,7 @@ impl<S> Flows<S> {
     pub fn record_failed_repeat(&mut self, id: FlowId) {
         self.modify_flow(id, |flow| {
             flow.open_count -= 1;
-            let backlog_length = flow.open_count + flow.queue.len() as u64;
-            // A long backlog needs the whole initial window to drain in time, and a short one little of it.
-            let min_limit = backlog_length.min(INITIAL_REPEAT_COUNT).pow(2) / INITIAL_REPEAT_COUNT;
-            flow.window.shrink_to(flow.open_count.max(min_limit));
+            flow.window.shrink_to(flow.open_count);
         });
     }
 
@@ -261,6 +258,11 @@ impl<S> Flows<S> {
         // An earlier limit says nothing about the next burst.
         if is_idle || matches!(id, FlowId::Calls(..)) && flow.limited_until.is_none() {
             flow.window = id.create_window();
+        } else if matches!(id, FlowId::Repeats(_)) {
+            // A long backlog needs the whole initial window to drain in time, and a short one little of it.
+            let backlog_length = flow.open_count + flow.queue.len() as u64;
+            let min_limit = backlog_length.min(INITIAL_REPEAT_COUNT).pow(2) / INITIAL_REPEAT_COUNT;
+            flow.window.grow_to(min_limit);
         }
         if !flow.queue.is_empty() && !flow.is_full() && !std::mem::replace(&mut flow.is_ready, true)
         {
@@ -286,6 +288,19 @@ mod tests {
 
     use super::*;
     use crate::Identity;
+
+    #[test]
+    fn window_of_repeats_grows_with_a_backlog_that_was_short_at_its_first_refusal() {
+        let (mut flows, now) = (Flows::<()>::default(), Instant::now());
+        let id = FlowId::Repeats(ClientId(1));
+        (0..2).for_each(|_| flows.open_request(id));
+        flows.record_failed_repeat(id);
+        (0..10_000).for_each(|_| flows.push_message(id, Queued::Retry(Digest::ZERO), now));
+        while flows.pop_message(now).is_some() {
+            flows.open_request(id);
+        }
+        assert_eq!(flows.flows[&id].open_count, INITIAL_REPEAT_COUNT);
+    }
 
     #[test]
     fn call_with_under_3_s_left_is_sent_last_unless_refusals_limit_its_flow() {

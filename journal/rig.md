@@ -107,3 +107,7 @@ A 64th of the portfolios of b70eed3e's runs was checked: 52,923 replies and no v
 
 **Without faults the collapse is gone at this rate. With three faulty replicas, 60,000/s is still an overload,** and the accepted rate did not improve. Every block and checkpoint then waits for the slowest of the seven correct replicas:
 agreement takes 40 to 120 ms, checkpoints are 9 to 13 s old, and requests wait in the pool, while the observed coordinator's serial threads use at most 0.6 cores.
+
+## The release's figures
+
+What does the released code sustain for a minute, with three faulty replicas at the brief's rate, and at saturation? These runs use the same 36 machines' layout, and the floor beside them.

@@ -89,3 +89,8 @@ Three scenarios of `entry_replicas.rs` were run with 21 other seeds. Every reque
 | `request_passes_f_censoring…` | 11 | In nine, the request was accepted before three replicas could censor it. In two, it took 302 and 311 ms, against a limit of 250 |
 | `client_keeps_its_entry…` | 6 | In four, the slow cluster was not slow enough for the set-up's assertion. In two, the client changed its entry replica |
 | `proposals_omit…` | 2 | One more proposal than the limit waited for a fetch |
+
+## A client test that lost markers
+
+`backlog_far_beyond_the_reply_quota…` failed in 11 of 120 runs after the probes. Its loop dropped the markers that answers and refusals had caused, so the link stayed full until a later marker: that of a poll after 250 ms before, and the periodic one after 1 s now.
+A connection loses none, so the loop now echoes them, and the limit of 10 s is unchanged. In 400 runs each, the backlog then drained in a median of 2.8 s with both clients, and in at most 7.1 s before the probes and 5.8 s after.

@@ -111,3 +111,7 @@ agreement takes 40 to 120 ms, checkpoints are 9 to 13 s old, and requests wait i
 ## The release's figures
 
 What does the released code sustain for a minute, with three faulty replicas at the brief's rate, and at saturation? These runs use the same 36 machines' layout, and the floor beside them.
+
+**These runs of ee374196 give no usable figure.** The hosts stole up to 234 core-seconds from a coordinator in a run of 50 s, the floor at 60,000/s was 72/263, and 20,000/s already had a p50 of 178 to 606 ms.
+At 40,000/s with three faulty replicas, 31,800 to 34,300/s were accepted, with longest waits of 6.9 to 14.4 s. A minute at 60,000/s ended in an overload after 20 s.
+No request was unanswered, and a 128th of the portfolios had no violation in 39,851 replies. One replica that had fallen behind still repaired 2.5 buckets per second two minutes after the traffic; I did not find out why.

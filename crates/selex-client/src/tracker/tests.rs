@@ -406,6 +406,10 @@ fn backlog_far_beyond_the_reply_quota_drains_after_an_overload() {
         fixture.advance_clock(10);
         for (_, frame) in frames.into_iter().chain(std::mem::take(&mut fixture.tracker.link.frames))
         {
+            // Answers and refusals cause markers too, which a connection does not lose.
+            if let Some(marker) = decode_marker(&frame) {
+                fixture.deliver_echoes(ReplicaSet::all(4), marker);
+            }
             let ClientMessage::Submit(request, _) = decode(&frame).unwrap() else { continue };
             let (digest, number) = (request.compute_digest(), request.body.id.number);
             acknowledged = acknowledged.max(request.body.acknowledged);

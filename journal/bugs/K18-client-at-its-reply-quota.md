@@ -120,3 +120,21 @@ Not tried: admitting fewer attempts that will expire. The estimate of the cluste
 The slow recovery at the quota is fixed by a [reply credit](../reply-credit.md), and `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` now passes. The two causes within the quota remain.
 
 Each client's repeats now have [their own window](../one-client.md), and `retry_does_not_wait_for_the_backlog_of_another_client` passes. The reproduction on starved replicas was not repeated.
+
+## In the simulator
+
+On release 0.5, one run of the reproduction at 0.17 cores per replica still had the three owners below 20 answers/s for 30 to 45 s, and below 100/s for 122 to 180 s. No answer was wrong.
+
+The simulator has no model of a coordinator's CPU time. Pauses model the wait for a core: one of four replicas runs at a time, with the real agreement. A limit on the client's link stands in for the cost of messages.
+One client sent 80% of 2,000 calls/s to one object, and 30 or 300 clients sent the rest. Three effects appeared:
+
+| Effect | Evidence | State |
+|---|---|---|
+| While 300 clients have a backlog, the owner gets only an equal share | With the link limited to about 310 calls/s, the owner and the other clients each got 4 to 6 answers per 5 s. Once the others had finished, the owner got 326/s | As designed: clients are served by weight. It probably explains the real runs' periods with almost no answer, but those were not traced |
+| The window of repeats stayed at 4 | [Silence probes](../silence-probes.md#retries-of-many-short-backlogs) | Fixed |
+| A chain is divided into segments of 10 ms, although each move to other executors waits for their turn on the core | With slices of 200 ms, 3,000 ordered writes were certified at 50 per turn, which is one segment. 1,500 answers took 36 s, and 8,198 of 20,000 calls were open after 60 s. With segments disabled, 1,500 answers took at most 5.8 s, and none was open | Open. A fix would make a segment as long as a measured move |
+
+**Tests.** `long_backlog_drains_steadily_while_one_replica_runs_at_a_time` is the expected failure for the third effect. Five of six seeds show it, so its seed is fixed.
+In its control, `long_backlog_drains_steadily_once_all_replicas_run`, the pauses end with the traffic. Whether real processes have that effect was not checked.
+
+A first test required half of an equal share for the owner in every 5 s. It was dropped, since the pauses caused no such dip in most seeds, and its control had one too.

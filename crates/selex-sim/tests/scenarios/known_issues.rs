@@ -203,3 +203,10 @@ fn first_burst_of_fetches_meets_the_default_timeout_on_long_links() {
     let failure_count = count_burst_failures(2);
     assert!(failure_count == 0, "{failure_count} of 500 calls with a fetched input failed");
 }
+
+/// See journal/bugs/K18-client-at-its-reply-quota.md.
+#[test]
+#[should_panic(expected = "answers took")]
+fn long_backlog_drains_steadily_while_one_replica_runs_at_a_time() {
+    crate::overload::backlogs::assert_backlog_drains_steadily(true);
+}

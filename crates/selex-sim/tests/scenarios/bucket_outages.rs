@@ -1,7 +1,7 @@
 //! Requests while all holders of some buckets are down.
 
-use selex_sim::Operation;
-use selex_types::AccessMode;
+use selex_sim::{Operation, SHARED_OBJECT};
+use selex_types::{Access, AccessMode};
 
 use crate::*;
 
@@ -105,4 +105,40 @@ fn stranded_version_does_not_block_further_objects() {
     cluster.call_operation(OTHER_CLIENT, Operation::write(objects[1])).unwrap();
     cluster.resume_replica(holder);
     assert!(cluster.wait_for_answer(transfer).get_result().is_ok());
+}
+
+/// Writes [`SHARED_OBJECT`] just after the holders of [`OBJECT`] have crashed. Another client then reads
+/// it, and writes an object that has a holder.
+pub fn assert_request_passes_shared_writes(has_keys: bool) {
+    let mut cluster = start_cluster_with_workers();
+    let objects = list_other_objects(&cluster);
+    // A node of the key index needs a holder only if it exists, and no other worker has cached it.
+    for index in 0..1000 {
+        cluster.submit_with_key(CLIENT, Operation::write(ObjectId(index)), &format!("old {index}"));
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_until_settled();
+    cut_power(&mut cluster);
+    cluster.wait_until_healthy();
+    cluster.run_for(SECOND);
+    crash_holders(&mut cluster);
+    for index in 0..100 {
+        let write = Operation { cost_us: 50, ..Operation::write(SHARED_OBJECT) };
+        match has_keys {
+            true => cluster.submit_with_key(CLIENT, write, &format!("new {index}")),
+            false => cluster.submit_operation(CLIENT, write),
+        };
+    }
+    cluster.run_for(5 * SECOND);
+    let mut operation = Operation::write(objects[0]);
+    operation.accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
+    let request = cluster.submit_operation(OTHER_CLIENT, operation);
+    cluster.run_for(10 * SECOND);
+    let is_answered = cluster.get_submission(request).accepted.is_some();
+    assert!(is_answered, "the request that reads the shared object has no answer");
+}
+
+#[test]
+fn shared_writes_without_keys_block_no_request() {
+    assert_request_passes_shared_writes(false);
 }

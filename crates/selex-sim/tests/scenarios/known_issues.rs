@@ -210,3 +210,10 @@ fn first_burst_of_fetches_meets_the_default_timeout_on_long_links() {
 fn long_backlog_drains_steadily_while_one_replica_runs_at_a_time() {
     crate::overload::backlogs::assert_backlog_drains_steadily(true);
 }
+
+/// See journal/bugs/holders-2-keyed-shared-write.md.
+#[test]
+#[should_panic(expected = "reads the shared object has no answer")]
+fn keyed_shared_writes_block_no_request_while_a_bucket_has_no_holder() {
+    crate::bucket_outages::assert_request_passes_shared_writes(true);
+}

@@ -115,3 +115,18 @@ What does the released code sustain for a minute, with three faulty replicas at 
 **These runs of ee374196 give no usable figure.** The hosts stole up to 234 core-seconds from a coordinator in a run of 50 s, the floor at 60,000/s was 72/263, and 20,000/s already had a p50 of 178 to 606 ms.
 At 40,000/s with three faulty replicas, 31,800 to 34,300/s were accepted, with longest waits of 6.9 to 14.4 s. A minute at 60,000/s ended in an overload after 20 s.
 No request was unanswered, and a 128th of the portfolios had no violation in 39,851 replies. One replica that had fallen behind still repaired 2.5 buckets per second two minutes after the traffic; I did not find out why.
+
+A second set, half an hour later, ran 35726319. Its floor at 40,000/s was about 50/135, and the hosts stole up to 185, 116, 47 and 64 core-seconds from a coordinator in the four runs. A 64th of the portfolios was checked: 63,076 replies, no violation.
+
+| Offered | Result |
+|---|---|
+| 40,000/s for 8 s | 257/786; 99/294; 99/310 |
+| Then 12 s with one replica killed and two lying | All accepted, at 401/910; 220/837; 85/267. The longest waits were 2.4, 1.9 and 0.9 s |
+| 50,000; 65,000; 80,000/s for 6 s each | All at 141/320; 57,684/s accepted; 43,184/s accepted |
+
+## What stands in the way of 200,000 requests/s
+
+1. Each request takes five packets to and from its client, and these machines' tunnels saturate at 60,000 to 75,000 requests/s. Replies through the entry replica would take two, but change the wire.
+2. Without AVX-512, signatures cost 26 µs per request on every coordinator, which is 5.2 of its 8 cores at that rate.
+3. The ordering thread takes 6.5 to 10 µs per request, so it ends at 100,000 to 150,000/s.
+4. Beyond saturation the accepted rate still falls, since a refusal sends the request to all replicas.

@@ -94,3 +94,5 @@ Three scenarios of `entry_replicas.rs` were run with 21 other seeds. Every reque
 
 `backlog_far_beyond_the_reply_quota…` failed in 11 of 120 runs after the probes. Its loop dropped the markers that answers and refusals had caused, so the link stayed full until a later marker: that of a poll after 250 ms before, and the periodic one after 1 s now.
 A connection loses none, so the loop now echoes them, and the limit of 10 s is unchanged. In 400 runs each, the backlog then drained in a median of 2.8 s with both clients, and in at most 7.1 s before the probes and 5.8 s after.
+
+A second model found that change as strict: the workload and the limit are the same, and with the reply credit disabled, 857 of the 1,000 requests stay open.

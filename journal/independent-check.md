@@ -522,3 +522,33 @@ That table is now imported nearly full, and must have more nodes at the end than
 `inject_random_faults` with seed 21 reported a trade that was ordered 0.3 s after its deadline. A killed gateway had ended its call 0.54 s after the start, and the recorder had allowed it 0.3 s more.
 The recorder has that error for a call that it means to cancel after 0.3 s: such a call has a timeout of 30 s, and its request may last 1 s. It applied that bound only if its own cancellation came first, and now does so always.
 The record does not state which kind of call it was. But the trade was in one block with five other calls of that gateway, whose requests lasted 1 s.
+
+## Release 0.5: the final check
+
+A model that had written none of the code read the changes since `55f55bd2`, and made these runs. The program and the Python package were release builds of `35726319`, unless a row names another.
+Other work kept the load average between 40 and 160 on 32 cores, so no run measures latency. **No reply was wrong, and no accepted result was lost.**
+
+| Runs | Count | Checked | Result |
+|---|---|---|---|
+| The full check, with seeds from 101: `run`, `recovery`, `restore`, and `upgrade` from 0.2, 0.3 and 0.4 | 55 | 633,562 calls | 54 passed; failure 1 |
+| Its migrations from 0.1 | 12 | 9,934 calls before the kill | Passed |
+| Its four runs of `selex bench` | 4 | 758,399 replies | Passed |
+| The 14 kinds of packet loss: ten replicas with embedded workers, with two workers each and with a liar, and four replicas | 4 | 140,115 calls | 3 passed; failure 2 |
+| Compaction during faults, then an audit and a restore | 1 | 22,723 calls | Passed. The script's restore lacked `--accept-loss-after`, was refused as documented, and matched every outcome with it |
+| Each replica loses two of three workers for 8 s, by a kill or a pause. Liars, a restart of all coordinators, a kill of all processes or a wipe follow. One run each on `bf64b27a`, `ee374196` and `35726319` | 3 | 53,975 calls | Passed |
+| The same for 80 s, twice, on four replicas | 1 | 26,625 calls | Failure 3 |
+| Probes in the simulator, on `ba9ccdc5`: up to f entry replicas in a row withhold, drop some requests, forge or divert, and give clients silence or false refusals. Half also censor as leaders | 450 | 18,000 calls | All accepted, within 638 ms |
+
+**Failures.**
+
+1. The `recovery` run with `--hot-share 0.9` exceeded its 40 s for a return to health, in the 16th of 18 faults. The seed had made replica 8 the liar for the fourth time, so its demotion lasted 64 s. That is a
+   [documented limit](../docs/guarantees.md#known-limits), which the script's timeout does not allow for. The script is unchanged. With 104 s, the same seed was healthy after 55 s there, and its 55,860 calls had no violation.
+2. Random links cut the clients off from two of four replicas. Calls succeeded, and status reported UNKNOWN, as documented. The checker counts that as a reported outage.
+3. Nearly all requests stopped while status reported a partial outage, which gave 14 violations of the status check. This is the new bug [holders-2](bugs/holders-2-keyed-shared-write.md).
+
+**A regression**, found while writing the test of [K18](bugs/K18-client-at-its-reply-quota.md#in-the-simulator): since `ba9ccdc5`, a client's window of repeats could stay at 4 under a backlog of 45,000 calls. `35726319` fixes it.
+
+**The benchmarks were overloaded.** The soak fell 16,000 calls behind in its first minute, beside a compiler, and caught up by second 100. With `--workers 2` on 32 cores, each worker gets one execution thread,
+so the executors' limit is 1,250 requests/s, although the report's roofline is 1,875. The run that is meant to be at 80% of saturation was thus an overload too, and its longest wait was 214 s.
+
+**Not checked:** real power losses, separate machines, latency, censoring entry replicas on real processes, pinned execution threads (`91c7c28c` was only read), and the memory limit of `stored_request_bytes`.

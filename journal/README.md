@@ -98,6 +98,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [rig](rig.md) | What limits the request rate on separate machines |
 | [request-path-third-figures](request-path-third-figures.md) | The figures after the rebuild of both halves, the worker and the client |
 | [release-0.4-figures](release-0.4-figures.md) | The figures that releases 0.3 and 0.4 published |
+| [release-0.5-figures](release-0.5-figures.md) | The figures of release 0.5 on one machine, beside release 0.4 and the baseline |
 | [release-0.5-full-size](release-0.5-full-size.md) | The rebuilt request path on 200 machines, and the pinning of workers |
 | [manual-and-constants](manual-and-constants.md) | A shorter manual, and shared timeouts |
 | [one-client](one-client.md) | What limited one `Client`, one link and one set of queues for its windows, and late calls under overload |

@@ -175,10 +175,10 @@ def main():
         report = cluster.check_load(options.selex)
     failed_count, _ = print_waits(report)
     if is_outage:
-        print(
-            "accepted/s:",
-            *(second["accepted_count"] for second in report["seconds"][::5]),
-        )
+        counts = [second["accepted_count"] for second in report["seconds"][: int(duration_s)]]
+        print("accepted/s:", *counts[::5])
+        if 0 in counts:
+            raise SystemExit(f"no call was accepted in {counts.count(0)} seconds of the load")
     raise SystemExit(int(failed_count > 0 and not is_outage))
 
 

@@ -1,8 +1,10 @@
-"""Cases that need an old release's program. Other open bugs have `should_panic` tests in Rust."""
+"""Cases that need an old release or minutes of load. Other open bugs have `should_panic` tests."""
 
 import asyncio
 import json
 import os
+import subprocess
+import sys
 from collections.abc import Awaitable
 from pathlib import Path
 
@@ -14,6 +16,10 @@ from test_cluster import PROGRAM
 
 class ArchiveGapError(Exception):
     """The archiver has reported a gap."""
+
+
+class StallError(Exception):
+    """The whole cluster has stopped accepting calls."""
 
 
 async def start_cluster(cluster: Cluster) -> None:
@@ -101,3 +107,16 @@ def test_rejected_call_has_no_effect_after_an_upgrade(
         pytest.skip(f"{variable} must name that release")
     cluster = Cluster(os.environ[variable], tmp_path, replica_count=4)
     run_scenario(cluster, repeat_rejected_deposit_after_upgrade(cluster, expected_error))
+
+
+@pytest.mark.skipif("SELEX_LONG_TESTS" not in os.environ, reason="it needs 32 cores for 8 minutes")
+@pytest.mark.xfail(raises=StallError, reason="holders-3, or holders-2 before it")
+def test_other_buckets_are_served_during_and_after_a_long_outage() -> None:
+    script = Path(__file__).parents[1] / "benchmarks/workers.py"
+    command = [sys.executable, str(script), "outage", f"--selex={PROGRAM}", "--seed=510751"]
+    command += ["--workload=trading_day", "--portfolio-count=500000", "--rate=15000"]
+    command += ["--duration-s=350", "--settings", "stored_request_bytes=20000000000"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if "no call was accepted" in result.stderr or "not_finishing" in result.stderr:
+        raise StallError(result.stdout + result.stderr)
+    assert result.returncode == 0, result.stderr

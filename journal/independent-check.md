@@ -552,3 +552,6 @@ Other work kept the load average between 40 and 160 on 32 cores, so no run measu
 so the executors' limit is 1,250 requests/s, although the report's roofline is 1,875. The run that is meant to be at 80% of saturation was thus an overload too, and its longest wait was 214 s.
 
 **Not checked:** real power losses, separate machines, latency, censoring entry replicas on real processes, pinned execution threads (`91c7c28c` was only read), and the memory limit of `stored_request_bytes`.
+
+**Further checks of `35726319`.** 20,000 new simulation seeds (18.8 million requests) and 1,000 with Simplex passed. Of 183 reproductions of earlier bugs, 182 reported their bug absent. The other one
+limits a wait to 2 s on one core, and had 2.4 s at a load average of 92; its control also fails under such load. The README's quick start worked from a fresh clone, and with an install from a git URL.

@@ -350,8 +350,9 @@ pub struct HistoryInventory {
     pub epochs: BTreeSet<u64>,
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
-    /// The archiver has detached from it, as opposed to lacking records that it has released for space.
-    pub has_seen_detachment: bool,
+    /// It has no position. Release 0.5 sets this only after a detachment, and also omits the position
+    /// once it has released an unarchived record for space.
+    pub denies_archiver: bool,
     /// Whose requests it refuses by its own count.
     pub refusals: HistoryRefusals,
     /// Unarchived records exceed its size limit, and are about to fill its disk.

@@ -1,7 +1,12 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
+//!
+//! A replica without a position may have lost its disk or missed the attachment. It releases nothing
+//! until its peers have reported the position, or 2f + 1 replicas deny that there is one.
 
 use selex_types::timing::STALL_TIMEOUT;
-use selex_types::{ArchivedRange, HistoryItem, LocalTime, QueryResponse, Sequence};
+use selex_types::{
+    ArchivedRange, DatasetTable, DatasetVersion, HistoryItem, LocalTime, QueryResponse, Sequence,
+};
 
 use super::History;
 use crate::coordinator::Requester;
@@ -23,35 +28,65 @@ fn is_archive_mark(item: &HistoryItem) -> bool {
 impl History {
     /// Protects the records after `range` for an archiver, or with `None` stops that.
     pub fn acknowledge_archive(&mut self, range: Option<ArchivedRange>) {
-        let Some(certified) = &self.certified else { return };
+        let Some(certified) = self.certified.as_ref().map(|header| header.sequence()) else {
+            return;
+        };
         let known = self.index.get_archived_sequence();
-        // An archive that begins after the position does not have the records in between.
-        self.has_archiver_reported =
-            range.zip(known).is_none_or(|(range, known)| range.base <= known);
-        if !self.has_archiver_reported {
+        if range.is_some_and(|range| !self.is_acceptable_range(range)) {
+            self.has_archiver_reported &= known.is_none();
             return;
         }
-        self.acknowledgement_expires_at = None;
+        (self.has_archiver_reported, self.acknowledgement_expires_at) = (true, None);
         // Of several archivers, the most advanced one shows which records are safe.
         self.set_archived_sequence(
-            range
-                .map(|range| range.last.min(certified.sequence()).max(known.unwrap_or(range.base))),
+            range.map(|range| range.last.min(certified).max(known.unwrap_or(range.base))),
         );
     }
 
-    /// Returns whether this process has heard from an archiver, which has since detached.
-    pub(super) fn has_seen_detachment(&self) -> bool {
-        self.has_archiver_reported && self.get_archiver_position().is_none()
+    /// An archive that begins after the position does not have the records in between, and one that
+    /// lacks a discarded record cannot continue.
+    fn is_acceptable_range(&self, range: ArchivedRange) -> bool {
+        match self.index.get_archived_sequence() {
+            Some(known) => range.base <= known,
+            None => {
+                range.last >= self.get_discarded_sequence()
+                    && self.inventories.is_every_position_from(range.base)
+            }
+        }
     }
 
-    /// Returns the last record of an archiver for which the later ones are protected.
+    /// Returns whether this process has heard from an archiver, which has since detached.
+    fn has_seen_detachment(&self) -> bool {
+        self.has_archiver_reported && self.get_archived_sequence().is_none()
+    }
+
+    /// Returns the archiver's last record, even if this replica has released later ones.
     pub fn get_archived_sequence(&self) -> Option<Sequence> {
         self.index.get_archived_sequence()
     }
 
-    /// Returns the archiver's last record, even if this replica has released later ones.
-    pub(super) fn get_archiver_position(&self) -> Option<Sequence> {
-        self.index.get_archived_sequence().or(self.passed_archived_sequence)
+    /// Returns whether an archiver may be attached although [`Self::get_archived_sequence`] is `None`.
+    pub fn is_attachment_unknown(&self) -> bool {
+        self.get_archived_sequence().is_none()
+            && !self.has_seen_detachment()
+            && !self.inventories.is_archiver_detached(None)
+    }
+
+    /// Returns the former versions of datasets that an archiver behind the most advanced one may need.
+    /// Like its records, they stay for the retention, and up to the size limit.
+    pub fn list_retained_datasets(&self, table: &DatasetTable) -> Vec<DatasetVersion> {
+        let Some(archived) = self.get_archived_sequence() else { return Vec::new() };
+        let (discarded, mut free_bytes) = (self.get_discarded_sequence(), self.get_max_bytes());
+        let versions = table.iter_unarchived_versions(Some(discarded));
+        let versions = Vec::from_iter(versions.filter(|&(_, removed_at)| removed_at <= archived));
+        let fitting = versions.into_iter().rev().map_while(|(version, _)| {
+            free_bytes = free_bytes.checked_sub(version.content.byte_count)?;
+            Some(version)
+        });
+        let is_deleted = |number| {
+            self.missing_datasets.contains(&number) && self.inventories.is_dataset_absent(number)
+        };
+        fitting.filter(|version| !is_deleted(version.number)).collect()
     }
 
     /// Answers with the archiver's position once it is synced. `None` means that the answer follows.
@@ -81,10 +116,7 @@ impl History {
         }
         let (known, confirmed) =
             (self.index.get_archived_sequence(), self.inventories.get_archived_sequence());
-        let is_detached = known.is_some_and(|sequence| match self.has_archiver_reported {
-            true => self.inventories.is_detachment_confirmed(sequence),
-            false => self.inventories.is_archiver_detached(known),
-        });
+        let is_detached = known.is_some() && self.inventories.is_archiver_detached(known);
         // Faulty replicas and those that missed a detachment must not undo it, which would stop all clients.
         if self.has_seen_detachment() && !self.inventories.is_attachment_confirmed() {
             return;
@@ -94,19 +126,16 @@ impl History {
         }
     }
 
-    /// Returns the last record that may be released for its age.
-    pub(super) fn get_last_expirable_sequence(&self) -> Sequence {
-        match self.get_archiver_position() {
+    /// Returns the last record that no archiver needs.
+    pub fn get_last_releasable_sequence(&self) -> Sequence {
+        match self.get_archived_sequence() {
             Some(archived) => archived,
-            None if self.inventories.is_archiver_detached(None) => Sequence(u64::MAX),
-            None => Sequence(0),
+            None if self.is_attachment_unknown() => Sequence(0),
+            None => Sequence(u64::MAX),
         }
     }
 
-    pub(super) fn set_archived_sequence(&mut self, mut sequence: Option<Sequence>) {
-        // An archiver that lacks a released record has a gap, which no share can prevent anymore.
-        let released = self.index.get_released_sequence();
-        self.passed_archived_sequence = sequence.take_if(|last| *last < released);
+    fn set_archived_sequence(&mut self, sequence: Option<Sequence>) {
         let previous = self.index.get_archived_sequence();
         self.index.set_archived_sequence(sequence);
         if previous.is_some() != sequence.is_some() {

@@ -67,11 +67,20 @@ impl Backfill {
         self.absent_sequence
     }
 
-    /// Finds out whether the cluster retains the last record of `gap`.
-    pub fn review_gap(&mut self, inventories: &PeerInventories, gap: Option<Gap>, now: LocalTime) {
+    /// Finds out whether the cluster retains the last record of `gap`. One after `last_releasable` is
+    /// absent only if all peers lack it, since 2f replicas may have released it while others keep it.
+    pub fn review_gap(
+        &mut self,
+        inventories: &PeerInventories,
+        gap: Option<Gap>,
+        last_releasable: Sequence,
+        now: LocalTime,
+    ) {
         let last = gap.map_or(Sequence(0), |gap| gap.end.sequence);
         let lacking = inventories.find_peers(|inventory| inventory.lacks_record(last));
-        if self.absence.check_absence(self.quorums, lacking, now) || last < self.absent_sequence {
+        let is_absent = self.absence.check_absence(self.quorums, lacking, now)
+            && (last <= last_releasable || lacking.len() + 1 == self.quorums.replica_count);
+        if is_absent || last < self.absent_sequence {
             self.absent_sequence = last;
         }
     }

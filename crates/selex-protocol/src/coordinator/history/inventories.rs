@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use selex_types::limits::MAX_FORMER_DATASET_COUNT;
 use selex_types::timing::{PROGRESS_TIMEOUT, STALL_TIMEOUT};
 use selex_types::{
-    ChunkRange, HistoryInventory, HistoryRefusals, LocalTime, Quorums, ReplicaId, ReplicaSet,
-    Sequence,
+    HistoryInventory, HistoryRefusals, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence,
 };
 
 pub(super) struct PeerInventories {
@@ -45,19 +44,25 @@ impl PeerInventories {
     /// Returns whether 2f + 1 replicas know of no archiver, given this one's `own_sequence`. Only 2f
     /// can have missed one or deny it.
     pub fn is_archiver_detached(&self, own_sequence: Option<Sequence>) -> bool {
-        let peers = self.find_peers(|inventory| inventory.archived_sequence.is_none());
+        let claimed = own_sequence.or_else(|| self.iter_archived_sequences().min());
+        // Release 0.5 also reports no position once it has released an unarchived record for space.
+        let peers = self.find_peers(|peer| {
+            peer.archived_sequence.is_none()
+                && (peer.denies_archiver
+                    || claimed.is_none_or(|last| peer.first.0.saturating_sub(1) <= last.0))
+        });
         peers.len() + usize::from(own_sequence.is_none()) >= self.quorums.strong()
     }
 
-    /// Returns whether 2f + 1 peers have seen a detachment, or know of no archiver although they retain
-    /// the records after `archived_sequence`. A peer that has released one of those for space reports no
-    /// archiver either.
-    pub fn is_detachment_confirmed(&self, archived_sequence: Sequence) -> bool {
-        let peers = self.find_peers(|inventory| {
-            inventory.archived_sequence.is_none()
-                && (inventory.has_seen_detachment || inventory.first <= archived_sequence.next())
-        });
-        peers.len() >= self.quorums.strong()
+    /// Returns whether no attached archiver can be before `base`. One of any 2f peers knows its position.
+    pub fn is_every_position_from(&self, base: Sequence) -> bool {
+        self.is_archiver_detached(None)
+            || (self.inventories.len() + 1 >= self.quorums.strong()
+                && self.iter_archived_sequences().all(|last| base <= last))
+    }
+
+    fn iter_archived_sequences(&self) -> impl Iterator<Item = Sequence> {
+        self.inventories.values().filter_map(|(_, inventory)| inventory.archived_sequence)
     }
 
     /// Returns whether 2f peers lack the version `number`. Its activation left 2f + 1 copies, so f faults,
@@ -82,13 +87,14 @@ impl PeerInventories {
             .map(|min_count| HistoryRefusals::find_common(reports.clone(), min_count))
     }
 
-    /// Returns whether f + 1 peers have the records of `range`, and the space to keep them for an archiver.
-    pub fn is_kept_by_correct_peer(&self, range: ChunkRange) -> bool {
+    /// Returns whether f + 1 peers have the records after `base` through `last`, and the space to keep
+    /// them for an archiver.
+    pub fn is_kept_by_correct_peer(&self, base: Sequence, last: Sequence) -> bool {
         let peers = self.find_peers(|peer| {
             peer.archived_sequence.is_some()
                 && !peer.is_overflowing
-                && peer.first <= range.base.sequence.next()
-                && range.end.sequence <= peer.last
+                && peer.first <= base.next()
+                && last <= peer.last
         });
         peers.len() >= self.quorums.weak()
     }
@@ -111,9 +117,7 @@ impl PeerInventories {
 
     /// Returns the highest position of an archiver that f + 1 peers confirm.
     pub fn get_archived_sequence(&self) -> Option<Sequence> {
-        let inventories = self.inventories.values();
-        let mut sequences: Vec<_> =
-            inventories.filter_map(|(_, inventory)| inventory.archived_sequence).collect();
+        let mut sequences = Vec::from_iter(self.iter_archived_sequences());
         sequences.sort_unstable();
         sequences.into_iter().nth_back(self.quorums.weak() - 1)
     }

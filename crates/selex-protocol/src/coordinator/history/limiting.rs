@@ -105,10 +105,12 @@ impl History {
         let is_new_interval = now >= self.limiter.next_interval_at;
         if is_new_interval {
             // The size limit follows the disk's free space, which only a write reports.
-            self.needs_free_bytes = !self.limiter.own_refusals.is_empty();
+            self.needs_free_bytes = !self.limiter.own_refusals.is_empty()
+                || self.is_overflowing()
+                || self.find_passed_position().is_some();
             self.update_own_refusals(self.measure_space(0));
         }
-        let has_archiver = self.get_archiver_position().is_some();
+        let has_archiver = self.get_archived_sequence().is_some();
         let [refused, confirmed] =
             self.inventories.find_refusals(&self.limiter.own_refusals, has_archiver);
         self.log_refusals(&refused, has_archiver);

@@ -132,8 +132,8 @@ pub(super) struct History {
     has_archiver_reported: bool,
     /// Until then, that acknowledgement overrides the peers' inventories. The next inventory sets it.
     acknowledgement_expires_at: Option<LocalTime>,
-    /// The position of an archiver that lacks records which this replica has released.
-    passed_archived_sequence: Option<Sequence>,
+    /// This process has known the archiver's position, or that there is none.
+    has_known_attachment: bool,
     confirmations: Confirmations,
     /// See [`selex_types::HistoryInventory::missing_datasets`].
     pub missing_datasets: Vec<u32>,
@@ -196,7 +196,7 @@ impl History {
             queued_metadata: metadata,
             has_archiver_reported: false,
             acknowledgement_expires_at: None,
-            passed_archived_sequence: None,
+            has_known_attachment: false,
             missing_datasets: Vec::new(),
             confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),

@@ -20,13 +20,14 @@ const MAX_QUEUED_FETCHED_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 impl History {
     /// Returns whether the disk has every record and every epoch's certificate that the cluster
     /// retains, up to the latest certified checkpoint or [`Self::get_synced_sequence`], and whether
-    /// 2f peers have reported the archiver's position.
+    /// it has learned the archiver's position.
     pub fn is_complete(&self) -> bool {
         let Some(certified) = &self.certified else { return false };
         self.find_gap().is_none_or(|gap| gap.end.sequence <= self.backfill.get_absent_sequence())
             && self.certificates.is_complete(&self.index, certified.membership().epoch)
             && self.replacer.is_complete()
             && self.inventories.has_reached_quorum()
+            && self.has_known_attachment
     }
 
     /// Returns whether 2f peers lack the former version `number` of a dataset.
@@ -42,6 +43,7 @@ impl History {
     ) {
         self.inventories.insert(sender, inventory, now);
         self.adopt_archived_sequence(now);
+        self.has_known_attachment |= !self.is_attachment_unknown();
     }
 
     /// Takes a peer's response to a request for the records through a sequence number.
@@ -117,7 +119,7 @@ impl History {
                     .take(HistoryInventory::MAX_EPOCH_COUNT)
                     .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
-                has_seen_detachment: self.has_seen_detachment(),
+                denies_archiver: self.index.get_archived_sequence().is_none(),
                 refusals: self.limiter.own_refusals.clone(),
                 is_overflowing: self.is_overflowing(),
                 has_kept_certificates: self.has_kept_certificates(),
@@ -126,7 +128,8 @@ impl History {
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);
         }
-        self.backfill.review_gap(&self.inventories, self.find_gap(), now);
+        let last_releasable = self.get_last_releasable_sequence();
+        self.backfill.review_gap(&self.inventories, self.find_gap(), last_releasable, now);
         self.request_chunks(outbox, now);
         if let Some(latest) = &self.certified
             && let Some(header) = self.replacer.advance_replacement(outbox, latest, now)
@@ -168,6 +171,7 @@ impl History {
 
     fn request_chunks(&mut self, outbox: &mut Outbox, now: LocalTime) {
         if self.queued_fetched_bytes < MAX_QUEUED_FETCHED_BYTES
+            && !self.is_overflowing()
             && let Some(gap) = self.find_fetchable_gap()
         {
             self.backfill.request_chunks(outbox, &self.inventories, gap, now);

@@ -33,18 +33,22 @@ impl History {
         self.update_metadata();
         let Some(position) = self.get_certified_position() else { return };
         let (max_bytes, max_age) = (self.get_max_bytes(), self.retention.max_age);
-        let last_expirable = self.get_last_expirable_sequence();
+        let last_releasable = self.get_last_releasable_sequence();
         let is_expired = |range: ChunkRange| {
             position.time.duration_since(range.time) > max_age
-                && range.end.sequence <= last_expirable
+                && range.end.sequence <= last_releasable
         };
+        // A release also ends the refill of all earlier records, so the peers must keep those too.
+        let kept_base = last_releasable.max(self.backfill.get_absent_sequence());
+        let previous = self.index.get_released_sequence();
         loop {
             let is_too_large = self.index.get_byte_count() > max_bytes;
-            let archived = self.index.get_archived_sequence();
             let may_release_copy = self.releases.has_lasting_overflow && self.is_overflowing();
-            let is_evictable = |range: ChunkRange| {
-                archived.is_none_or(|last| range.end.sequence <= last)
-                    || (may_release_copy && self.inventories.is_kept_by_correct_peer(range))
+            let is_evictable = |ChunkRange { base, end, .. }| {
+                let base = kept_base.min(base.sequence);
+                end.sequence <= last_releasable
+                    || (may_release_copy
+                        && self.inventories.is_kept_by_correct_peer(base, end.sequence))
             };
             let released = self.index.release_oldest_chunk(|range| {
                 range.end.sequence <= position.sequence
@@ -59,16 +63,27 @@ impl History {
             }
         }
         let released = self.index.get_released_sequence();
-        if let Some(archived) = self.index.get_archived_sequence().filter(|&last| last < released) {
-            tracing::error!(%archived, %released, "the disk is nearly full; released unarchived records that peers keep");
-            self.set_archived_sequence(Some(archived));
+        if previous <= last_releasable && last_releasable < released {
+            tracing::error!(archived = %last_releasable, %released, "the disk is nearly full; released unarchived records that peers keep");
         }
     }
 
-    /// Returns whether the history exceeds its limit, and unarchived records are about to fill the disk.
+    /// Returns whether the history exceeds its limit, and protected records are about to fill the disk.
     pub(super) fn is_overflowing(&self) -> bool {
         self.index.get_byte_count() > self.get_max_bytes()
-            && self.free_bytes < self.index.get_unarchived_bytes() / OVERFLOW_DIVISOR
+            && self.free_bytes < self.get_protected_bytes() / OVERFLOW_DIVISOR
+    }
+
+    fn get_protected_bytes(&self) -> u64 {
+        match self.is_attachment_unknown() {
+            true => self.index.get_byte_count(),
+            false => self.index.get_unarchived_bytes(),
+        }
+    }
+
+    /// Returns the archiver's position if this replica has released a later record.
+    pub(super) fn find_passed_position(&self) -> Option<Sequence> {
+        self.get_archived_sequence().filter(|&last| last < self.index.get_released_sequence())
     }
 
     pub(super) fn review_overflow(&mut self, now: LocalTime) {
@@ -80,20 +95,25 @@ impl History {
         }
     }
 
-    /// Makes the records that were released for space a gap, once they fit and a peer has them.
+    /// Makes released records a gap once a peer has them, if the archiver lacks them and the disk has
+    /// space, or if they were released for space and fit the limit.
     pub(super) fn review_evictions(&mut self) {
-        let Some(evicted_bytes) = self.releases.evicted_bytes else { return };
         let (max_bytes, released) = (self.get_max_bytes(), self.index.get_released_sequence());
-        let required_bytes = self.index.get_byte_count() + evicted_bytes;
-        if required_bytes <= max_bytes - max_bytes / REFILL_SPACE_DIVISOR
+        // Twice the space of an overflow, so that the next write does not cause one.
+        let has_space = self.free_bytes > 2 * self.get_protected_bytes() / OVERFLOW_DIVISOR;
+        let passed = self.find_passed_position().filter(|_| has_space);
+        let is_fitting = self.releases.evicted_bytes.is_some_and(|evicted_bytes| {
+            self.index.get_byte_count() + evicted_bytes
+                <= max_bytes - max_bytes / REFILL_SPACE_DIVISOR
+        });
+        let expired = is_fitting.then_some(self.releases.expired_sequence);
+        if let Some(base) = passed.into_iter().chain(expired).min()
             && !self.inventories.find_peers(|peer| peer.may_have_record(released)).is_empty()
         {
-            tracing::info!(%released, max_bytes, "fetching records again that were released for space");
-            self.releases.evicted_bytes = None;
-            self.index.reset_released_sequence(self.releases.expired_sequence);
-            if self.passed_archived_sequence.is_some() {
-                self.set_archived_sequence(self.passed_archived_sequence);
-            }
+            tracing::info!(%released, max_bytes, "fetching released records again");
+            self.releases.evicted_bytes.take_if(|_| is_fitting);
+            self.releases.expired_sequence = self.releases.expired_sequence.min(base);
+            self.index.reset_released_sequence(base);
         }
     }
 }

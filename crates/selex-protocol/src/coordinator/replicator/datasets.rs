@@ -59,14 +59,15 @@ impl DatasetKeeper {
         context: &Context,
         outbox: &mut Outbox,
         pruned_sequence: Sequence,
-        archived_sequence: Option<Sequence>,
+        history: &History,
     ) {
         self.record_state(context);
+        let archived_sequence = history.get_archived_sequence();
         for (version, removed_at) in self.table.iter_unarchived_versions(archived_sequence) {
             let former = FormerVersion { removed_at, was_active: true };
             self.former_versions.entry(version).or_insert(former);
         }
-        let released_sequence = archived_sequence.unwrap_or(pruned_sequence).min(pruned_sequence);
+        let released_sequence = history.get_last_releasable_sequence().min(pruned_sequence);
         self.former_versions.retain(|_, former| former.removed_at > released_sequence);
         let mut assignment = DatasetAssignment::default();
         assignment.loaded.extend(self.table.iter_versions());
@@ -78,7 +79,9 @@ impl DatasetKeeper {
                 false => assignment.retained.push(version),
             }
         }
-        if self.unknown_through <= released_sequence {
+        let retained = history.list_retained_datasets(&self.table).into_iter();
+        assignment.retained.extend(retained.filter(|it| !self.former_versions.contains_key(it)));
+        if self.unknown_through <= released_sequence && !history.is_attachment_unknown() {
             assignment.last_deletable_number = self.table.last_number;
         }
         for worker in context.workers.iter_ids().filter(|_| self.table.last_number > 0) {
@@ -108,7 +111,9 @@ impl DatasetKeeper {
         let is_missing = |version: &DatasetVersion| {
             context.workers.iter_ids().all(|worker| match self.find_report(worker, *version) {
                 Some(report) => !report.is_stored,
-                None => !self.former_versions.contains_key(version),
+                None => !self.assignments.get(&worker).is_none_or(|assignment| {
+                    assignment.loaded.contains(version) || assignment.retained.contains(version)
+                }),
             })
         };
         let versions = self.table.former_versions.iter().map(|&(version, _)| version);
@@ -146,6 +151,7 @@ impl DatasetKeeper {
         let table = &context.state.control.rules.datasets;
         let unarchived = (table.iter_unarchived_versions(history.get_archived_sequence()))
             .map(|(version, _)| version)
+            .chain(history.list_retained_datasets(table))
             .filter(|version| !history.is_dataset_absent(version.number));
         let former = former.map(|(&version, _)| version);
         let mut versions = table.iter_active_versions().chain(former).chain(unarchived);

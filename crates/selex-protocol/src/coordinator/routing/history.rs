@@ -16,9 +16,8 @@ impl TrackingHalf {
         self.history.append_fingerprints(self.tracker.take_fingerprints());
         self.history.handle_tick(&mut self.outbox, self.context.now);
         let pruned = self.replicator.get_pruned_sequence();
-        let (archived, datasets) =
-            (self.history.get_archived_sequence(), &mut self.replicator.datasets);
-        datasets.assign_versions(&self.context, &mut self.outbox, pruned, archived);
+        let datasets = &mut self.replicator.datasets;
+        datasets.assign_versions(&self.context, &mut self.outbox, pruned, &self.history);
         self.history.missing_datasets = datasets.list_missing_versions(&self.context);
     }
 

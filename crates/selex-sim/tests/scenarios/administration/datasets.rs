@@ -1,5 +1,6 @@
 //! Datasets: which version a request reads, and how long the workers keep each.
 
+use selex_protocol::coordinator::HistoryRetention;
 use selex_sim::Operation;
 use selex_types::{
     Access, AccessMode, AdminCommand, Answer, ArchivedRange, DatasetStatement, DatasetVersion,
@@ -175,7 +176,8 @@ fn request_waits_until_its_executors_have_the_version() {
 
 #[test]
 fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
-    let mut cluster = start_cluster(1);
+    let history_retention = HistoryRetention { max_age: 20 * SECOND, max_bytes: None };
+    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
     assert_eq!(cluster.list_stored_datasets(), [1, 2]);
@@ -192,8 +194,25 @@ fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     }
     cluster.wait_until_healthy();
     acknowledge_archive(&mut cluster, Sequence(8));
-    cluster.run_for(70 * SECOND);
+    cluster.run_workload(70 * SECOND, 1);
     assert_eq!(cluster.list_stored_datasets(), [4]);
+}
+
+#[test]
+fn former_versions_stay_for_a_second_archiver_while_the_history_has_their_records() {
+    let mut cluster = start_cluster(1);
+    cluster.wait_until_healthy();
+    acknowledge_archive(&mut cluster, Sequence(0));
+    (1..=3).for_each(|number| replace_version(&mut cluster, number));
+    cluster.run_for(5 * SECOND);
+    acknowledge_archive(&mut cluster, Sequence(6));
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [1, 2, 3]);
+    for replica in cluster.get_replicas().iter() {
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+        cluster.wait_until_healthy();
+    }
+    assert_eq!(cluster.list_stored_datasets(), [1, 2, 3]);
 }
 
 #[test]

@@ -77,7 +77,7 @@ impl Fixture {
             last: Sequence(origin.sequence.0 + 10 * chunk_count as u64),
             epochs: (1..=epoch).collect(),
             archived_sequence: None,
-            has_seen_detachment: false,
+            denies_archiver: false,
             refusals: HistoryRefusals::default(),
             is_overflowing: false,
             has_kept_certificates: true,

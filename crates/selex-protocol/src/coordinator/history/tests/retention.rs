@@ -33,7 +33,6 @@ fn overflow_disk(fixture: &mut Fixture, max_bytes: u64) {
     (fixture.history.retention.max_bytes, fixture.free_bytes) = (Some(max_bytes), 0);
     report_archiver(fixture, &[archived; 9]);
     fixture.run_for(10 * SECOND);
-    fixture.free_bytes = 1 << 40;
 }
 
 #[test]
@@ -101,26 +100,26 @@ fn missed_detachment_is_adopted_after_the_peers_have_released_the_records() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 15)));
     for peer in &mut fixture.peers {
-        (peer.inventory.first, peer.inventory.has_seen_detachment) = (Sequence(31), true);
+        (peer.inventory.first, peer.inventory.denies_archiver) = (Sequence(31), true);
     }
     fixture.run_for(20 * SECOND);
     assert_eq!(report_archiver(&mut fixture, &[]), None);
 }
 
 #[test]
-fn release_for_space_is_not_reported_as_a_detachment() {
+fn position_is_reported_and_stored_after_a_release_for_space() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 5)));
     let chunk_bytes = fixture.chunks[0].records.len() as u64;
     overflow_disk(&mut fixture, 2 * chunk_bytes);
-    assert_eq!(fixture.history.get_status().archived_sequence, None);
-    assert!(!fixture.history.has_seen_detachment());
-    fixture.history.acknowledge_archive(None);
-    assert!(fixture.history.has_seen_detachment());
+    assert!(fixture.get_first_sequence() > 11);
+    assert_eq!(fixture.history.get_status().archived_sequence, Some(Sequence(5)));
+    fixture.restart_history();
+    assert_eq!(fixture.history.get_status().archived_sequence, Some(Sequence(5)));
 }
 
 #[test]
-fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
+fn records_that_were_released_for_space_are_fetched_again_once_the_disk_has_space() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(Some(create_range(0, 15)));
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
@@ -128,19 +127,120 @@ fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     let chunk_bytes = fixture.chunks[0].records.len() as u64;
     overflow_disk(&mut fixture, byte_count - 2 * chunk_bytes);
     let fetched_bytes = fixture.outbox.counters.fetched_history_bytes;
-    assert_eq!((report_archiver(&mut fixture, &[15; 9]), fixture.get_first_sequence()), (None, 31));
+    let position = report_archiver(&mut fixture, &[15; 9]);
+    assert_eq!((position, fixture.get_first_sequence()), (Some(15), 31));
     assert_eq!(fixture.outbox.counters.fetched_history_bytes, fetched_bytes);
 
-    fixture.history.retention.max_bytes = None;
+    fixture.free_bytes = 1 << 40;
     fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Withholding);
-    fixture.run_for(SECOND);
+    fixture.run_for(2 * SECOND);
     assert!(!fixture.history.is_complete());
     fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
     fixture.run_until_complete();
-    assert_eq!(
-        (report_archiver(&mut fixture, &[15; 9]), fixture.get_first_sequence()),
-        (Some(15), 11)
-    );
+    assert_eq!(fixture.get_first_sequence(), 11);
+}
+
+#[test]
+fn records_are_fetched_again_once_they_fit_the_size_limit() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count - 1);
+    fixture.certify_checkpoint(SECOND, SECOND);
+    fixture.run_for(SECOND);
+    assert_eq!(fixture.get_first_sequence(), 11);
+    fixture.history.retention.max_bytes = None;
+    fixture.run_for(SECOND);
+    assert_eq!(fixture.get_first_sequence(), 1);
+}
+
+/// A wiped replica that reaches only one peer. All peers have the archiver's position 5.
+fn create_partitioned_fixture() -> Fixture {
+    let mut fixture = Fixture::new(5, 1, 0);
+    fixture.peers[1..].iter_mut().for_each(|peer| peer.behavior = Behavior::Silent);
+    fixture.peers.iter_mut().for_each(|peer| peer.inventory.archived_sequence = Some(Sequence(5)));
+    fixture
+}
+
+#[test]
+fn later_archive_is_not_accepted_while_the_position_is_unknown() {
+    let mut fixture = create_partitioned_fixture();
+    fixture.run_for(SECOND);
+    fixture.history.acknowledge_archive(Some(create_range(30, 40)));
+    fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
+    assert_eq!(report_archiver(&mut fixture, &[5; 9]), Some(5));
+}
+
+#[test]
+fn archive_is_accepted_if_no_reported_position_precedes_it() {
+    for (range, expected) in [(create_range(5, 20), Some(20)), (create_range(6, 20), None)] {
+        let mut fixture = create_partitioned_fixture();
+        fixture.peers[..6].iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
+        assert_eq!(report_archiver(&mut fixture, &[5]), None);
+        assert!(!fixture.history.is_complete());
+        fixture.history.acknowledge_archive(Some(range));
+        assert_eq!(report_archiver(&mut fixture, &[5]), expected);
+    }
+}
+
+#[test]
+fn archive_that_lacks_a_released_record_is_not_attached() {
+    let mut fixture = create_complete_fixture();
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    fixture.history.acknowledge_archive(Some(create_range(0, 15)));
+    assert_eq!(fixture.history.get_status().archived_sequence, None);
+}
+
+#[test]
+fn size_limit_releases_nothing_while_the_position_is_unknown() {
+    let mut fixture = create_partitioned_fixture();
+    fixture.history.retention.max_bytes = Some(fixture.chunks[0].records.len() as u64);
+    fixture.run_for(3 * SECOND);
+    assert_eq!(fixture.get_first_sequence(), 1);
+    assert!(!fixture.history.is_complete());
+}
+
+/// Release 0.5 reports no position once it has released an unarchived record.
+#[test]
+fn passed_positions_of_release_0_5_are_no_detachment() {
+    for has_position in [true, false] {
+        let mut fixture = create_complete_fixture();
+        if has_position {
+            fixture.history.acknowledge_archive(Some(create_range(0, 15)));
+        }
+        fixture.run_for(SECOND);
+        fixture.peers[2..].iter_mut().for_each(|peer| peer.inventory.first = Sequence(31));
+        fixture.restart_history();
+        fixture.peers[..2]
+            .iter_mut()
+            .for_each(|it| it.inventory.archived_sequence = Some(Sequence(15)));
+        fixture.run_for(20 * SECOND);
+        fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+        assert_eq!(fixture.get_first_sequence(), if has_position { 11 } else { 1 });
+    }
+}
+
+#[test]
+fn unarchived_records_are_not_absent_while_one_peer_has_them() {
+    let mut fixture = Fixture::new(5, 1, 0);
+    fixture.peers[0].behavior = Behavior::Withholding;
+    fixture.peers[1..].iter_mut().for_each(|peer| peer.inventory.first = Sequence(31));
+    report_archiver(&mut fixture, &[15; 9]);
+    fixture.run_for(30 * SECOND);
+    assert!(!fixture.history.is_complete());
+    fixture.peers[0].behavior = Behavior::Correct;
+    fixture.run_until_complete();
+    assert!(fixture.get_first_sequence() <= 11);
+}
+
+#[test]
+fn full_disk_keeps_its_copy_unless_four_peers_have_all_unarchived_records() {
+    let mut fixture = Fixture::new(5, 1, 0);
+    fixture.peers[..3].iter_mut().for_each(|peer| peer.behavior = Behavior::Withholding);
+    fixture.peers[3..].iter_mut().for_each(|peer| peer.inventory.first = Sequence(21));
+    report_archiver(&mut fixture, &[5; 9]);
+    fixture.run_for(15 * SECOND);
+    overflow_disk(&mut fixture, 1);
+    assert_eq!(fixture.get_first_sequence(), 21);
+    assert!(!fixture.history.is_complete());
 }
 
 #[test]

@@ -36,6 +36,9 @@ pub struct ImportArguments {
     /// Import lots whose price is far from the market price
     #[arg(long, requires = "import")]
     confirm_lot_prices: bool,
+    /// Import risk arrays in which an option loses more than its price, or that lack a loss or a gain
+    #[arg(long, requires = "import")]
+    confirm_risk_arrays: bool,
     /// The requirement is the mean of this many worst scenarios of risk_arrays.csv [default: 2.5% of them]
     #[arg(long, requires = "import")]
     tail_count: Option<u32>,
@@ -100,6 +103,7 @@ fn read_import(arguments: &ImportArguments, temporary_directory: &Path) -> anyho
         skipped_rows: arguments.skip_row.clone(),
         expected_totals: arguments.control_total.clone(),
         are_lot_prices_confirmed: arguments.confirm_lot_prices,
+        are_arrays_confirmed: arguments.confirm_risk_arrays,
         tail_count: arguments.tail_count,
     };
     let import =

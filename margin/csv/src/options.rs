@@ -15,6 +15,8 @@ pub struct ImportOptions {
     pub expected_totals: Vec<ExpectedTotal>,
     /// Whether a lot's price may be far from the market price.
     pub are_lot_prices_confirmed: bool,
+    /// Whether the risk arrays may contradict the prices, or lack a loss or a gain.
+    pub are_arrays_confirmed: bool,
     /// The number of worst scenarios of the risk arrays whose mean is a requirement.
     pub tail_count: Option<u32>,
 }

@@ -64,6 +64,10 @@ pub(crate) const MULTIPLIER: Column =
 const TYPE: Column = Column::new_text("type", &["instrument_type", "security_type"]);
 const STRIKE: Column = Column::new_number("strike", &["strike_price"]);
 const EXPIRY: Column = Column::new_text("expiry", &["expiration", "expiry_date", "maturity"]);
+const PUT_CALL: Column = Column::new_text("put_call", &[]);
+const UNDERLYING: Column = Column::new_text("underlying", &[]).with_truncation_detected();
+const ISIN: Column = Column::new_text("isin", &[]).with_truncation_detected();
+const EXCHANGE: Column = Column::new_text("exchange", &[]).with_truncation_detected();
 
 /// What an export computes for each portfolio.
 pub(crate) const MARGIN_COLUMNS: [&str; 4] =
@@ -86,12 +90,12 @@ pub(crate) static PORTFOLIOS: Schema<8> = Schema {
     ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) static POSITIONS: Schema<15> = LOTS;
+pub(crate) static POSITIONS: Schema<19> = LOTS;
 /// Only an export writes this file.
-pub(crate) static CLOSED_LOTS: Schema<15> =
+pub(crate) static CLOSED_LOTS: Schema<19> =
     Schema { file_name: "closed_lots.csv", total_column: None, ..LOTS };
 
-const LOTS: Schema<15> = Schema {
+const LOTS: Schema<19> = Schema {
     file_name: "positions.csv",
     columns: [
         PORTFOLIO.with_truncation_detected(),
@@ -105,18 +109,22 @@ const LOTS: Schema<15> = Schema {
         Column::new_number("leg_count", &[]),
         Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"])
             .with_truncation_detected(),
-        CURRENCY,
         MULTIPLIER,
+        EXPIRY,
+        CURRENCY,
         TYPE,
         STRIKE,
-        EXPIRY,
+        PUT_CALL,
+        UNDERLYING,
+        ISIN,
+        EXCHANGE,
     ],
     required_count: 3,
     total_column: Some(2),
-    ignored_columns: &["trade_date", "order_id", "underlying", "put_call"],
+    ignored_columns: &["trade_date", "order_id"],
 };
 
-pub(crate) static PRICES: Schema<10> = Schema {
+pub(crate) static PRICES: Schema<14> = Schema {
     file_name: "prices.csv",
     columns: [
         INSTRUMENT,
@@ -124,15 +132,19 @@ pub(crate) static PRICES: Schema<10> = Schema {
         RISK_CLASS.with_truncation_detected(),
         MULTIPLIER,
         Column::new_number("price_floor", &[]),
+        EXPIRY,
+        Column::new_text("is_expired", &[]),
         CURRENCY,
         TYPE,
         STRIKE,
-        EXPIRY,
-        Column::new_text("is_expired", &[]),
+        PUT_CALL,
+        UNDERLYING,
+        ISIN,
+        EXCHANGE,
     ],
     required_count: 2,
     total_column: Some(1),
-    ignored_columns: &["tick_size", "underlying", "put_call"],
+    ignored_columns: &["tick_size"],
 };
 
 #[rustfmt::skip]
@@ -164,7 +176,7 @@ pub(crate) static RISK_ARRAYS: Schema<3> = Schema {
         CURRENCY,
     ],
     required_count: 2,
-    total_column: None,
+    total_column: Some(1),
     ignored_columns: &[],
 };
 /// The converted risk arrays, which an export has in place of `risk_arrays.csv`.

@@ -64,3 +64,65 @@ fn error_names_its_cause() {
         book.warnings
     );
 }
+
+#[test]
+fn array_that_contradicts_its_instrument_needs_confirmation() {
+    for (row, expected) in [
+        ("1,-700.00,250.00,0", "a long 1 loses up to 700.00, but the option is worth only 250.00"),
+        ("1,-260.00,200.00,0", "loses up to 260.00"),
+        ("1,-25000.00,70000.00,0", "loses up to 25000.00"),
+        ("1,7.00,1.25,0", "1 loses in no scenario"),
+        ("1,0,0,0", "1 gains in no scenario"),
+        ("1,7.00,-1.25,0\nLATER,0,0,0", "LATER gains in no scenario"),
+    ] {
+        let arrays = ARRAYS.replace("1,7.00,-1.25,0.00", row);
+        assert_error(import_arrays(arrays.as_bytes()), expected);
+        let files = [("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", arrays.as_bytes())];
+        let options = ImportOptions { are_arrays_confirmed: true, ..ImportOptions::default() };
+        import_with_options(&files, options).unwrap();
+    }
+    let zeros = ARRAYS.replace("-1200.50,3.00,-2.00", "0,0,0");
+    assert_error(import_arrays(zeros.as_bytes()), "0 gains in no scenario");
+    // A pricing model's price is a little above the market's.
+    import_arrays(ARRAYS.replace("7.00,-1.25", "700.00,-260.00").as_bytes()).unwrap();
+    let book = import_arrays(ARRAYS.replace("-1200.50,3.00,-2.00", "-0.32,0.32,0").as_bytes());
+    assert!(book.unwrap().warnings.contains("a profit must include the multiplier"));
+}
+
+#[test]
+fn currency_of_the_arrays_does_not_change_the_unit_of_the_book() {
+    let arrays = b"instrument,currency,profit_1,profit_2\n0,USD,-16,16\n1,USD,-40,40\n";
+    let cents = b"instrument,price,multiplier\n0,10025,1\n1,25000,1\n";
+    let result = import_files(&[("risk_arrays.csv", arrays), ("prices.csv", cents)]);
+    assert_error(result, "only this file states USD");
+    let prices = b"instrument,price,multiplier\n0,100.25,1\n1,250,1\n";
+    let book = import_files(&[("risk_arrays.csv", arrays), ("prices.csv", prices)]).unwrap();
+    assert_eq!(book.market.currency.unwrap().code, "USD");
+}
+
+#[test]
+fn arrays_that_are_added_to_an_export_are_checked_and_used() {
+    let import = |arrays: &str| {
+        let files = [("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", arrays.as_bytes())];
+        import_export(4, "logic_version = 1", &files)
+    };
+    assert_eq!(import(ARRAYS).unwrap().margins["9"].requirement.to_string(), "3601.50");
+    assert_error(import(&ARRAYS.replace("-1.25", "-900.00")), "loses up to 900.00");
+}
+
+#[test]
+fn totals_row_is_verified_and_skipped() {
+    let expected = import_arrays(ARRAYS.as_bytes()).unwrap().risk_arrays;
+    let with_total = format!("{ARRAYS}Total,-1193.50,1.75,-2.00\n");
+    assert_eq!(import_arrays(with_total.as_bytes()).unwrap().risk_arrays, expected);
+    let without_row = with_total.replace("0,-1200.50,3.00,-2.00\n", "");
+    assert_error(import_arrays(without_row.as_bytes()), "but the rows sum to 7.00");
+}
+
+#[test]
+fn profit_may_have_the_three_decimals_of_its_currency() {
+    let prices = PRICES.replace("USD", "KWD");
+    let arrays = b"instrument,profit_1,profit_2\n0,-12.505,3.000\n1,7.000,-1.250\n";
+    let book = import_files(&[("prices.csv", prices.as_bytes()), ("risk_arrays.csv", arrays)]);
+    assert_eq!(book.unwrap().margins["9"].requirement.to_string(), "37.515");
+}

@@ -50,7 +50,7 @@ pub use generator::{StateDescription, StateGenerator, TrafficKind};
 pub use json_number::normalize_json_numbers;
 pub use market::{
     ContractTerms, ExpiryDate, Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass,
-    Settlement, get_instrument_slot, is_option_type,
+    SPOT_TYPE, Settlement, find_linear_type, get_instrument_slot, is_option_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use new_name::check_visible_ends;
@@ -62,7 +62,9 @@ pub use owner_index::{COMPLETION_MARKER, create_completion_marker, encode_owner_
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};
 pub use risk::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};
-pub use risk_arrays::{RISK_ARRAYS_DATASET, RiskArrayEncoder, RiskArrays};
+pub use risk_arrays::{
+    ArrayFinding, FindingKind, RISK_ARRAYS_DATASET, RiskArrayEncoder, RiskArrays, compare_arrays,
+};
 pub use service::{MarginService, create_service};
 pub use settings::Settings;
 pub use trade_table::{

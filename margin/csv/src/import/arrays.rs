@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use selex_margin::{Currency, Instrument, MarginError, Name, RiskArrayEncoder, RiskArrays};
+use selex_margin::{
+    Currency, Decimal, FindingKind, MarketData, Name, Portfolio, RiskArrayEncoder, RiskArrays,
+    compare_arrays,
+};
 use selex_types::Digest;
 
-use super::market::{MoneyUnit, assume_currency};
+use super::market::{MoneyUnit, assume_currency, parse_amount};
 use super::source::Source;
-use crate::schema::{MANIFEST_FILE_NAME, RISK_ARRAYS, RISK_ARRAYS_DATASET_FILE_NAME};
+use crate::schema::{MANIFEST_FILE_NAME, PORTFOLIOS, RISK_ARRAYS, RISK_ARRAYS_DATASET_FILE_NAME};
 use crate::table::{Cell, Number, Table};
 use crate::{CsvError, ImportOptions};
 
@@ -90,9 +93,11 @@ pub(super) fn encode_table<E: From<CsvError>>(
     let parse_row = |[instrument, first, code]: [Cell; 3], rows: &mut Vec<(Name, Vec<i32>)>| {
         let (name, is_same_currency) = (instrument.parse_name(), code.check_currency());
         let profits = first.iter_series().map(|cell| parse_profit(cell, currency));
-        let profits = profits.collect::<Option<_>>()?;
+        let profits: Vec<_> = profits.collect::<Option<_>>()?;
+        let scale = currency.map_or(0, |it| it.decimals.into());
+        let first = Number { mantissa: profits[0].into(), scale };
         rows.push((name?, profits));
-        is_same_currency.map(|()| Number::default())
+        is_same_currency.map(|()| first)
     };
     let add_rows = |rows: Vec<(Name, Vec<i32>)>| {
         for (name, profits) in rows {
@@ -116,8 +121,7 @@ pub(super) fn encode_table<E: From<CsvError>>(
 /// Returns minor units.
 #[inline]
 fn parse_profit(cell: Cell, currency: Option<&Currency>) -> Option<i32> {
-    let (number, _) = MoneyUnit::new(currency.is_some()).parse_money(cell)?;
-    cell.check_decimal_mark(number)?;
+    let (number, _) = parse_amount(cell, currency, MoneyUnit::new(currency.is_some()))?;
     let Some(amount) = number.rescale(currency.map_or(0, |it| it.decimals.into())) else {
         return cell.reject("it has a fraction of the currency's minor unit; round it");
     };
@@ -140,23 +144,45 @@ pub(super) fn read_dataset(source: &mut Source) -> Option<Vec<u8>> {
     result.map_err(|cause| source.errors.add_file_error(&path, "risk arrays", cause)).ok()
 }
 
-/// Reports the `instruments` without an array. Only an export may have such an option.
-pub(super) fn report_omissions(
+/// Compares `arrays` with `market`. Those that a cluster has exported were in force, and are not refused.
+pub(super) fn report_findings(
     arrays: Option<&RiskArrays>,
-    instruments: &[Instrument],
+    market: &MarketData,
     source: &mut Source,
 ) {
     let path = source.directory.join(RISK_ARRAYS.file_name);
-    for Instrument { name, terms, .. } in instruments {
-        if terms.is_expired || arrays.is_some_and(|arrays| arrays.contains_instrument(name)) {
-            continue;
+    let is_exported = source.is_export() && !source.has_new_arrays;
+    for finding in compare_arrays(arrays, market) {
+        let label = finding.get_label();
+        if is_exported || !finding.is_doubtful() {
+            source.add_warning(RISK_ARRAYS.file_name, label, finding);
+        } else if finding.kind == FindingKind::MissingOption {
+            source.errors.add_file_error(&path, label, finding);
+        } else if !source.book.options.are_arrays_confirmed {
+            let message =
+                format_args!("{finding}; if the row is right, pass --confirm-risk-arrays");
+            source.errors.add_file_error(&path, label, message);
         }
-        if terms.is_option && !source.is_export() {
-            let error = MarginError::MissingRiskArray(name.clone());
-            source.errors.add_file_error(&path, &error, format_args!("option {name} needs a row"));
-        } else if arrays.is_some() && !terms.is_option {
-            let message = format_args!("{name} has no row, so its risk class margins it");
-            source.add_warning(RISK_ARRAYS.file_name, "row", message);
-        }
+    }
+}
+
+/// Refuses a book whose currency only the arrays state, unless a fraction shows that it is not in
+/// minor units.
+pub(super) fn check_book_unit(market: &MarketData, portfolios: &[Portfolio], source: &mut Source) {
+    let prices = market.instruments.iter().map(|instrument| instrument.price);
+    let mut numbers = prices.chain(portfolios.iter().map(|portfolio| portfolio.collateral));
+    if let Some(Currency { code, .. }) = market.currency.as_ref().filter(|it| it.decimals > 0)
+        && !numbers.any(|number: Decimal| number.get_scale() > 0)
+    {
+        let message = format_args!(
+            "only this file states {code}, and the book's whole numbers may be minor units; if they are \
+             {code}, add a currency column to {}, or else write the arrays in minor units",
+            PORTFOLIOS.file_name
+        );
+        source.errors.add_file_error(
+            &source.directory.join(RISK_ARRAYS.file_name),
+            "unit",
+            message,
+        );
     }
 }

@@ -3,11 +3,12 @@
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use selex_margin::{
-    ContractTerms, Currency, Decimal, Instrument, MarketData, Name, is_option_type,
+    ContractTerms, Currency, Decimal, Instrument, MarketData, Name, SPOT_TYPE, find_linear_type,
     open_imported_settlement,
 };
 use selex_types::Object;
 
+use super::contract::{Contract, StatedTerms};
 use super::expiry::parse_expiry;
 use super::index::NameIndex;
 use super::scenarios::Scenarios;
@@ -18,8 +19,8 @@ use crate::table::{Cell, Number, Table};
 pub(super) struct Market {
     pub data: MarketData,
     pub instruments: NameIndex,
-    /// Each instrument's `expiry` as written, which a position may only repeat.
-    pub expiries: Vec<Box<[u8]>>,
+    /// What a position may only repeat of each instrument.
+    pub contracts: Vec<Contract>,
     pub unit: MoneyUnit,
 }
 
@@ -58,7 +59,7 @@ impl MoneyUnit {
 
 impl Market {
     /// All files with prices or amounts must be open, since any of them may state the currency.
-    pub fn read(source: &mut Source, table: Option<Table<10>>) -> Self {
+    pub fn read(source: &mut Source, table: Option<Table<14>>) -> Self {
         let scenarios = Scenarios::read(source);
         let (price_version, price_time) = source
             .manifest
@@ -75,17 +76,17 @@ impl Market {
         let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
-                let [name_cell, _, _, multiplier, floor, .., expiry, _] = cells;
+                let [name_cell, _, _, multiplier, floor, ..] = cells;
                 let name = name_cell.parse_name()?;
                 lacks_multiplier |= multiplier.is_empty();
                 lacks_floor |= floor.is_empty();
-                let parsed =
-                    parse_instrument(&name, cells, unit, &scenarios, earliest).filter(|(_, it)| {
+                let parsed = parse_instrument(&name, cells, unit, &scenarios, earliest).filter(
+                    |(_, (it, _))| {
                         is_currency_valid
                             && name_cell.check_result(it.validate(currency.as_ref())).is_some()
-                    });
-                let (price, instrument) = parsed.unzip();
-                let row = instrument.map(|instrument| (instrument, expiry.bytes().into()));
+                    },
+                );
+                let (price, row) = parsed.unzip();
                 index.insert_value(name_cell, &name, row, &mut rows)?;
                 price
             })
@@ -104,12 +105,12 @@ impl Market {
             Name::Number(number) => number,
             Name::Text(_) => u64::MAX,
         };
-        let (instruments, expiries): (Vec<_>, _) =
+        let (instruments, contracts): (Vec<_>, _) =
             index.sort_values(rows, get_key).into_iter().unzip();
         scenarios.report_omissions(&instruments, source);
         let risk_classes = scenarios.risk_classes;
         let data = MarketData { price_version, price_time, currency, risk_classes, instruments };
-        Self { data, instruments: index, expiries, unit }
+        Self { data, instruments: index, contracts, unit }
     }
 
     /// Returns the object with the valid instruments. It returns `None` only if `source` has an error.
@@ -140,13 +141,13 @@ pub(super) fn assume_currency(source: &mut Source) -> Option<Option<Currency>> {
 /// Also returns the price as written.
 fn parse_instrument(
     name: &Name,
-    [_, price, risk_class, multiplier, floor, currency, kind, strike, expiry, is_expired]: [Cell;
-        10],
+    [_, price, risk_class, multiplier, floor, expiry, is_expired, contract @ ..]: [Cell; 14],
     unit: MoneyUnit,
     scenarios: &Scenarios,
     earliest_expiry: Date,
-) -> Option<(Number, Instrument)> {
-    let (is_option, is_expired) = (check_contract(currency, kind, strike), is_expired.parse_flag());
+) -> Option<(Number, (Instrument, Contract))> {
+    let ([_, kind, ..], terms) = (contract, StatedTerms::parse(contract));
+    let is_expired = is_expired.parse_flag();
     let earliest = if is_expired == Some(true) { Date::MIN } else { earliest_expiry };
     let expiry_date = expiry.parse_optional(|cell| parse_expiry(cell, earliest));
     let (price, risk_class) = (unit.parse_price(price), scenarios.find_class(risk_class));
@@ -161,41 +162,38 @@ fn parse_instrument(
     let (written_price, price) = price?;
     let mut instrument = Instrument::new(name.clone(), price, risk_class?);
     instrument.multiplier = multiplier?;
-    let is_option = is_option?.unwrap_or(false);
+    let (terms, contract) = (terms?, Contract::default());
+    contract.merge_terms(&terms)?;
+    let is_option = terms.is_option.unwrap_or(false);
     instrument.terms = ContractTerms { is_option, is_expired: is_expired?, expiry: expiry_date? };
     if let Some((_, floor)) = floor? {
         instrument.price_floor = floor;
     }
-    Some((written_price, instrument))
+    Some((written_price, (instrument, contract)))
 }
 
 /// Whether a row needs no multiplier: that of a stock or a spot price, or one in the format of
 /// release 0.1, which has only numbered instruments and each contract's value in minor units.
 fn is_priced_per_contract(name: &Name, unit: MoneyUnit, kind: Cell, expiry: Cell) -> bool {
-    const TYPES: [&[u8]; 4] = [b"stock", b"stk", b"equity", b"spot"];
     let is_numbered = matches!(name, Name::Number(_)) && unit == MoneyUnit::MinorUnits;
-    let has_spot_type = TYPES.iter().any(|name| name.eq_ignore_ascii_case(kind.bytes()));
+    let has_spot_type = find_linear_type(kind.bytes()) == Some(SPOT_TYPE);
     expiry.is_empty() && (has_spot_type || is_numbered && !kind.has_column())
+}
+
+/// Parses a whole number of minor units. Three decimals are ambiguous unless `currency` has them.
+#[inline]
+pub(super) fn parse_amount(
+    cell: Cell,
+    currency: Option<&Currency>,
+    unit: MoneyUnit,
+) -> Option<(Number, Decimal)> {
+    let has_three_decimals = currency.is_some_and(|it| it.decimals == 3);
+    let parsed = unit.parse_money(cell);
+    parsed.filter(|&(number, _)| has_three_decimals || cell.check_decimal_mark(number).is_some())
 }
 
 /// A multiplier may state the currency, as in `$50` for each point of an index.
 #[inline]
 pub(super) fn parse_multiplier(cell: Cell) -> Option<Decimal> {
     cell.to_decimal(cell.parse_money()?)
-}
-
-/// Refuses another currency and an unknown type. Returns whether the row is of an option, if it says.
-#[inline]
-pub(super) fn check_contract(currency: Cell, kind: Cell, strike: Cell) -> Option<Option<bool>> {
-    let is_same_currency = currency.check_currency();
-    let is_option = match kind.has_column() {
-        true => Some(kind.check_result(is_option_type(&kind.parse_text()?))?),
-        false => None,
-    };
-    let has_strike = strike.parse_optional(Cell::parse_money)?.is_some_and(|it| it.mantissa != 0);
-    if has_strike && is_option == Some(false) {
-        return strike
-            .reject("an instrument with a strike is an option, and the type says otherwise");
-    }
-    is_same_currency.map(|()| is_option.or(has_strike.then_some(true)))
 }

@@ -3,6 +3,7 @@
 
 mod arrays;
 mod clients;
+mod contract;
 mod encoder;
 mod expiry;
 mod index;
@@ -29,8 +30,9 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
 use selex_margin::{
-    COMPLETION_MARKER, MARKET_OBJECT, MarketView, Portfolio, RISK_ARRAYS_DATASET, ROLE_FIRM,
-    RiskArrays, Settings, create_completion_marker, encode_owner_index, estimate_array_cost_us,
+    COMPLETION_MARKER, MARKET_OBJECT, MarketView, Portfolio, RISK_ARRAYS_DATASET,
+    RISK_ARRAYS_LOGIC_VERSION, ROLE_FIRM, RiskArrays, Settings, create_completion_marker,
+    encode_owner_index, estimate_array_cost_us,
 };
 use selex_types::{
     ClientId, DatasetContent, DatasetEntry, DatasetVersion, Digest, Object, ObjectId, Rules,
@@ -83,11 +85,15 @@ impl Import {
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
+        let states_currency = source.book.currency.get_code().is_some();
         let arrays = source.open_optional_table(&RISK_ARRAYS);
         let market = Market::read(&mut source, prices);
         let risk_arrays = read_risk_arrays(&mut source, arrays, &market, &mut report_progress)?;
         let market_object = market.encode_object(&mut source);
         let portfolios = Portfolios::read(&mut source, portfolios, &market);
+        if !states_currency && source.errors.is_empty() {
+            arrays::check_book_unit(&market.data, &portfolios.portfolios, &mut source);
+        }
         let view = open_market(&market_object)?;
         let parser = PositionParser::new(&market, view.as_ref(), &portfolios, &source);
         if positions.as_ref().is_some_and(|table| !table.layout.has_column("price")) {
@@ -215,7 +221,7 @@ impl Import {
         let Some((market, view)) = market.as_ref().zip(open_market(&market)?) else {
             return Err(CsvError::from(errors).into());
         };
-        let uses_arrays = source.get_logic_version().0 >= selex_margin::RISK_ARRAYS_LOGIC_VERSION;
+        let uses_arrays = source.get_logic_version().0 >= RISK_ARRAYS_LOGIC_VERSION;
         let dataset = risk_arrays.as_ref().filter(|_| uses_arrays).map(|(_, bytes)| &bytes[..]);
         let view = view.with_risk_arrays(dataset).map_err(CsvError::for_object(MARKET_OBJECT))?;
         add_object(MARKET_OBJECT, market)?;
@@ -301,10 +307,19 @@ fn read_risk_arrays<E: From<CsvError>>(
         source.errors.add_file_error(&path, &error, &error);
         return Ok(None);
     }
+    let is_exported = source.manifest.as_ref().is_some_and(|it| it.risk_arrays_digest.is_some());
+    source.has_new_arrays = bytes.is_some() && !is_exported;
     if source.errors.is_empty() {
-        arrays::report_omissions(view.as_ref(), &market.data.instruments, source);
+        arrays::report_findings(view.as_ref(), &market.data, source);
     }
-    source.has_risk_arrays = bytes.is_some();
+    let version = source.get_logic_version();
+    if bytes.is_some() && version.0 < RISK_ARRAYS_LOGIC_VERSION {
+        let message = format_args!(
+            "as in the exported cluster, logic version {version} does not use them; run `selex logic \
+             set {RISK_ARRAYS_LOGIC_VERSION}`"
+        );
+        source.add_warning(RISK_ARRAYS_DATASET_FILE_NAME, "logic version", message);
+    }
     Ok(bytes.map(|bytes| {
         let content =
             DatasetContent { digest: Digest::of_bytes(&bytes), byte_count: bytes.len() as u64 };

@@ -8,7 +8,7 @@ use selex_types::{ClientId, ObjectId};
 
 use super::clients::{ImportedClient, Registry};
 use super::index::NameIndex;
-use super::market::{Market, MoneyUnit};
+use super::market::{Market, MoneyUnit, parse_amount};
 use super::source::Source;
 use crate::schema::PORTFOLIOS;
 use crate::table::{Cell, Table};
@@ -23,7 +23,6 @@ pub(super) struct Portfolios {
 impl Portfolios {
     pub fn read(source: &mut Source, table: Option<Table<8>>, market: &Market) -> Self {
         let (unit, is_export) = (market.unit, source.is_export());
-        let has_three_decimals = market.data.currency.as_ref().is_some_and(|it| it.decimals == 3);
         let mut registry = Registry::read_clients(source);
         let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
         let mut index = NameIndex::new(PORTFOLIOS.file_name);
@@ -40,9 +39,7 @@ impl Portfolios {
                     reported,
                 ] = cells;
                 let owner = registry.register_owner(owner);
-                let collateral = unit.parse_money(collateral).filter(|&(number, _)| {
-                    has_three_decimals || collateral.check_decimal_mark(number).is_some()
-                });
+                let collateral = parse_amount(collateral, market.data.currency.as_ref(), unit);
                 let [settled_profit, pending_credit, unreported, reported] =
                     [settled_profit, pending_credit, unreported, reported]
                         .map(|cell| parse_profit(cell, unit, is_export));

@@ -6,7 +6,8 @@ use std::sync::OnceLock;
 use selex_margin::{Decimal, Instrument, Lot, LotKind, MarketView, get_portfolio_object};
 use selex_types::ObjectId;
 
-use super::market::{Market, check_contract, parse_multiplier};
+use super::contract::StatedTerms;
+use super::market::{Market, parse_multiplier};
 use super::portfolios::Portfolios;
 use super::sort::RunBuilder;
 use super::source::Source;
@@ -61,10 +62,10 @@ impl<'a> PositionParser<'a> {
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
-    pub fn add_lot(&self, cells: [Cell; 15], run: &mut RunBuilder) -> Option<Number> {
+    pub fn add_lot(&self, cells: [Cell; 19], run: &mut RunBuilder) -> Option<Number> {
         let [portfolio, instrument, quantity, price_cell, trade_id, details @ ..] = cells;
-        let [lot_kind, counterparty, credit, leg_count, side, contract @ ..] = details;
-        let [currency, multiplier, kind, strike, expiry] = contract;
+        let [lot_kind, counterparty, credit, leg_count, side, multiplier, expiry, contract @ ..] =
+            details;
         let portfolio = self.portfolios.index.find_index(portfolio);
         let written_quantity = quantity.parse_integer::<i64>();
         if written_quantity == Some(0) {
@@ -78,7 +79,7 @@ impl<'a> PositionParser<'a> {
         };
         let lot_kind = self.parse_lot_kind(lot_kind, counterparty);
         let trade_id = trade_id.parse_optional(Cell::parse_name);
-        let is_option = check_contract(currency, kind, strike);
+        let terms = StatedTerms::parse(contract);
         let index = index?;
         self.check_repeated_fields(index, multiplier, expiry)?;
         let market_price = || self.market.data.instruments[index as usize].price;
@@ -94,14 +95,16 @@ impl<'a> PositionParser<'a> {
             lot.leg_count = count;
         }
         instrument.check_row_result(lot.validate(self.view?))?;
-        if is_option?
+        let terms = terms?;
+        if (terms.is_option)
             .is_some_and(|it| it != self.market.data.instruments[index as usize].terms.is_option)
         {
             return instrument.reject_with(
-                "the type or strike disagrees on whether it is an option with ",
+                "the type, strike or put_call disagrees on whether it is an option with ",
                 PRICES.file_name,
             );
         }
+        self.market.contracts[index as usize].merge_terms(&terms)?;
         let range = self.price_ranges.get(index as usize);
         if range.is_some_and(|range| !range.contains(&convert_to_float(price))) {
             let detail = format_args!(
@@ -176,10 +179,8 @@ impl<'a> PositionParser<'a> {
                 return multiplier.reject_with("the instrument's multiplier in ", detail);
             }
         }
-        if !expiry.is_empty() && *expiry.bytes() != *self.market.expiries[index as usize] {
-            return expiry.reject_with("the instrument has no such expiry in ", PRICES.file_name);
-        }
-        Some(())
+        let expected = self.market.data.instruments[index as usize].terms.expiry;
+        self.market.contracts[index as usize].check_expiry(expiry, expected)
     }
 }
 

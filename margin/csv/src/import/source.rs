@@ -20,7 +20,8 @@ pub(super) struct Source {
     pub errors: ErrorReport,
     /// What the import has assumed, and what it has accepted only because it was exported.
     pub warnings: ErrorReport,
-    pub has_risk_arrays: bool,
+    /// Whether it has risk arrays that are not those of an exported cluster.
+    pub has_new_arrays: bool,
     unopened_paths: Vec<PathBuf>,
 }
 
@@ -33,7 +34,7 @@ impl Source {
             book: Arc::new(BookContext { options, ..BookContext::default() }),
             errors: ErrorReport::default(),
             warnings: ErrorReport::default(),
-            has_risk_arrays: false,
+            has_new_arrays: false,
             unopened_paths: Vec::new(),
         }
     }
@@ -75,7 +76,7 @@ impl Source {
 
     /// Returns the version that computed an export's margins, or the first one that suits the book.
     pub fn get_logic_version(&self) -> LogicVersion {
-        if self.has_risk_arrays && !self.is_export() {
+        if self.has_new_arrays {
             return LogicVersion(RISK_ARRAYS_LOGIC_VERSION);
         }
         let exported = self.manifest.iter().filter_map(|manifest| manifest.logic_version);

@@ -29,13 +29,13 @@ const DESCRIPTIVE_WORDS: [&str; 23] = [
 /// These may precede a descriptive word, as in `firm_name`. Another, as in `side_name`, may name
 /// something that the import would have to read.
 #[rustfmt::skip]
-const QUALIFIERS: [&str; 52] = [
+const QUALIFIERS: [&str; 53] = [
     "portfolio", "account", "owner", "firm", "member", "client", "customer", "company", "broker",
     "counterparty", "instrument", "symbol", "contract", "product", "security", "risk", "class",
     "scenario", "trade", "order", "execution", "booking", "entry", "clearing", "created", "updated",
     "update", "last", "full", "short", "long", "legal", "entity", "display", "contact", "internal",
     "external", "data", "user", "book", "transact", "transaction", "fill", "creation", "modified",
-    "fund", "strategy", "manager", "operator", "branch", "issuer", "market",
+    "fund", "strategy", "manager", "operator", "branch", "issuer", "market", "underlying",
 ];
 /// A file with several values in such a column has several books.
 #[rustfmt::skip]

@@ -19,7 +19,7 @@ pub use settlement::Settlement;
 pub(crate) use settlement::{SavedValues, encode_saved_values};
 pub use slots::get_instrument_slot;
 pub(crate) use terms::LINEAR_TYPES;
-pub use terms::{ContractTerms, ExpiryDate, is_option_type};
+pub use terms::{ContractTerms, ExpiryDate, SPOT_TYPE, find_linear_type, is_option_type};
 pub use view::MarketView;
 pub(crate) use view::RiskSource;
 

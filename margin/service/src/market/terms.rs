@@ -16,6 +16,13 @@ use crate::limits::MAX_SYMBOL_BYTES;
 pub(crate) const LINEAR_TYPES: [&str; 11] = [
     "future", "futures", "fut", "forward", "fwd", "stock", "stk", "equity", "spot", "cfd", "linear",
 ];
+/// What each of [`LINEAR_TYPES`] is a synonym of.
+const CANONICAL_LINEAR_TYPES: [&str; 10] = [
+    "future", "future", "future", "forward", "forward", SPOT_TYPE, SPOT_TYPE, SPOT_TYPE, SPOT_TYPE,
+    "cfd",
+];
+/// The result of [`find_linear_type`] for an instrument that is the asset itself.
+pub const SPOT_TYPE: &str = "stock or spot";
 const OPTION_TYPES: [&str; 6] = ["option", "options", "opt", "fop", "call", "put"];
 const EPOCH: Date = date(1970, 1, 1);
 const MICROSECONDS_PER_DAY: u64 = 86_400_000_000;
@@ -27,6 +34,14 @@ pub fn is_option_type(name: &str) -> Result<bool, MarginError> {
         return Err(MarginError::UnsupportedType(name.chars().take(MAX_SYMBOL_BYTES).collect()));
     }
     Ok(is_among(&OPTION_TYPES))
+}
+
+/// Returns one name for all synonyms of the linear type `name`. `linear` itself has none.
+#[inline]
+pub fn find_linear_type(name: &[u8]) -> Option<&'static str> {
+    let index =
+        LINEAR_TYPES.iter().position(|other| other.as_bytes().eq_ignore_ascii_case(name))?;
+    CANONICAL_LINEAR_TYPES.get(index).copied()
 }
 
 /// The default is a linear instrument without an expiry. Its encoding has only zeros.

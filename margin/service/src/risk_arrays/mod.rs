@@ -9,9 +9,11 @@
 //!
 //! Integers are little-endian. Arrays are found by name, so a version may precede a listing.
 
+mod findings;
 mod kernel;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use findings::{ArrayFinding, FindingKind, compare_arrays};
 pub(crate) use kernel::add_profits;
 use selex_service::ObjectId;
 use selex_service::limits::MAX_DATASET_BYTES;
@@ -87,10 +89,7 @@ impl<'a> RiskArrays<'a> {
 
     /// Checks that the index finds every array.
     pub fn check_index(&self) -> Result<(), MarginError> {
-        let is_found = |(index, symbol): (usize, &Symbol)| {
-            let length = symbol.iter().position(|&byte| byte == 0).unwrap_or(symbol.len());
-            self.find_index(&symbol[..length]) == Some(index)
-        };
+        let is_found = |(index, symbol)| self.find_index(trim_symbol(symbol)) == Some(index);
         let is_valid = self.symbols.iter().enumerate().all(is_found);
         is_valid.then_some(()).ok_or(MarginError::UnconvertedArrays)
     }
@@ -113,13 +112,13 @@ impl<'a> RiskArrays<'a> {
         self.header.tail_count as usize
     }
 
-    pub fn contains_instrument(&self, name: &Name) -> bool {
-        self.find_index(name.to_string().as_bytes()).is_some()
+    pub(crate) fn find_array(&self, symbol: &[u8]) -> Option<RiskArray<'a>> {
+        Some(self.get_array(self.find_index(symbol)?))
     }
 
-    pub(crate) fn find_array(&self, symbol: &[u8]) -> Option<RiskArray<'a>> {
+    fn get_array(&self, index: usize) -> RiskArray<'a> {
         let length = self.header.get_array_bytes() / size_of::<i32>();
-        Some(&self.profits[self.find_index(symbol)? * length..][..length])
+        &self.profits[index * length..][..length]
     }
 
     fn find_index(&self, symbol: &[u8]) -> Option<usize> {
@@ -144,6 +143,10 @@ impl std::fmt::Display for RiskArrays<'_> {
 
 fn format_unit(currency: Option<[u8; 3]>) -> String {
     currency.map_or("minor units".into(), |code| String::from_utf8_lossy(&code).into())
+}
+
+fn trim_symbol(symbol: &Symbol) -> &[u8] {
+    &symbol[..symbol.iter().position(|&byte| byte == 0).unwrap_or(symbol.len())]
 }
 
 fn pad_symbol(symbol: &[u8]) -> Option<Symbol> {

@@ -66,12 +66,29 @@ impl CallerArguments {
         default_name: &str,
     ) -> anyhow::Result<(Connection, Identity)> {
         let connection = Connection::open(directory, self.get_timeout())?;
-        let ClientKey { client, key } = self.load_key(&connection.directory, default_name)?;
-        let identity = Identity::new(connection.cluster.id, client, key);
-        // Ctrl-C must not leave a request queued for the rest of the timeout.
-        identity.shorten_attempts();
-        Ok((connection, identity))
+        let key = self.load_key(&connection.directory, default_name)?;
+        Ok(attach_identity(connection, key))
     }
+
+    /// Like [`Self::connect`], with connections that may also send an administrator's queries.
+    pub(crate) fn connect_as_administrator(
+        &self,
+        directory: ClusterDirectory,
+    ) -> anyhow::Result<(Connection, Identity)> {
+        let cluster = directory.load_cluster_for_client()?;
+        let (key, timeout) = (self.load_key(&directory, ADMINISTRATOR_NAME)?, self.get_timeout());
+        let administrator_key = Some(key.key.clone());
+        let options = ClientOptions { timeout, administrator_key, ..ClientOptions::default() };
+        let client = Client::open(directory.path(), options)?;
+        Ok(attach_identity(Connection { client, directory, cluster, timeout }, key))
+    }
+}
+
+fn attach_identity(connection: Connection, key: ClientKey) -> (Connection, Identity) {
+    let identity = Identity::new(connection.cluster.id, key.client, key.key);
+    // Ctrl-C must not leave a request queued for the rest of the timeout.
+    identity.shorten_attempts();
+    (connection, identity)
 }
 
 /// For commands that read a cluster's state or history.

@@ -15,6 +15,7 @@ mod outcome;
 mod pipe;
 pub mod progress;
 pub mod runtime;
+mod stop_reservation;
 mod topology;
 
 use std::process::ExitCode;

@@ -35,6 +35,7 @@ mod proofs;
 mod queries;
 mod refresh;
 mod status;
+mod stops;
 mod tracker;
 mod waiter;
 
@@ -46,5 +47,6 @@ pub use identity::{CallGuard, Identity, PreparedRequest};
 pub use key_probe::KeyProbe;
 pub use proofs::{NoQuorum, ProofFetchError};
 pub use status::{ClusterStatus, Health, PartialOutage, ReplicaReport, ReplicaState};
+pub use stops::{Stop, StopRefusal};
 pub use tracker::{Statistics, Tracker};
 pub use waiter::{CallContext, CallResult, ResultSender, Waiter};

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, BucketSet, Demotion, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId,
-    ReplicaSet, ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
+    BucketId, Demotion, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
+    ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
 
 use crate::QueryError;
+use crate::stops::{count_faults, list_draining_replicas, list_faulty_replicas};
 
 /// A replica whose stable checkpoint is older than the cluster's by this much, and which has not
 /// applied the cluster's, is catching up whatever it claims. On a slow cluster, that is the age of the
@@ -37,7 +38,7 @@ pub struct ClusterStatus {
     pub min_holder_count: usize,
     /// The buckets that no running worker holds. Their requests are refused.
     pub buckets_without_holder: Vec<BucketId>,
-    /// How many more replicas may fail.
+    /// How many more replicas may fail, beside the drained ones, which may be stopped at any time.
     pub tolerated_fault_count: Option<usize>,
     /// f + 1 replicas report that blocks are being ordered.
     pub has_quorum: bool,
@@ -218,17 +219,17 @@ impl ClusterStatus {
             .zip(&results)
             .map(|(id, result)| reports.evaluate_replica(id, result))
             .collect();
-        let (partial, whole): (Vec<_>, Vec<_>) = (replicas.iter())
-            .filter(|report| report.state.is_faulty())
-            .partition(|report| report.unrecovered_bucket_count.is_some());
-        let faulty_replica_count = whole.len();
-        let faulty_count = faulty_replica_count + count_max_bucket_faults(&partial);
+        let faulty_replica_count = list_faulty_replicas(&replicas).len();
+        let faulty_count = count_faults(&replicas, ReplicaSet::EMPTY);
         let buckets_without_holder = reports.list_buckets_without_holder();
         let health = reports.evaluate_health(&buckets_without_holder);
         let tolerated_fault_count = match health {
             Health::Unknown => None,
             Health::Outage(_) | Health::PartialOutage(PartialOutage::NoHolder) => Some(0),
-            _ => Some(quorums.max_faults().saturating_sub(faulty_count)),
+            _ => {
+                let used_count = count_faults(&replicas, list_draining_replicas(&replicas));
+                Some(quorums.max_faults().saturating_sub(used_count))
+            }
         };
         Self {
             health,
@@ -362,15 +363,6 @@ impl ClusterStatus {
             }
         }
     }
-}
-
-/// Returns the most of `reports` that list one and the same bucket as unrecovered.
-fn count_max_bucket_faults(reports: &[&ReplicaReport]) -> usize {
-    let sets =
-        reports.iter().filter_map(|report| report.status.as_ref()?.unrecovered_buckets.as_ref());
-    let mut counts = BTreeMap::<_, usize>::new();
-    sets.flat_map(BucketSet::iter).for_each(|bucket| *counts.entry(bucket).or_default() += 1);
-    counts.into_values().max().unwrap_or(0)
 }
 
 fn is_ordering(status: &ReplicaStatus) -> bool {

@@ -187,7 +187,7 @@ pub enum Query {
     /// Makes the replica verify all its stored objects at once.
     Scrub,
     /// Starts or ends the drain of a connected worker, or without one, of the coordinator. The
-    /// response is the status. A drain also ends with its process, or with the worker's connection.
+    /// response is the status. Otherwise a drain ends only with its process.
     Drain {
         worker: Option<crate::WorkerId>,
         is_draining: bool,

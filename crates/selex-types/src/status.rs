@@ -73,7 +73,8 @@ pub struct ReplicaStatus {
     pub unrecovered_buckets: Option<crate::BucketSet>,
     /// The coordinator takes no new work.
     pub is_draining: bool,
-    /// Each draining worker, with the number of buckets for which a vote may still count on it.
+    /// Each draining worker, with the number of buckets for which a vote may still count on it, plus
+    /// that of the versions of datasets which another worker lacks.
     pub draining_workers: Vec<(crate::WorkerId, u32)>,
     /// Replicas that have not recovered from a start, or whose checkpoint votes do not show all their
     /// buckets as complete.

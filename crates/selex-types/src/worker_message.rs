@@ -28,7 +28,8 @@ pub struct WorkerInfo {
     pub proof: Signature,
     /// The newest version that the worker's build implements. Only its own coordinator uses it.
     pub max_logic_version: LogicVersion,
-    /// Set by its coordinator. The worker serves fetches, but owns no bucket while another can.
+    /// The worker serves fetches, but owns no bucket while another can. Its coordinator sets this, and
+    /// the worker's process repeats the value of its last [`Directory`] on each new link.
     pub is_draining: bool,
 }
 

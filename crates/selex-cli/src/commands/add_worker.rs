@@ -80,9 +80,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Waits for other commands that add a worker to `replica`. It locks the coordinator's directory,
+/// Waits for other commands that change the workers of `replica`. It locks the coordinator's directory,
 /// because a save replaces `replica.toml`.
-fn lock_settings(directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<File> {
+pub(super) fn lock_settings(
+    directory: &ClusterDirectory,
+    replica: ReplicaId,
+) -> anyhow::Result<File> {
     let path = directory.get_process_path(ProcessId::coordinator(replica));
     let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
     lock.with_context(|| format!("cannot lock {}", path.display()))

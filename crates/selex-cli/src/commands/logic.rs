@@ -1,14 +1,14 @@
 //! `selex logic`: shows or changes the version of the service's logic that is in force.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use selex_client::ClusterStatus;
-use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, LogicVersion, ReplicaStatus, Sequence};
+use selex_types::{AdminCommand, LogicVersion, ReplicaSet, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::outcome::convert_admin_error;
 use crate::output::print_line;
 use crate::runtime::block_on;
+use crate::stop_reservation::StopReservation;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,7 +56,8 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// Calls `command` if [`check_support`] passes. Returns the status before it, and its sequence.
+/// Calls `command` if [`check_support`] passes, and the cluster tolerates the stop of the replicas that
+/// lack the version. Returns the status before it, and its sequence.
 pub(super) async fn activate_version(
     cluster: ClusterArgument,
     caller: CallerArguments,
@@ -65,11 +66,27 @@ pub(super) async fn activate_version(
     version_name: &str,
     is_supported: impl Fn(&ReplicaStatus) -> bool,
 ) -> anyhow::Result<(ClusterStatus, Sequence)> {
-    let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
-    let status = connection.fetch_status().await;
-    check_support(&status, version_name, force, is_supported)?;
-    let call = connection.client.call_admin(&identity, command);
-    Ok((status, call.await.map_err(convert_admin_error)?.sequence))
+    let (connection, identity) = caller.connect_as_administrator(cluster.get_directory())?;
+    let (client, query_timeout) = (&connection.client, connection.measure_query_timeout().await);
+    let status = client.get_cluster_status(query_timeout).await;
+    let lacking = check_support(&status, version_name, force, is_supported)?;
+    let mut reservation = StopReservation::new(client, lacking, query_timeout);
+    if !lacking.is_empty() {
+        let context = || format!("{version_name} would stop the replicas that lack it");
+        reservation.acquire_tolerance().await.with_context(context)?;
+    }
+    match reservation.renew_during(client.call_admin(&identity, command)).await {
+        Ok(accepted) => {
+            reservation.release_after(accepted.sequence).await;
+            Ok((status, accepted.sequence))
+        }
+        Err(error) => {
+            if error.is_final() {
+                reservation.release_drains().await;
+            }
+            Err(convert_admin_error(error))
+        }
+    }
 }
 
 /// `status` is from before the command, which was ordered at `sequence`.
@@ -98,12 +115,13 @@ fn print_versions(status: &ClusterStatus) -> anyhow::Result<()> {
 }
 
 /// Fails unless all replicas report that they implement `version_name`. With `force`, f may lack it.
+/// Returns those.
 fn check_support(
     status: &ClusterStatus,
     version_name: &str,
     force: bool,
     is_supported: impl Fn(&ReplicaStatus) -> bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ReplicaSet> {
     let causes = status.replicas.iter().filter_map(|report| {
         let cause = match &report.status {
             None => "is unreachable",
@@ -113,9 +131,9 @@ fn check_support(
             }
             Some(_) => "needs an upgrade of its coordinator or a worker",
         };
-        Some(format!("replica {} {cause}", report.replica))
+        Some((report.replica, format!("replica {} {cause}", report.replica)))
     });
-    let causes: Vec<_> = causes.collect();
+    let (lacking, causes): (Vec<_>, Vec<_>) = causes.unzip();
     ensure!(
         causes.len() <= if force { status.max_fault_count } else { 0 },
         "not all replicas report that they implement {version_name}: {}. With --force, up to {} may \
@@ -123,7 +141,7 @@ fn check_support(
         causes.join("; "),
         status.max_fault_count
     );
-    Ok(())
+    Ok(lacking.into())
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ mod logic;
 mod migrate;
 mod proof;
 mod recovery;
+mod remove_worker;
 mod replace;
 mod restore;
 mod scrub;
@@ -85,6 +86,8 @@ pub enum Command<A: Application> {
     FinishUpgrade(finish_upgrade::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
+    /// Remove a worker that its replica no longer needs, so that its disk can be erased
+    RemoveWorker(remove_worker::Arguments),
     /// Move the work of a worker or a coordinator to the others, so that it can be stopped
     Drain(drain::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired
@@ -141,6 +144,7 @@ impl<A: Application> Command<A> {
             Self::Migrate(arguments) => migrate::run_command::<A>(arguments),
             Self::FinishUpgrade(arguments) => finish_upgrade::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
+            Self::RemoveWorker(arguments) => remove_worker::run_command(arguments),
             Self::Drain(arguments) => drain::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Dataset(arguments) => dataset::run_command(arguments),

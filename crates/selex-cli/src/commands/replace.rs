@@ -8,19 +8,27 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use selex_client::{CallError, Client, Identity};
-use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, ProcessId, read_toml};
+use selex_client::{CallError, Client, Identity, Stop, StopRefusal};
+use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, read_toml};
 use selex_replica::{StagingDirectory, Topology};
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
 use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
-use selex_types::{AdminCommand, Height, Member, Membership, ReplicaId};
+use selex_types::{AdminCommand, Height, Member, Membership, ReplicaId, ReplicaSet};
 
+use crate::StatusError;
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::{Outcome, convert_admin_error};
 use crate::runtime::block_on;
+use crate::stop_reservation::StopReservation;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
 const REPEAT_ADVICE: &str = "repeat the command with the same --output";
+
+fn explain_refusal(refusal: StopRefusal) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{refusal}. Wait until `selex status` shows them as healthy, replace them first, or add --force"
+    )
+}
 
 /// Without --as or --key-file, it calls as `administrator`.
 #[derive(clap::Args)]
@@ -41,7 +49,7 @@ pub struct Arguments {
     /// Separate worker processes of the new replica on this machine
     #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with = "hosts")]
     workers: usize,
-    /// Also while f other replicas are faulty, which stops the cluster until the new one is ready
+    /// Also while f other replicas are faulty or drained, which stops the cluster until the new one is ready
     #[arg(long)]
     force: bool,
     /// State that the key in the host list was never a member's. The cluster asks for this if a release
@@ -53,25 +61,34 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let directory = arguments.cluster.get_directory();
-        let (connection, identity) = arguments.caller.connect(directory, ADMINISTRATOR_NAME)?;
+        let (connection, identity) = arguments.caller.connect_as_administrator(directory)?;
         let Connection { client, directory, cluster, .. } = &connection;
         let (replica, output_directory) =
             (arguments.replica, ClusterDirectory::new(&arguments.output));
         cluster.get_member(replica)?;
         let status_timeout = connection.measure_query_timeout().await;
+        let mut reservation =
+            StopReservation::new(client, ReplicaSet::single(replica), status_timeout);
+        let mut reserve_and_order = async |member: &Member, epoch, is_repeated| {
+            match arguments.force {
+                true => reservation.start_drains().await,
+                false => reservation.acquire_tolerance().await.map_err(explain_refusal)?,
+            }
+            let command = create_command(&arguments, member, epoch);
+            let call = order_replacement(client, &identity, command, is_repeated);
+            let result = reservation.renew_during(call).await;
+            if result.as_ref().is_err_and(|error| !error.is::<StatusError>()) {
+                reservation.release_drains().await;
+            }
+            result
+        };
         let member = if arguments.output.join(MEMBER_FILE_NAME).exists() {
             let member = load_unfinished_output(&arguments, cluster)?;
             // If the change is in force, ordering may need the new replica, which needs the output.
             let activation = wait_for_member(client, replica, &member);
             if tokio::time::timeout(status_timeout, activation).await.is_err() {
                 let epoch = check_other_replicas(client, &arguments, status_timeout).await?;
-                order_replacement(
-                    client,
-                    &identity,
-                    create_command(&arguments, &member, epoch),
-                    true,
-                )
-                .await?;
+                reserve_and_order(&member, epoch, true).await?;
             }
             member
         } else {
@@ -79,15 +96,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let membership = client.watch_membership().borrow().clone();
             let member =
                 create_output(&arguments, &ClusterConfig { membership, ..cluster.clone() })?;
-            order_replacement(client, &identity, create_command(&arguments, &member, epoch), false)
-                .await?;
+            reserve_and_order(&member, epoch, false).await?;
             member
         };
         let fetch_height = async || client.get_cluster_status(status_timeout).await.applied_height;
         let membership = tokio::select! {
             biased;
             result = wait_for_member(client, replica, &member) => result.map_err(mark_unfinished)?,
-            () = wait_for_activation_timeout(fetch_height) => {
+            () = reservation.renew_during(wait_for_activation_timeout(fetch_height)) => {
                 let message = format!("the new epoch has made no progress for {IDLE_TIMEOUT:?}");
                 return Err(mark_unfinished(message));
             }
@@ -230,14 +246,7 @@ async fn check_other_replicas(
     if arguments.force {
         return Ok(None);
     }
-    let others = status.replicas.iter().filter(|report| report.replica != replica);
-    let faulty: Vec<u8> =
-        others.filter(|report| report.state.is_faulty()).map(|report| report.replica.0).collect();
-    ensure!(
-        faulty.len() < status.max_fault_count,
-        "replicas {faulty:?} are faulty, so replacing replica {replica} would exceed the tolerated \
-         faults; wait until `selex status` shows them as healthy, replace them first, or add --force"
-    );
+    status.check_stop(Stop::Replicas(ReplicaSet::single(replica))).map_err(explain_refusal)?;
     Ok(Some(epoch))
 }
 

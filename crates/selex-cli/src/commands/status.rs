@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use selex_client::{ClusterStatus, Health, ReplicaReport, ReplicaState};
-use selex_types::{Demotion, Progress, ReplicaStatus};
+use selex_client::{ClusterStatus, Health, ReplicaReport, ReplicaState, Stop};
+use selex_types::{Demotion, Progress, ReplicaSet, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::{print_line, print_table};
@@ -67,7 +67,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_disk_warning).try_for_each(print_line)?;
-    status.replicas.iter().flat_map(format_drains).try_for_each(print_line)?;
+    format_drains(status).try_for_each(print_line)?;
     explain_repair(status).into_iter().try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
@@ -153,13 +153,16 @@ fn format_disk_warning(report: &ReplicaReport) -> Option<String> {
     })
 }
 
-fn format_drains(report: &ReplicaReport) -> impl Iterator<Item = String> {
-    let drains = report.status.iter().flat_map(|status| &status.draining_workers);
-    drains.map(|(worker, bucket_count)| {
-        let replica = report.replica;
-        format!(
-            "Worker {worker} of replica {replica} is draining, and has {bucket_count} buckets left."
-        )
+fn format_drains(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let stops = status.replicas.iter().flat_map(|report| {
+        let coordinator = (report.state == ReplicaState::Draining)
+            .then(|| Stop::Replicas(ReplicaSet::single(report.replica)));
+        let workers = report.status.iter().flat_map(|own| &own.draining_workers);
+        workers.map(|&(worker, _)| Stop::Worker(report.replica, worker)).chain(coordinator)
+    });
+    stops.map(|stop| match status.check_stop(stop) {
+        Ok(()) => format!("Drained: {stop}, which can be stopped."),
+        Err(refusal) => format!("Draining: {stop}, which must keep running, since {refusal}."),
     })
 }
 

@@ -1,7 +1,7 @@
 use std::sync::{Arc, OnceLock};
 
 use selex_client::ReplicaState::*;
-use selex_client::{Client, ClientOptions, ClusterStatus, Health, QueryError};
+use selex_client::{Client, ClientOptions, ClusterStatus, Health, QueryError, Stop, StopRefusal};
 use selex_config::{ClusterConfig, ClusterDirectory};
 use selex_types::*;
 
@@ -242,4 +242,49 @@ fn lost_objects_are_confirmed_for_each_bucket() {
         })
     });
     assert_eq!(ClusterStatus::compare_reports(reports.into()).lost_object_count, Some(12));
+}
+
+fn create_statuses(replica_count: u8) -> Vec<ReplicaStatus> {
+    let create = |index| ReplicaStatus { replica: ReplicaId(index), ..create_status() };
+    (0..replica_count).map(create).collect()
+}
+
+fn compare_statuses(statuses: &[ReplicaStatus]) -> ClusterStatus {
+    ClusterStatus::compare_reports(statuses.iter().cloned().map(Ok).collect())
+}
+
+#[test]
+fn drained_replicas_and_lost_holders_count_once_against_a_stop() {
+    let mut statuses = create_statuses(7);
+    statuses[1].is_draining = true;
+    statuses[2].recovery.complete_height = None;
+    statuses[2].unrecovered_buckets = Some([BucketId(5)].into_iter().collect());
+    let status = compare_statuses(&statuses);
+    assert_eq!((status.faulty_count, status.tolerated_fault_count), (1, Some(0)));
+    let [healthy, draining, faulty] = [0, 1, 2].map(|index| ReplicaSet::single(ReplicaId(index)));
+    assert_eq!(status.check_stop(Stop::Replicas(draining.union(faulty))), Ok(()));
+    let expected = StopRefusal::NoTolerance { stopped: healthy, faulty, draining };
+    assert_eq!(status.check_stop(Stop::Replicas(healthy)), Err(expected));
+}
+
+#[test]
+fn worker_may_stop_only_if_its_replica_is_complete_without_it() {
+    let check_stop = |connected: &[u16], draining: &[(u16, u32)], unrecovered: Option<u16>| {
+        let mut statuses = create_statuses(4);
+        let own = &mut statuses[0];
+        own.worker_count = connected.len() as u16;
+        own.versions.workers =
+            connected.iter().map(|&id| (WorkerId(id), SupportedVersions::BUILD)).collect();
+        own.draining_workers = draining.iter().map(|&(id, count)| (WorkerId(id), count)).collect();
+        own.unrecovered_buckets = unrecovered.map(|count| (0..count).map(BucketId).collect());
+        compare_statuses(&statuses).check_stop(Stop::Worker(ReplicaId(0), WorkerId(1)))
+    };
+    assert_eq!(check_stop(&[1, 2], &[(1, 0)], Some(0)), Ok(()));
+    assert_eq!(check_stop(&[1, 2], &[(1, 3)], Some(0)), Err(StopRefusal::HasData(3)));
+    assert_eq!(check_stop(&[1, 2], &[(1, 0)], None), Err(StopRefusal::Repairing));
+    assert_eq!(check_stop(&[1, 2], &[(1, 0), (2, 0)], Some(0)), Err(StopRefusal::NoSuccessor));
+    assert_eq!(check_stop(&[1, 2], &[], Some(0)), Err(StopRefusal::NotDraining));
+    assert_eq!(check_stop(&[2], &[], Some(0)), Ok(()));
+    assert_eq!(check_stop(&[2], &[], Some(1)), Err(StopRefusal::Repairing));
+    assert_eq!(check_stop(&[], &[], Some(0)), Err(StopRefusal::NoSuccessor));
 }

@@ -80,8 +80,8 @@ pub enum Input {
     WorkerLeft(WorkerId),
     /// Replaces [`CoordinatorConfig::expected_workers`].
     WorkersConfigured(Vec<WorkerId>),
-    /// Starts or ends a drain of the coordinator.
-    Draining(bool),
+    /// Starts or ends the coordinator's drain for one cause.
+    Draining(DrainCause, bool),
     WorkerEvents(Vec<(WorkerId, WorkerEvent)>),
     JobFinished(JobOutput),
     /// [`Action::SaveCheckpoint`] for this height is durable.
@@ -182,4 +182,15 @@ pub enum AgreementCommand {
     },
     /// The membership orders blocks from its first height on. A known one may be repeated.
     ScheduleMembership(Membership),
+}
+
+/// Why a coordinator drains. The end of one cause does not end the drain for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DrainCause {
+    /// An administrator's [`selex_types::Query::Drain`].
+    Command,
+    /// The process has restarted, and its clients have yet to reconnect.
+    Restart,
+    /// The process has received SIGTERM.
+    Termination,
 }

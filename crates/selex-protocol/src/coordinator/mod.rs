@@ -53,6 +53,7 @@ mod testing;
 mod tracker;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use selex_service::Service;
@@ -99,6 +100,7 @@ pub struct TrackingHalf {
     unconfirmed_install_count: u32,
     /// That of the last [`exchange::Progress`].
     reported_height: Height,
+    drain_causes: BTreeSet<DrainCause>,
 
     tracker: RequestTracker,
     checkpointer: Checkpointer,
@@ -141,6 +143,7 @@ impl TrackingHalf {
             ordering: Box::default(),
             unconfirmed_install_count: 0,
             reported_height: context.state.position.height,
+            drain_causes: BTreeSet::new(),
             tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
             common_checkpoint: CommonCheckpoint::default(),
@@ -205,7 +208,7 @@ impl TrackingHalf {
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
             Input::WorkersConfigured(workers) => self.set_expected_workers(workers),
-            Input::Draining(is_draining) => self.set_draining(None, is_draining),
+            Input::Draining(cause, is_draining) => self.set_draining(cause, is_draining),
             Input::AbortVotesSaved => {
                 let deferred_events = self.tracker.handle_votes_saved(outbox);
                 self.handle_worker_events(deferred_events)
@@ -258,6 +261,7 @@ impl TrackingHalf {
         self.context.mean_load_us = self.tracker.get_mean_load_us();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
+        self.update_dataset_holders();
         self.update_monitors();
         let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
         self.scrubs.handle_tick(&self.context, recovery.is_complete());

@@ -3,7 +3,7 @@
 use selex_types::{BucketSet, Query, QueryResponse, RecoveryStatus, ReplicaStatus, WorkerId};
 
 use super::monitor::list_unrecovered_replicas;
-use super::{Requester, TrackingHalf};
+use super::{DrainCause, Requester, TrackingHalf};
 
 impl TrackingHalf {
     /// Answers an authorized query. `None` means that a component sends the response later.
@@ -48,7 +48,10 @@ impl TrackingHalf {
                 ),
             },
             Query::Drain { worker, is_draining } => {
-                self.set_draining(worker, is_draining);
+                match worker {
+                    Some(worker) => self.set_worker_draining(worker, is_draining),
+                    None => self.set_draining(DrainCause::Command, is_draining),
+                }
                 QueryResponse::Status(Box::new(self.get_status()))
             }
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
@@ -122,8 +125,11 @@ impl TrackingHalf {
 
     fn list_draining_workers(&self) -> Vec<(WorkerId, u32)> {
         let draining = self.context.workers.iter_infos().filter(|info| info.is_draining);
-        let count_buckets = |id| self.replicator.list_buckets_of_worker(id).count_members() as u32;
-        draining.map(|info| (info.id, count_buckets(info.id))).collect()
+        let count_remaining = |id| {
+            self.replicator.list_buckets_of_worker(id).count_members()
+                + self.replicator.datasets.count_incomplete_versions(&self.context, &self.history)
+        };
+        draining.map(|info| (info.id, count_remaining(info.id) as u32)).collect()
     }
 
     /// Returns this replica's report on itself.

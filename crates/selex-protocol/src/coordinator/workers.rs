@@ -1,9 +1,9 @@
-//! This replica's live workers, and which of them owns each bucket.
+//! This replica's live workers, which of them take tasks, and which owns each bucket.
 
 use std::collections::BTreeMap;
 
 use selex_types::{
-    Activity, ActivityHistograms, BucketId, DurationHistogram, Placement, ReplicaId,
+    Activity, ActivityHistograms, BucketId, DurationHistogram, LocalTime, Placement, ReplicaId,
     SupportedVersions, WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner,
 };
 
@@ -12,6 +12,8 @@ struct Worker {
     counters: WorkerCounters,
     is_reachable: bool,
     versions: Option<SupportedVersions>,
+    /// It has reported every version of a dataset that a task may read.
+    has_datasets: bool,
 }
 
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub(crate) struct Workers {
     /// Empty until buckets are assigned, and while there are no workers.
     owners: Vec<WorkerId>,
     departed_counters: WorkerCounters,
+    /// When a worker that was not draining last left.
+    pub successor_left_at: LocalTime,
     pub activities: ActivityHistograms,
 }
 
@@ -44,14 +48,34 @@ impl Workers {
         self.workers.values().map(|worker| &worker.info)
     }
 
-    /// Iterates over the workers that take tasks.
-    pub fn iter_active_infos(&self) -> impl Iterator<Item = &WorkerInfo> {
-        self.iter_infos().filter(|info| !info.is_draining)
+    /// Iterates over the workers that take tasks: those that have the datasets, and of them, those
+    /// that are not draining. A condition that no worker meets is dropped.
+    pub fn iter_active_infos(&self) -> impl Iterator<Item = &WorkerInfo> + Clone {
+        let get_rank = |worker: &Worker| (worker.has_datasets, !worker.info.is_draining);
+        let max_rank = self.workers.values().map(get_rank).max();
+        let active = self.workers.values().filter(move |worker| Some(get_rank(worker)) == max_rank);
+        active.map(|worker| &worker.info)
     }
 
-    /// Returns whether that changes anything. The last active worker does not drain.
+    /// Returns the owner of `bucket`, or if that takes no tasks, the active worker that replaces it.
+    pub fn find_executor(&self, bucket: BucketId) -> Option<&WorkerInfo> {
+        let owner = self.workers.get(&self.get_owner(bucket)?)?;
+        if owner.has_datasets && !owner.info.is_draining {
+            return Some(&owner.info);
+        }
+        let mut active = self.iter_active_infos();
+        let index = bucket.index() % active.clone().count();
+        active.clone().find(|info| info.id == owner.info.id).or_else(|| active.nth(index))
+    }
+
+    /// Iterates over the workers that are not draining.
+    pub fn iter_successors(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        self.iter_infos().filter(|info| !info.is_draining).map(|info| info.id)
+    }
+
+    /// Returns whether that changes anything. A drain starts only if there is a successor.
     pub fn set_draining(&mut self, worker: WorkerId, is_draining: bool) -> bool {
-        let has_successor = self.iter_active_infos().any(|info| info.id != worker);
+        let has_successor = self.iter_successors().any(|successor| successor != worker);
         let worker = self.workers.get_mut(&worker).filter(|_| has_successor || !is_draining);
         worker.is_some_and(|worker| {
             std::mem::replace(&mut worker.info.is_draining, is_draining) != is_draining
@@ -68,12 +92,17 @@ impl Workers {
 
     pub fn insert(&mut self, info: WorkerInfo) {
         let counters = WorkerCounters::default();
-        self.workers.insert(info.id, Worker { info, counters, is_reachable: true, versions: None });
+        let worker =
+            Worker { info, counters, is_reachable: true, versions: None, has_datasets: true };
+        self.workers.insert(worker.info.id, worker);
     }
 
-    pub fn remove(&mut self, worker: WorkerId) {
+    pub fn remove(&mut self, worker: WorkerId, now: LocalTime) {
         if let Some(departed) = self.workers.remove(&worker) {
             self.departed_counters += departed.counters;
+            if !departed.info.is_draining {
+                self.successor_left_at = now;
+            }
         }
     }
 
@@ -95,6 +124,18 @@ impl Workers {
         let has_moved =
             |bucket: &BucketId| previous.get(bucket.index()) != self.owners.get(bucket.index());
         placement.iter_buckets().filter(has_moved).collect()
+    }
+
+    /// Leaves all buckets without an owner, and returns those that had one.
+    pub fn unassign_buckets(&mut self) -> Vec<BucketId> {
+        (0..std::mem::take(&mut self.owners).len() as u16).map(BucketId).collect()
+    }
+
+    /// Returns whether that changes anything.
+    pub fn set_has_datasets(&mut self, worker: WorkerId, has_datasets: bool) -> bool {
+        self.workers.get_mut(&worker).is_some_and(|worker| {
+            std::mem::replace(&mut worker.has_datasets, has_datasets) != has_datasets
+        })
     }
 
     pub fn set_counters(&mut self, worker: WorkerId, counters: WorkerCounters) {

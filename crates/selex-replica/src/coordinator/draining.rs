@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_protocol::coordinator::Input;
+use selex_protocol::coordinator::{DrainCause, Input};
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
@@ -15,7 +15,7 @@ pub(super) fn drain_on_signal(events: EventSender, drain_time: Duration) -> std:
     let mut signals = Signals::new([SIGTERM])?;
     let handle_signal = move || {
         signals.forever().next();
-        events.send_control_event(ControlEvent::Input(Input::Draining(true)));
+        set_draining(&events, DrainCause::Termination, true);
         std::thread::sleep(drain_time);
         emulate_default_handler(SIGTERM)
     };
@@ -25,9 +25,13 @@ pub(super) fn drain_on_signal(events: EventSender, drain_time: Duration) -> std:
 /// Drains the coordinator for `drain_time`, in which clients reconnect. A reply to a client without a
 /// connection would wait for its poll.
 pub(super) fn drain_after_restart(events: EventSender, drain_time: Duration) {
-    events.send_control_event(ControlEvent::Input(Input::Draining(true)));
+    set_draining(&events, DrainCause::Restart, true);
     tokio::spawn(async move {
         tokio::time::sleep(drain_time).await;
-        events.send_control_event(ControlEvent::Input(Input::Draining(false)));
+        set_draining(&events, DrainCause::Restart, false);
     });
+}
+
+fn set_draining(events: &EventSender, cause: DrainCause, is_draining: bool) {
+    events.send_control_event(ControlEvent::Input(Input::Draining(cause, is_draining)));
 }

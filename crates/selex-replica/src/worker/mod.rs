@@ -33,7 +33,7 @@ use selex_protocol::worker::WorkerConfig;
 use selex_service::{Service, ServiceFactory};
 use selex_store::ObjectStore;
 use selex_transport::{Endpoint, Listener};
-use selex_types::{SecretKey, WorkerAddress, WorkerInfo};
+use selex_types::{Directory, SecretKey, WorkerAddress, WorkerInfo};
 
 use crate::listening::select_listen_address;
 pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
@@ -148,6 +148,15 @@ impl WorkerDriver {
             self.revision = revision;
         }
         Ok(())
+    }
+
+    /// Keeps the drain for the next link, whose coordinator may have restarted.
+    fn adopt_drain(&mut self, directory: &Directory) {
+        let WorkerAddress { replica, worker } = self.config.address;
+        let mut infos = directory.workers.get(replica.index()).into_iter().flatten();
+        if let Some(own) = infos.find(|info| info.id == worker) {
+            self.info.is_draining = own.is_draining;
+        }
     }
 
     pub fn get_info(&self) -> WorkerInfo {

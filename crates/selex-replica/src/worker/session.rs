@@ -150,6 +150,7 @@ impl<'a> Session<'a> {
                     }
                     WorkerCommand::Directory(directory) => {
                         self.driver.adopt_revision(directory.revision)?;
+                        self.driver.adopt_drain(directory);
                         self.coordinator
                             .send_events(vec![WorkerEvent::Versions(Default::default())]);
                         self.inbound.set_directory(directory);

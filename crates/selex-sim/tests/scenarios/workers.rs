@@ -1,5 +1,6 @@
 //! Replicas that span several workers.
 
+use selex_client::{Stop, StopRefusal};
 use selex_sim::{AgreementKind, Load, Operation};
 use selex_types::{DiskSpace, WorkerId};
 
@@ -119,6 +120,31 @@ fn drain_of_a_worker_waits_until_an_earlier_lease_is_released() {
     query_as_administrator(&mut cluster, replica, Query::ReleaseObjects(height));
     cluster.run_workload(2 * SECOND, 50);
     assert_eq!(cluster.get_status(replica).draining_workers, [(worker, 0)]);
+}
+
+#[test]
+fn drained_worker_gets_buckets_only_once_its_successor_stays_away() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let (replica, drained, successor) = (ReplicaId(0), WorkerId(0), WorkerId(1));
+    cluster.wait_until_healthy();
+    drain(&mut cluster, replica, Some(drained));
+    cluster.run_workload(5 * SECOND, 50);
+    let check_stop =
+        |cluster: &Cluster| cluster.get_cluster_status().check_stop(Stop::Worker(replica, drained));
+    assert_eq!(check_stop(&cluster), Ok(()));
+
+    cluster.crash_worker(replica, successor);
+    cluster.run_workload(3 * SECOND, 50);
+    assert_eq!(cluster.get_status(replica).draining_workers, [(drained, 0)]);
+    assert_eq!(cluster.get_cluster_status().tolerated_fault_count, Some(0));
+    cluster.resume_replica(replica);
+    cluster.wait_until_healthy();
+    assert_eq!(check_stop(&cluster), Ok(()));
+
+    cluster.crash_worker(replica, successor);
+    cluster.run_workload(8 * SECOND, 50);
+    cluster.wait_until_healthy();
+    assert_eq!(check_stop(&cluster), Err(StopRefusal::NoSuccessor));
 }
 
 #[test]

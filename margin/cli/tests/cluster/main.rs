@@ -10,6 +10,7 @@ mod containers;
 mod data_directories;
 mod deployment;
 mod disaster;
+mod drains;
 mod faulty_peer;
 mod gateway;
 mod host;

@@ -8,11 +8,11 @@ use serde_json::{Value, json};
 use crate::common::deposits::Deposits;
 use crate::common::{ChildGuard, TIMEOUT, Workspace, wait_until};
 
-fn get_worker(replica: u8, worker: u16) -> ProcessId {
+pub fn get_worker(replica: u8, worker: u16) -> ProcessId {
     ProcessId::worker(ReplicaId(replica), WorkerId(worker))
 }
 
-fn wait_for_worker_counts<const N: usize>(workspace: &Workspace, expected_counts: [u16; N]) {
+pub fn wait_for_worker_counts<const N: usize>(workspace: &Workspace, expected_counts: [u16; N]) {
     workspace.wait_for_status(&format!("worker counts {expected_counts:?}"), |status| {
         (0..N).all(|index| {
             status["replicas"][index]["status"]["worker_count"] == expected_counts[index]

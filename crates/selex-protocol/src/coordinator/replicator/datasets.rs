@@ -3,7 +3,7 @@
 //! The workers transfer the bytes themselves. A version that has left the replicated state stays in
 //! memory until a stable checkpoint covers its readers, and on disk until no lease or archiver needs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
     DatasetAssignment, DatasetProgress, DatasetStatement, DatasetTable, DatasetVersion, Sequence,
@@ -33,8 +33,8 @@ pub(crate) struct DatasetKeeper {
 }
 
 impl DatasetKeeper {
-    /// Call it after each applied block.
-    pub fn record_state(&mut self, context: &Context) {
+    /// Call it after each applied block. Returns whether the table has changed.
+    pub fn record_state(&mut self, context: &Context) -> bool {
         let stable_sequence = context.state.base.position().sequence;
         if stable_sequence > self.sequence {
             self.unknown_through = stable_sequence;
@@ -42,7 +42,7 @@ impl DatasetKeeper {
         self.sequence = context.state.position.sequence;
         let table = &context.state.control.rules.datasets;
         if *table == self.table {
-            return;
+            return false;
         }
         for version in self.table.iter_versions() {
             let was_active = self.table.iter_active_versions().any(|active| active == version);
@@ -51,6 +51,7 @@ impl DatasetKeeper {
         }
         table.iter_versions().for_each(|version| _ = self.former_versions.remove(&version));
         self.table.clone_from(table);
+        true
     }
 
     /// Sends changed assignments. No backup needs a request up to `pruned_sequence`.
@@ -142,19 +143,45 @@ impl DatasetKeeper {
         stored.map(|version| DatasetStatement { replica, version }.sign_with(key)).collect()
     }
 
-    /// Returns whether each worker has every version that was active since the stable checkpoint,
-    /// and every version that the archiver needs and the peers can supply.
-    pub fn is_complete(&self, context: &Context, history: &History) -> bool {
+    /// Returns whether `worker` has reported the version with `number` as stored.
+    pub fn is_stored(&self, worker: WorkerId, number: u32) -> bool {
+        let mut reports = self.reports.get(&worker).into_iter().flatten();
+        reports.any(|report| report.version.number == number && report.is_stored)
+    }
+
+    /// Returns whether `worker` has every version that a task may read.
+    pub fn can_execute(&self, context: &Context, worker: WorkerId) -> bool {
+        self.iter_readable_versions(context).all(|version| self.is_stored(worker, version.number))
+    }
+
+    /// Iterates over the versions that were active since the stable checkpoint.
+    fn iter_readable_versions(&self, context: &Context) -> impl Iterator<Item = DatasetVersion> {
         let former = self.former_versions.iter().filter(|(_, former)| {
             former.was_active && former.removed_at > context.state.base.position().sequence
         });
+        let active = context.state.control.rules.datasets.iter_active_versions();
+        active.chain(former.map(|(&version, _)| version))
+    }
+
+    pub fn is_complete(&self, context: &Context, history: &History) -> bool {
+        self.count_incomplete_versions(context, history) == 0
+    }
+
+    /// Counts the versions that some worker lacks, of those that a task may read, and those that the
+    /// archiver needs and the peers can supply. A draining worker counts only without a successor.
+    pub fn count_incomplete_versions(&self, context: &Context, history: &History) -> usize {
         let table = &context.state.control.rules.datasets;
         let unarchived = (table.iter_unarchived_versions(history.get_archived_sequence()))
             .map(|(version, _)| version)
             .chain(history.list_retained_datasets(table))
             .filter(|version| !history.is_dataset_absent(version.number));
-        let former = former.map(|(&version, _)| version);
-        let mut versions = table.iter_active_versions().chain(former).chain(unarchived);
-        versions.all(|version| self.get_progress(context, version).is_stored)
+        let has_successor = context.workers.iter_successors().next().is_some();
+        let is_incomplete = |version: &DatasetVersion| {
+            let infos = context.workers.iter_infos();
+            let mut keepers = infos.filter(|info| !info.is_draining || !has_successor).peekable();
+            keepers.peek().is_none() || keepers.any(|info| !self.is_stored(info.id, version.number))
+        };
+        let versions = self.iter_readable_versions(context).chain(unarchived);
+        BTreeSet::from_iter(versions.filter(is_incomplete)).len()
     }
 }

@@ -80,7 +80,9 @@ impl TrackingHalf {
         state.position = block.descriptors.position;
         let has_loss_changes = state.control.ordered_losses != block.control.ordered_losses;
         state.control = block.control;
-        self.replicator.datasets.record_state(&self.context);
+        if self.replicator.datasets.record_state(&self.context) {
+            self.update_dataset_holders();
+        }
         if has_loss_changes {
             self.tracker.discard_object_votes();
             // A worker names the lost inputs, so this precedes the block's tasks.

@@ -7,7 +7,7 @@ use selex_types::{BucketSet, FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
-use crate::coordinator::{AgreementCommand, Context, Observation, TrackingHalf};
+use crate::coordinator::{AgreementCommand, Context, DrainCause, Observation, TrackingHalf};
 
 impl TrackingHalf {
     pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
@@ -16,6 +16,7 @@ impl TrackingHalf {
         self.context.workers.insert(info);
         self.set_expected_workers(self.context.config.expected_workers.clone());
         self.replicator.add_worker(worker);
+        self.update_dataset_holders();
         self.handle_worker_change(BucketSet::default());
         self.scrubs.handle_worker_joined(&self.context, &mut self.outbox, worker);
         self.loss_detector.handle_worker_joined(&mut self.outbox, worker);
@@ -29,7 +30,7 @@ impl TrackingHalf {
 
     pub(crate) fn handle_worker_left(&mut self, worker: WorkerId) {
         if self.context.workers.contains(worker) {
-            self.context.workers.remove(worker);
+            self.context.workers.remove(worker, self.context.now);
             let held_buckets = self.replicator.list_buckets_of_worker(worker);
             self.replicator.remove_worker(worker);
             self.handle_worker_change(held_buckets);
@@ -37,15 +38,35 @@ impl TrackingHalf {
         }
     }
 
-    /// Starts or ends the drain of a connected `worker`, or without one, of the coordinator.
-    pub fn set_draining(&mut self, worker: Option<WorkerId>, is_draining: bool) {
-        let Some(worker) = worker else {
-            self.context.is_draining = is_draining;
-            return self.outbox.send_to_agreement(AgreementCommand::SetDraining(is_draining));
+    /// Starts or ends the coordinator's drain for `cause`. It drains while any cause remains.
+    pub(crate) fn set_draining(&mut self, cause: DrainCause, is_draining: bool) {
+        match is_draining {
+            true => self.drain_causes.insert(cause),
+            false => self.drain_causes.remove(&cause),
         };
+        self.context.is_draining = !self.drain_causes.is_empty();
+        self.outbox.send_to_agreement(AgreementCommand::SetDraining(self.context.is_draining));
+    }
+
+    /// Starts or ends the drain of a connected `worker`.
+    pub(crate) fn set_worker_draining(&mut self, worker: WorkerId, is_draining: bool) {
         if self.context.workers.set_draining(worker, is_draining) {
             tracing::info!(%worker, is_draining, "a worker's drain has started or ended");
             self.handle_worker_change(BucketSet::default());
+        }
+    }
+
+    /// Call it when the versions that tasks may read, or those that a worker has, may have changed.
+    pub(crate) fn update_dataset_holders(&mut self) {
+        let Self { context, outbox, tracker, replicator, .. } = self;
+        let (datasets, mut has_changed) = (&replicator.datasets, false);
+        for worker in Vec::from_iter(context.workers.iter_ids()) {
+            let has_datasets = datasets.can_execute(context, worker);
+            has_changed |= context.workers.set_has_datasets(worker, has_datasets);
+        }
+        if has_changed {
+            let is_missing = |worker, number| !datasets.is_stored(worker, number);
+            tracker.move_blocked_tasks(context, outbox, is_missing);
         }
     }
 
@@ -142,7 +163,10 @@ impl TrackingHalf {
                 Duration::from_micros(duration_us),
                 request_number,
             ),
-            WorkerEvent::Datasets(report) => replicator.datasets.record_report(worker, report),
+            WorkerEvent::Datasets(report) => {
+                replicator.datasets.record_report(worker, report);
+                self.update_dataset_holders();
+            }
             WorkerEvent::ScrubAdvanced => self.scrubs.record_progress(),
             WorkerEvent::Damaged(object) => {
                 tracker.record_blocking_object(object);
@@ -159,11 +183,17 @@ impl TrackingHalf {
         }
     }
 
+    /// A drained worker may be stopped at any time. So no vote counts on it while its successors may
+    /// only be restarting or reconnecting.
     fn can_assign_buckets(&self) -> bool {
-        let context = &self.context;
-        context.workers.has_owners()
-            || context.workers.len() >= context.config.expected_workers.len()
-            || context.now > context.started_at.local + context.config.tuning.worker_grace
+        let Context { workers, config, now, started_at, .. } = &self.context;
+        let has_waited = |since| *now > since + config.tuning.worker_grace;
+        if workers.iter_successors().next().is_none() {
+            return has_waited(started_at.local.max(workers.successor_left_at));
+        }
+        workers.has_owners()
+            || workers.len() >= config.expected_workers.len()
+            || has_waited(started_at.local)
     }
 
     /// A vote may have counted on a departed worker for `lost_buckets`. The other buckets that move
@@ -173,13 +203,15 @@ impl TrackingHalf {
         self.recovery.restart_bucket_recovery(
             unrecovered.map(|buckets| buckets.iter().chain(lost_buckets.iter()).collect()),
         );
-        if self.can_assign_buckets() {
-            let Context { workers, config, state, .. } = &mut self.context;
-            for bucket in workers.assign_buckets(config.replica, &state.placement) {
-                self.replicator.invalidate_bucket(bucket);
-            }
-        }
+        let can_assign = self.can_assign_buckets();
         let context = &mut self.context;
+        let moved_buckets = match can_assign {
+            true => {
+                context.workers.assign_buckets(context.config.replica, &context.state.placement)
+            }
+            false => context.workers.unassign_buckets(),
+        };
+        moved_buckets.into_iter().for_each(|bucket| self.replicator.invalidate_bucket(bucket));
         context.peers.set_workers(context.config.replica, context.workers.list_infos());
         self.announcer.announce_workers(context, &mut self.outbox);
     }

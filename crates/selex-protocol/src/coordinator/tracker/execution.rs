@@ -56,6 +56,34 @@ impl RequestTracker {
         }
     }
 
+    /// Moves the tasks that wait for a dataset on a worker that is not active. `is_missing` takes a
+    /// worker and the number of a version.
+    pub fn move_blocked_tasks(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_missing: impl Fn(WorkerId, u32) -> bool,
+    ) {
+        let is_active = |worker| context.workers.iter_active_infos().any(|info| info.id == worker);
+        for worker in context.workers.iter_ids().filter(|&worker| !is_active(worker)) {
+            self.discard_speculations(context, outbox, |it| it.is_running_on(worker));
+            for (sequence, purpose) in self.list_tasks(worker) {
+                let stored = &self.log[sequence];
+                let accesses = stored.request.plan.accesses.iter();
+                let mut numbers = accesses.filter_map(|access| access.object.get_dataset_number());
+                // Every worker has the task of a shared write, and only this one needs a replay.
+                if numbers.any(|number| is_missing(worker, number))
+                    && !stored.assignment.is_shared_write
+                    && !stored.tally.is_certified()
+                    && purpose != Purpose::Replay
+                {
+                    self.cancel_execution(context, outbox, sequence);
+                    self.start_execution(context, outbox, sequence, purpose, None);
+                }
+            }
+        }
+    }
+
     pub(super) fn list_tasks(&self, worker: WorkerId) -> Vec<(Sequence, Purpose)> {
         let find_task = |sequence: Sequence| match self.log[sequence].execution {
             Execution::Running(running, purpose) if running == worker => Some((sequence, purpose)),

@@ -27,11 +27,11 @@ pub(super) struct WorkerLoads {
 }
 
 impl WorkerLoads {
-    /// Returns the owner of the anchor's bucket, unless another worker's queue is shorter by more
+    /// Returns the executor of the anchor's bucket, unless another worker's queue is shorter by more
     /// than its penalty. Slower machines thus shed work without moving data on disk.
     pub fn choose_worker(&self, context: &Context, anchor: Anchor) -> Option<WorkerId> {
         let workers = &context.workers;
-        let owner = workers.get_info(workers.get_owner(anchor.bucket)?)?;
+        let owner = workers.find_executor(anchor.bucket)?;
         let (wait_us, penalty_us) = (self.get_wait_us(owner), u64::from(anchor.penalty_us));
         if wait_us <= penalty_us {
             return Some(owner.id);
@@ -195,6 +195,19 @@ mod tests {
             worker.0
         });
         assert_eq!(workers, [0, 0, 0, 1, 1, 0, 1]);
+    }
+
+    #[test]
+    fn draining_worker_without_a_successor_takes_every_kind_of_task() {
+        let (mut context, mut loads) = (create_context(2), WorkerLoads::default());
+        assert!(context.workers.set_draining(WorkerId(0), true));
+        context.workers.remove(WorkerId(1), context.now);
+        context.workers.assign_buckets(context.config.replica, &context.state.placement);
+        loads.add_load(WorkerId(0), 6000);
+        for is_spread in [false, true] {
+            let worker = loads.assign_worker(&context, Anchor::default(), is_spread);
+            assert_eq!(worker, Some(WorkerId(0)));
+        }
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Datasets: which version a request reads, and how long the workers keep each.
 
+use selex_client::{Stop, StopRefusal};
 use selex_protocol::coordinator::HistoryRetention;
 use selex_sim::Operation;
 use selex_types::{
     Access, AccessMode, AdminCommand, Answer, ArchivedRange, DatasetStatement, DatasetVersion,
-    Failure, Sequence, Signed,
+    Failure, Sequence, Signed, WorkerId,
 };
 
 use super::run_command;
@@ -264,4 +265,71 @@ fn replicas_become_healthy_if_the_archiver_attaches_after_the_deletion_of_a_vers
     cluster.wait_until_healthy();
     assert_eq!(cluster.get_status(ReplicaId(1)).history.archived_sequence, Some(Sequence(0)));
     assert_eq!(cluster.list_stored_datasets(), [2]);
+}
+
+/// Returns a cluster with an active version, in which each replica has a new worker that cannot get it.
+fn start_with_added_workers() -> Cluster {
+    let mut cluster = start_cluster(1);
+    replace_version(&mut cluster, 1);
+    cluster.wait_until_healthy();
+    for replica in cluster.get_replicas().iter() {
+        cluster.add_worker(replica);
+        cluster.block_dataset_transfers(replica, true);
+    }
+    cluster
+}
+
+fn assert_readers_are_answered(cluster: &mut Cluster) {
+    for index in 0..20 {
+        let operation = create_reader(AccessMode::Write, ObjectId(index));
+        let request = cluster.submit_operation(CLIENT, operation);
+        cluster.run_for(SECOND / 2);
+        get_sequence(cluster.get_submission(request));
+    }
+}
+
+#[test]
+fn added_workers_get_no_task_before_they_have_the_version() {
+    assert_readers_are_answered(&mut start_with_added_workers());
+}
+
+#[test]
+fn tasks_move_to_the_first_worker_that_reports_the_version() {
+    let mut cluster = start_with_added_workers();
+    cluster.run_for(5 * SECOND);
+    let submit_reader =
+        |index| cluster.submit_operation(CLIENT, create_reader(AccessMode::Write, ObjectId(index)));
+    let requests = Vec::from_iter((0..20).map(submit_reader));
+    for replica in cluster.get_replicas().iter() {
+        cluster.crash_worker(replica, WorkerId(0));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_submission(requests[0]).get_answer(), None);
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
+    requests.into_iter().for_each(|request| _ = get_sequence(cluster.wait_for_answer(request)));
+}
+
+#[test]
+fn drained_workers_keep_executing_and_may_not_stop_until_their_successors_have_the_version() {
+    let mut cluster = start_with_added_workers();
+    let (replicas, worker) = (cluster.get_replicas(), WorkerId(0));
+    cluster.run_for(SECOND);
+    for replica in replicas.iter() {
+        let query = Query::Drain { worker: Some(worker), is_draining: true };
+        query_as_administrator(&mut cluster, replica, query);
+    }
+    let check_stops = |cluster: &Cluster| {
+        let status = cluster.get_cluster_status();
+        Vec::from_iter(
+            replicas.iter().map(|replica| status.check_stop(Stop::Worker(replica, worker))),
+        )
+    };
+    cluster.run_for(10 * SECOND);
+    assert_eq!(check_stops(&cluster), [Err(StopRefusal::HasData(1)); 4]);
+    assert_readers_are_answered(&mut cluster);
+    replicas.iter().for_each(|replica| cluster.block_dataset_transfers(replica, false));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(check_stops(&cluster), [Ok(()); 4]);
+    replicas.iter().for_each(|replica| cluster.remove_worker(replica, worker));
+    assert_readers_are_answered(&mut cluster);
 }

@@ -190,6 +190,11 @@ pub trait Service: Send + Sync + 'static {
     fn get_required_logic_version(&self, _payload: &[u8]) -> LogicVersion {
         LogicVersion::INITIAL
     }
+
+    /// Like [`Self::get_required_logic_version`], for a payload that is added together with a revision.
+    fn get_required_revision(&self, _payload: &[u8]) -> Revision {
+        Revision::CURRENT
+    }
 }
 
 /// Creates a service from the settings stored in its cluster's replicated state.
@@ -205,7 +210,7 @@ pub struct Context {
     /// The clock for retention. It advances only while the cluster runs, and not faster than real
     /// time, whatever the system clocks show. Compare it only with other running times.
     pub running_time: Timestamp,
-    /// Tells which release of selex ordered the request.
+    /// The revision that is in force at `sequence`. It tells which release's rules apply.
     pub revision: Revision,
     /// The authenticated client, with its roles at `sequence`.
     pub caller: Caller,
@@ -216,14 +221,14 @@ pub struct Context {
 }
 
 impl Context {
-    /// Returns the context of a request without an idempotency key, under the initial logic. Its
-    /// running time is `time`.
+    /// Returns the context of a request without an idempotency key, under the initial logic and the
+    /// newest revision. Its running time is `time`.
     pub fn new(sequence: Sequence, time: Timestamp, caller: Caller) -> Self {
         Self {
             sequence,
             time,
             running_time: time,
-            revision: Revision::CURRENT,
+            revision: Revision::NEWEST,
             caller,
             logic_version: LogicVersion::INITIAL,
             idempotency_key: None,

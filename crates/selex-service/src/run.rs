@@ -233,7 +233,7 @@ pub(crate) fn recover_service_plan<'a>(
     if !plan.accesses.iter().any(|access| is_resolved(access.object)) {
         return Cow::Borrowed(plan);
     }
-    let plan = service.plan_for_revision(payload, context.revision);
+    let plan = service.plan_for_revision(payload, context.revision.get_signed_revision());
     Cow::Owned(plan.expect("every build can plan an ordered payload"))
 }
 

@@ -41,6 +41,8 @@ pub struct Options {
     pub seed: u64,
     pub max_faults: usize,
     pub execution: ExecutionMode,
+    /// The revision in force at the start.
+    pub revision: selex_types::Revision,
     /// The initial objects are [`SHARED_OBJECT`] and those from 0 to `object_count - 1`.
     pub object_count: u64,
     /// Gives the objects log-normal sizes, in place of mostly tiny ones. They share their pages.
@@ -85,6 +87,7 @@ impl Options {
             seed: std::env::var("SELEX_SIM_SEED").map_or(1, parse_seed),
             max_faults,
             execution: ExecutionMode::Selective,
+            revision: selex_types::Revision::NEWEST,
             object_count: 40,
             mean_object_bytes: None,
             bucket_count: 11,
@@ -139,6 +142,7 @@ impl Genesis {
             (client, ClientRecord::new(ClientProfile { weight, ..create_profile(client) }))
         });
         let mut control = ControlState::new(parameters, membership);
+        control.rules.revision = options.revision;
         control.rules.max_standby_count = options.max_standby_count;
         control.rules.key_quota_per_weight = options.key_quota_per_weight;
         let snapshot = Snapshot::create_genesis(control, Sequence(0), clients, entries);

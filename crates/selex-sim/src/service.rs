@@ -39,6 +39,8 @@ pub enum Ending {
     ReplyAfterReset,
     /// A reply that leaves the declared writes unchanged.
     ReplyWithoutWrites,
+    /// The reply is the number of the revision in the context.
+    ReplyWithRevision,
 }
 
 impl Operation {
@@ -163,6 +165,7 @@ fn execute_operation(
         Ending::Reply | Ending::ReplyAfterReset | Ending::ReplyWithoutWrites => {
             Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len()))
         }
+        Ending::ReplyWithRevision => Ok(vec![context.revision as u8]),
         Ending::Error => Err(format!("error {}", digest[0])),
         // Unlike `panic!`, this prints nothing.
         Ending::Panic => std::panic::resume_unwind(Box::new(())),

@@ -28,6 +28,7 @@ pub fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> Hi
             outcome: &(&Outcome::from_result(Ok(Bytes::new()))).into(),
             running_time: time,
             full_node: None,
+            activated_revision: None,
         });
     }
     builder.finish(base).0.remove(0)

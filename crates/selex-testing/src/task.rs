@@ -21,7 +21,7 @@ pub fn create_increment_task(
         caller: Caller { client: ClientId(0), roles: 0 },
         logic_version: LogicVersion::INITIAL,
         running_time: Timestamp(0),
-        revision: Revision::CURRENT,
+        revision: Revision::NEWEST,
         idempotency_key: None,
         mode: Default::default(),
         rejection: None,

@@ -3,6 +3,8 @@
 //! All other code encodes and decodes only this build's newest version. A connection converts a
 //! frame when it writes it, so a queued frame is still valid after a reconnection to another build.
 
+mod version_7;
+
 use bytes::Bytes;
 use selex_types::{SupportedVersions, VersionRange};
 
@@ -31,9 +33,9 @@ pub struct WireProtocol {
 }
 
 impl WireProtocol {
-    const CLIENT: Self = Self::new(SupportedVersions::BUILD.client, &[]);
-    const PEER: Self = Self::new(SupportedVersions::BUILD.peer, &[]);
-    const WORKER: Self = Self::new(SupportedVersions::BUILD.worker, &[]);
+    const CLIENT: Self = Self::new(SupportedVersions::BUILD.client, &[version_7::CLIENT]);
+    const PEER: Self = Self::new(SupportedVersions::BUILD.peer, &[version_7::PEER]);
+    const WORKER: Self = Self::new(SupportedVersions::BUILD.worker, &[version_7::WORKER]);
 
     /// `conversions` has one element for each version after the first, oldest first.
     pub const fn new(versions: VersionRange, conversions: &'static [Conversion]) -> Self {

@@ -125,7 +125,8 @@ pub enum Refusal {
     /// The client is unregistered or revoked, or the key is not one of its keys or may not send
     /// this request.
     Unauthorized,
-    /// The request needs a logic version that is not in force, or sets one that the replica lacks.
+    /// The request needs a logic version or a revision that is not in force, or sets one that the
+    /// replica lacks.
     UnsupportedLogicVersion,
     /// The history has no space for more of the client's records until the archiver catches up.
     ArchiverBehind,

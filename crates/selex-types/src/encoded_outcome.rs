@@ -102,7 +102,7 @@ impl<B: AsRef<[u8]>> EncodedOutcome<B> {
 
     /// See [`Outcome::size_classes`].
     pub fn iter_size_classes(&self) -> impl ExactSizeIterator<Item = SizeClass> {
-        self.split_for_record().1[1..].iter().copied().map(SizeClass)
+        self.get_bytes()[self.digests_end as usize + 1..].iter().copied().map(SizeClass)
     }
 
     /// See [`Outcome::has_lost_output`].
@@ -110,9 +110,9 @@ impl<B: AsRef<[u8]>> EncodedOutcome<B> {
         self.get_write_digests().contains(&Digest::LOST.0)
     }
 
-    /// Returns the encoding of the result and the write digests, and that of the size classes.
-    pub(crate) fn split_for_record(&self) -> (&[u8], &[u8]) {
-        self.get_bytes().split_at(self.digests_end as usize)
+    /// Returns the encoding of the result and the write digests.
+    pub(crate) fn get_output_bytes(&self) -> &[u8] {
+        &self.get_bytes()[..self.digests_end as usize]
     }
 }
 

@@ -49,6 +49,7 @@ mod request;
 mod revision;
 mod round_trip;
 mod rules;
+pub mod since_wire_7;
 mod size_class;
 mod snapshot;
 mod sorted_map;

@@ -146,6 +146,20 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     pub running_time: Timestamp,
     /// The one of its block's [`crate::SelectionHints::full_nodes`] to which the request added a child.
     pub full_node: Option<ObjectId>,
+    /// The number of the revision in force, if a command has activated it. Otherwise the request's own
+    /// revision applies. It is a number, so that a proof also verifies in a build without that revision.
+    pub activated_revision: Option<u8>,
+}
+
+/// A record's size classes end with this value plus [`HistoryRecord::activated_revision`], if there is
+/// one. No size has such a class, and release 0.5 retains it, so that release's clients verify the proofs.
+const REVISION_CLASS_BASE: u8 = 192;
+
+impl HistoryRecord {
+    /// Returns the revision under which the request was executed. It fails if this build lacks it.
+    pub fn get_revision(&self) -> Result<Revision, String> {
+        self.activated_revision.map_or(Ok(self.request.body.get_revision()), Revision::from_number)
+    }
 }
 
 /// The encoding of a [`Request`] of `revision`.
@@ -160,12 +174,18 @@ impl<R, O> HistoryRecord<R, O> {
     fn serialize_parts(
         &self,
         (request, revision): (impl BorshSerialize, Revision),
-        (outputs, size_classes): (impl BorshSerialize, impl BorshSerialize),
+        (outputs, size_classes): (impl BorshSerialize, impl ExactSizeIterator<Item = SizeClass>),
         writer: &mut impl io::Write,
     ) -> io::Result<()> {
         (self.sequence, self.time, self.caller, request, outputs).serialize(writer)?;
         if revision.has_size_classes() {
-            (self.running_time, size_classes, self.full_node).serialize(writer)?;
+            let revision_class =
+                self.activated_revision.map(|it| SizeClass(REVISION_CLASS_BASE + it));
+            let class_count = size_classes.len() + usize::from(revision_class.is_some());
+            let class_count = u8::try_from(class_count).map_err(io::Error::other)?;
+            (self.running_time, class_count).serialize(writer)?;
+            size_classes.chain(revision_class).try_for_each(|class| class.serialize(writer))?;
+            self.full_node.serialize(writer)?;
         }
         Ok(())
     }
@@ -175,15 +195,20 @@ impl BorshSerialize for HistoryRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Outcome { result, write_digests, size_classes } = &self.outcome;
         let request = (&self.request, self.request.body.get_revision());
-        self.serialize_parts(request, ((result, write_digests), size_classes), writer)
+        self.serialize_parts(
+            request,
+            ((result, write_digests), size_classes.0.iter().copied()),
+            writer,
+        )
     }
 }
 
 impl BorshSerialize for HistoryRecord<EncodedRequest<'_>, &EncodedOutcome> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let (outputs, size_classes) = self.outcome.split_for_record();
+        let (outputs, size_classes) =
+            (self.outcome.get_output_bytes(), self.outcome.iter_size_classes());
         let request = (EncodedValue(self.request.bytes), self.request.revision);
-        self.serialize_parts(request, (EncodedValue(outputs), EncodedValue(size_classes)), writer)
+        self.serialize_parts(request, (EncodedValue(outputs), size_classes), writer)
     }
 }
 
@@ -192,13 +217,27 @@ impl BorshDeserialize for HistoryRecord {
         let (sequence, time, caller, request): (_, _, _, Request) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (result, write_digests) = BorshDeserialize::deserialize_reader(reader)?;
-        let (running_time, size_classes, full_node) =
+        let (running_time, mut size_classes, full_node) =
             if request.body.get_revision().has_size_classes() {
                 BorshDeserialize::deserialize_reader(reader)?
             } else {
                 (time, SizeClasses::default(), None)
             };
+        let activated_revision =
+            size_classes.0.last().and_then(|class| class.0.checked_sub(REVISION_CLASS_BASE));
+        if activated_revision.is_some() {
+            size_classes.0.pop();
+        }
         let outcome = Outcome { result, write_digests, size_classes };
-        Ok(Self { sequence, time, caller, request, outcome, running_time, full_node })
+        Ok(Self {
+            sequence,
+            time,
+            caller,
+            request,
+            outcome,
+            running_time,
+            full_node,
+            activated_revision,
+        })
     }
 }

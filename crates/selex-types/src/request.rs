@@ -327,6 +327,14 @@ pub enum AdminCommand {
     },
 }
 
+impl AdminCommand {
+    /// Returns the revision that must be in force before the command is ordered, since the builds
+    /// without it cannot decode the command.
+    pub fn get_required_revision(&self) -> Revision {
+        Revision::CURRENT
+    }
+}
+
 /// Why [`AdminCommand::AddClient`] fails while [`crate::Rules::has_unchecked_owners`] holds.
 pub const UNCHECKED_OWNERS_ERROR: &str =
     "an unregistered identifier may own objects; use the command `client add`, which checks that";
@@ -407,7 +415,7 @@ mod tests {
 
     #[test]
     fn signature_covers_each_byte_of_a_request_in_each_revision() {
-        for revision in Revision::ALL.into_iter().skip(1) {
+        for revision in Revision::CURRENT.iter_earlier().skip(1).chain([Revision::CURRENT]) {
             let idempotency_key = Some(IdempotencyKey::from_text("key"));
             let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
             let request =

@@ -50,9 +50,9 @@ pub struct SupportedVersions {
 impl SupportedVersions {
     pub const BUILD: Self = Self {
         max_revision: Revision::NEWEST as u8,
-        client: VersionRange { min: 6, max: 6 },
-        peer: VersionRange { min: 6, max: 6 },
-        worker: VersionRange { min: 6, max: 6 },
+        client: VersionRange { min: 6, max: 7 },
+        peer: VersionRange { min: 6, max: 7 },
+        worker: VersionRange { min: 6, max: 7 },
     };
 }
 

@@ -172,6 +172,7 @@ pub struct Task {
     pub sequence: Sequence,
     pub time: Timestamp,
     pub running_time: Timestamp,
+    /// See [`crate::Rules::get_request_revision`].
     pub revision: Revision,
     pub caller: Caller,
     pub logic_version: LogicVersion,

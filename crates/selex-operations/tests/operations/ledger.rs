@@ -63,7 +63,8 @@ impl Ledger {
         let membership = Membership { epoch: 0, first_height: Height(1), members: Vec::new() };
         let (keys, versions, history, checkpoints, latest) = Default::default();
         let (cluster, administrator) = (ClusterId::generate(), SecretKey::generate());
-        let control = ControlState::new(parameters, membership);
+        let mut control = ControlState::new(parameters, membership);
+        control.rules.revision = selex_types::Revision::CURRENT;
         let mut ledger =
             Self { cluster, keys, control, administrator, versions, history, checkpoints, latest };
         for id in 0..OBJECT_COUNT {
@@ -114,6 +115,7 @@ impl Ledger {
         let request = self.administrator.sign(self.cluster, body);
         self.history.push(HistoryRecord {
             full_node: None,
+            activated_revision: None,
             sequence,
             time,
             caller,

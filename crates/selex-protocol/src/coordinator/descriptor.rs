@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use selex_types::{
     Caller, ClientId, Digest, LogicVersion, ObjectVersion, Position, RequestResult, ResultSlot,
-    Sequence, Timestamp,
+    Revision, Sequence, Timestamp,
 };
 
 use super::SharedRequest;
@@ -31,6 +31,7 @@ pub(crate) struct RequestDescriptor {
     /// See [`super::state::Registry::get_account`].
     pub account: ClientId,
     pub logic_version: LogicVersion,
+    pub revision: Revision,
     /// These two derive from `request`, which the tracking half then need not load.
     pub charge: Charge,
     pub has_low_priority: bool,
@@ -42,6 +43,7 @@ impl RequestDescriptor {
             caller,
             account,
             logic_version,
+            revision,
             running_time,
             result_slot,
             decision,
@@ -64,6 +66,7 @@ impl RequestDescriptor {
             caller,
             account,
             logic_version,
+            revision,
         }
     }
 

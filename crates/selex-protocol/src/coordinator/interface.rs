@@ -36,9 +36,11 @@ pub struct CoordinatorConfig {
 }
 
 impl CoordinatorConfig {
-    /// Returns the placeholder for the state of a replica with an empty disk.
+    /// Returns the placeholder for the state of a replica with an empty disk. Its revision is one that
+    /// needs no activation, since workers record it and peers count it as in force.
     pub(super) fn create_empty_snapshot(&self) -> Snapshot {
-        let control = ControlState::new(self.parameters.clone(), self.membership.clone());
+        let mut control = ControlState::new(self.parameters.clone(), self.membership.clone());
+        control.rules.revision = selex_types::Revision::CURRENT;
         Snapshot::create_genesis(control, Sequence(0), [], [])
     }
 }

@@ -92,5 +92,6 @@ pub(super) fn create_planned_request(
         estimated_input_bytes: 0,
         stored_inputs: Default::default(),
         required_logic_version: LogicVersion::INITIAL,
+        required_revision: selex_types::Revision::CURRENT,
     }
 }

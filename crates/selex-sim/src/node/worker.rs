@@ -204,6 +204,8 @@ impl Cluster {
                 let input = coordinator::Input::WorkerJoined(store.info.clone());
                 self.get_worker(node, worker).has_joined = true;
                 self.handle_input(node, input);
+                let versions = selex_types::WorkerEvent::Versions(Default::default());
+                self.handle_input(node, coordinator::Input::WorkerEvents(vec![(worker, versions)]));
                 return None;
             }
             WorkerStep::Input(input) => {

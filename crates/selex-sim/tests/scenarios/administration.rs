@@ -2,6 +2,7 @@
 
 mod datasets;
 mod keys;
+mod revisions;
 
 use selex_faults::Faults;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};

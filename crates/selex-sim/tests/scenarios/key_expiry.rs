@@ -107,6 +107,7 @@ impl Replica {
             outcome: Outcome::from_result(Ok(Default::default())),
             running_time,
             full_node: last_node.filter(|_| adds_child),
+            activated_revision: Some(Revision::NEWEST as u8),
         };
         let task = self.replayer.apply_record(&SequenceService, &record).unwrap().unwrap();
         assert_eq!(task.rejection, None);

@@ -1,7 +1,8 @@
 //! Which release's rules apply to a request, and everything in which the revisions differ.
 //!
 //! Other code never compares revisions. It asks a predicate of this module, which is false only
-//! in a replay of older requests: after a restart, in an audit or in a restore.
+//! before a revision's activation, and in a replay of older requests: after a restart, in an audit or
+//! in a restore.
 
 mod state;
 
@@ -11,7 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// audit, possibly by a later release, which must then apply the rules that gave its outcome.
 ///
 /// The state has a revision too, which selects its encoding and the coordinator's rules. Up to
-/// [`Self::CURRENT`] it is that of the newest request. Only a command raises it further.
+/// [`Self::CURRENT`] it is that of the newest request. Only a command raises it further, and it then
+/// applies to all later requests, although they are still signed with [`Self::CURRENT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Revision {
     /// Release 0.1: no deadlines, idempotency keys or logic versions.
@@ -24,6 +26,8 @@ pub enum Revision {
     R3,
     /// Release 0.5.
     R4,
+    /// Release 0.6.
+    R5,
 }
 
 impl Revision {
@@ -31,7 +35,7 @@ impl Revision {
     pub const CURRENT: Self = Self::R4;
     /// The newest revision that this build implements.
     pub const NEWEST: Self = Self::ALL[Self::ALL.len() - 1];
-    pub const ALL: [Self; 5] = [Self::R0, Self::R1, Self::R2, Self::R3, Self::R4];
+    pub const ALL: [Self; 6] = [Self::R0, Self::R1, Self::R2, Self::R3, Self::R4, Self::R5];
 
     /// Returns the format version of a replicated state whose newest request has this revision.
     pub const fn get_state_version(self) -> u16 {
@@ -49,6 +53,16 @@ impl Revision {
         })
     }
 
+    /// Returns `self` if no request is signed with it, so that only a command puts it in force.
+    pub fn filter_activated(self) -> Option<Self> {
+        Some(self).filter(|_| self > Self::CURRENT)
+    }
+
+    /// Returns the revision with which a request was signed that is executed under `self`.
+    pub fn get_signed_revision(self) -> Self {
+        self.min(Self::CURRENT)
+    }
+
     /// Returns the revisions before this one, oldest first.
     pub fn iter_earlier(self) -> impl Iterator<Item = Self> {
         Self::ALL.into_iter().take(self as usize)
@@ -60,7 +74,7 @@ impl Revision {
     }
 
     pub(crate) fn from_request_tag(tag: u8) -> Option<Self> {
-        Self::ALL.get(usize::from(u8::MAX - tag) + 1).copied()
+        Self::ALL[..=Self::CURRENT as usize].get(usize::from(u8::MAX - tag) + 1).copied()
     }
 }
 

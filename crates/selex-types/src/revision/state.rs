@@ -28,6 +28,11 @@ impl Rules {
         Ok(())
     }
 
+    /// Returns the revision under which the next request is executed, if it is signed with `signed`.
+    pub fn get_request_revision(&self, signed: Revision) -> Revision {
+        self.revision.filter_activated().unwrap_or(signed)
+    }
+
     /// Fails if a command has activated a revision that this build lacks.
     pub fn check_revision(&self) -> Result<(), String> {
         self.unimplemented_revision.map_or(Ok(()), |number| Revision::from_number(number).map(drop))

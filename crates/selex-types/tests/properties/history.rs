@@ -42,3 +42,20 @@ fn proof_leads_to_the_certified_position_only_from_its_record() {
         }
     }
 }
+
+/// A client of release 0.5 decodes the record of a proof, and hashes its encoding.
+#[test]
+fn record_with_an_activated_revision_has_the_layout_of_release_0_5() {
+    type Outputs = (RequestResult, Vec<Digest>);
+    type Record =
+        (Sequence, Timestamp, Caller, Request, Outputs, Timestamp, SizeClasses, Option<ObjectId>);
+    let mut record = create_chunk(ORIGIN, 0, 1).iter_records().next().unwrap().unwrap();
+    record.outcome.size_classes.0.push(SizeClass::from_byte_count(usize::MAX));
+    for activated_revision in [None, Some(Revision::NEWEST as u8), Some(Revision::NEWEST as u8 + 1)]
+    {
+        let record = HistoryRecord { activated_revision, ..record.clone() };
+        let bytes = encode(&record);
+        assert_eq!(decode(&bytes), Ok(record));
+        assert_eq!(encode(&decode::<Record>(&bytes).unwrap()), bytes);
+    }
+}

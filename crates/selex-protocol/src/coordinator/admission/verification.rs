@@ -5,7 +5,7 @@ use selex_service::{Service, add_key_tables, call_service, plan_request_for_revi
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, CallProgress, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId,
-    Plan, Request, ServerMessage, Signature, Timestamp, compute_cost_us, encode,
+    Plan, Request, Revision, ServerMessage, Signature, Timestamp, compute_cost_us, encode,
 };
 
 use super::signatures::are_all_signed;
@@ -38,6 +38,7 @@ pub(crate) struct PlannedRequest {
     /// The service's plan, if `plan` is resolved.
     pub declared_plan: Option<Plan>,
     pub required_logic_version: LogicVersion,
+    pub required_revision: Revision,
     /// The service allows a caller with these roles to send it.
     pub authorized_roles: Option<u32>,
     pub call_progress: CallProgress,
@@ -94,6 +95,10 @@ impl PlannedRequest {
         let byte_count = encoding.len();
         let (number, acknowledged) = (request.body.id.number.0, request.body.acknowledged.0);
         let mut required_logic_version = LogicVersion::INITIAL;
+        let mut required_revision = match &request.body.command {
+            Command::Admin(command) => command.get_required_revision(),
+            _ => Revision::CURRENT,
+        };
         let revision = request.body.get_revision();
         let plan = match &request.body.command {
             _ if number.checked_sub(acknowledged).is_none_or(|lead| lead >= SESSION_WINDOW) => Err(
@@ -104,8 +109,10 @@ impl PlannedRequest {
                     if let Some(key) = request.body.get_idempotency_key() {
                         add_key_tables(&mut plan, request.body.id.client, key, revision)?;
                     }
-                    required_logic_version =
-                        call_service(|| Ok(service.get_required_logic_version(payload)))?;
+                    (required_logic_version, required_revision) = call_service(|| {
+                        let logic_version = service.get_required_logic_version(payload);
+                        Ok((logic_version, service.get_required_revision(payload)))
+                    })?;
                     Ok(plan)
                 }),
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
@@ -154,6 +161,7 @@ impl PlannedRequest {
             full_node: None,
             byte_count,
             required_logic_version,
+            required_revision,
             received_at: None,
             call_progress: CallProgress::default(),
             route: None,

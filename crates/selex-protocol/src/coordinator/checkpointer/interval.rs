@@ -168,8 +168,17 @@ impl Interval {
         self.sizes.extend(request.plan.iter_sizes(outcome.iter_size_classes()));
         let (full_node, revision) = (request.full_node, request.request.body.get_revision());
         let request = EncodedRequest { revision, bytes: &request.encoding };
-        let record =
-            HistoryRecord { sequence, time, caller, request, outcome, running_time, full_node };
+        let activated_revision = descriptor.revision.filter_activated().map(|it| it as u8);
+        let record = HistoryRecord {
+            sequence,
+            time,
+            caller,
+            request,
+            outcome,
+            running_time,
+            full_node,
+            activated_revision,
+        };
         let usage = self.usages.entry(descriptor.account).or_default();
         usage.byte_count += self.records.push_record(record);
         if !descriptor.assignment.executors.is_empty() {

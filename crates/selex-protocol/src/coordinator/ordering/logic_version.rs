@@ -4,14 +4,18 @@
 //! mistyped version stops no one. A payload waits for its version, so that during a rolling upgrade
 //! no client can make the upgraded replicas order something that the others cannot plan.
 
-use selex_types::{AdminCommand, Command, LogicVersion};
+use selex_types::{AdminCommand, Command, LogicVersion, Revision};
 
 use super::Context;
 use crate::coordinator::PlannedRequest;
 
 impl Context {
-    /// Returns whether the logic versions let this replica propose or vote for `request`.
+    /// Returns whether the logic versions and the revisions let this replica propose or vote for `request`.
     pub(crate) fn is_logic_version_supported(&self, request: &PlannedRequest) -> bool {
+        let revision = self.state.control.rules.get_request_revision(Revision::CURRENT);
+        if self.has_state && request.required_revision > revision {
+            return false;
+        }
         let body = &request.request.body;
         let is_administrator = || {
             let record = self.state.registry.get(body.id.client);

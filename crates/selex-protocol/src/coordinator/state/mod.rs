@@ -67,6 +67,8 @@ pub(crate) struct OrderedRequest {
     /// See [`Registry::get_account`].
     pub account: ClientId,
     pub logic_version: LogicVersion,
+    /// See [`selex_types::Rules::get_request_revision`].
+    pub revision: Revision,
     pub running_time: Timestamp,
     pub result_slot: ResultSlot,
     /// The assignment, or the result if the order alone decides it.
@@ -229,6 +231,7 @@ impl ReplicatedState {
             caller,
             account,
             logic_version,
+            revision: self.get_request_revision(request),
             running_time,
             result_slot,
             decision,
@@ -277,6 +280,11 @@ impl ReplicatedState {
     fn upgrade_rules(&mut self, revision: Revision) {
         let clients = self.registry.iter().map(|(_, record)| record);
         self.control.rules.adopt_revision(revision, clients, self.position.time);
+    }
+
+    /// Returns the revision under which `request` is applied at the present position.
+    fn get_request_revision(&self, request: &PlannedRequest) -> Revision {
+        self.control.rules.get_request_revision(request.request.body.get_revision())
     }
 
     /// Returns the running time of the last applied block's requests.
@@ -339,7 +347,7 @@ impl ReplicatedState {
     /// names. Anyone can compute such an identifier, and its creator could then write another
     /// client's companions.
     fn has_conflict(&self, object: ObjectId, request: &PlannedRequest) -> bool {
-        let revision = request.request.body.get_revision();
+        let revision = self.get_request_revision(request);
         let is_named = |other| request.plan.accesses.iter().any(|access| access.object == other);
         let is_taken = |other| {
             self.find_version(other).is_some()
@@ -374,7 +382,7 @@ impl ReplicatedState {
             }
         }
         if created_count > 0 {
-            let revision = request.request.body.get_revision();
+            let revision = self.get_request_revision(request);
             if let Some(payload) = request.get_executed_payload()
                 && revision.authorizes_creation()
             {

@@ -76,6 +76,10 @@ impl RecordReplayer {
         }
         let decision = state.decide_request(service, record.caller, &mut planned);
         state.control.rules.check_revision()?;
+        let (revision, recorded) = (state.get_request_revision(&planned), record.get_revision()?);
+        if revision != recorded {
+            return Err(format!("the revision is {revision:?}; expected {recorded:?}"));
+        }
         let logic_version = state.control.rules.logic_version;
         if logic_version > service.get_max_logic_version() {
             return Err(format!(
@@ -87,7 +91,7 @@ impl RecordReplayer {
                 let context = Context {
                     logic_version,
                     running_time: record.running_time,
-                    revision: body.get_revision(),
+                    revision,
                     idempotency_key: body.get_idempotency_key().map(|key| key.0),
                     ..Context::new(record.sequence, record.time, record.caller)
                 };

@@ -231,7 +231,7 @@ impl ReplicatedState {
         let body = &request.request.body;
         let Command::Service(payload) = &body.command else { return Ok(()) };
         let (revision, find_client) =
-            (body.get_revision(), |text: &str| self.registry.find_client(text));
+            (self.get_request_revision(request), |text: &str| self.registry.find_client(text));
         if let Some((payload, plan)) = resolve_clients(
             service,
             caller,

@@ -90,7 +90,9 @@ impl RequestTracker {
         prediction: Prediction,
     ) {
         let Prediction { sequence, time, running_time, caller, assignment } = prediction;
-        let logic_version = context.state.control.rules.logic_version;
+        let rules = &context.state.control.rules;
+        let (logic_version, revision) =
+            (rules.logic_version, rules.get_request_revision(request.request.body.get_revision()));
         if assignment.is_shared_write
             || !self.is_start_ordered()
             || context.config.parameters.execution == ExecutionMode::Replay
@@ -100,8 +102,15 @@ impl RequestTracker {
         }
         let anchor = assignment.get_anchor(context.config.replica);
         let inputs = assignment.inputs;
-        let parameters =
-            TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
+        let parameters = TaskParameters {
+            sequence,
+            time,
+            running_time,
+            caller,
+            logic_version,
+            revision,
+            inputs,
+        };
         let definition = TaskDefinition { request, parameters };
         if assignment.is_spread {
             self.speculations.proposed.insert(context, definition.clone());

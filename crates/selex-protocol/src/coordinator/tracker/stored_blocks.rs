@@ -47,6 +47,7 @@ pub fn list_block_tasks(
                 running_time: ordered.running_time,
                 caller: ordered.caller,
                 logic_version: ordered.logic_version,
+                revision: ordered.revision,
                 inputs: assignment.inputs,
             };
             tasks.extend(TaskDefinition { request, parameters }.create_task(TaskMode::Execute));

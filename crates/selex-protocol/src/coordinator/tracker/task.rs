@@ -1,6 +1,6 @@
 //! Everything that determines a task's outcome.
 
-use selex_types::{Caller, LogicVersion, Sequence, Task, TaskInput, TaskMode, Timestamp};
+use selex_types::{Caller, LogicVersion, Revision, Sequence, Task, TaskInput, TaskMode, Timestamp};
 
 use super::StoredRequest;
 use crate::coordinator::SharedRequest;
@@ -15,6 +15,7 @@ pub(super) struct TaskParameters {
     pub running_time: Timestamp,
     pub caller: Caller,
     pub logic_version: LogicVersion,
+    pub revision: Revision,
     pub inputs: Inputs,
 }
 
@@ -43,8 +44,15 @@ impl PartialEq for TaskDefinition {
 impl TaskDefinition {
     /// Returns the task without locations, unless the request is not for the service.
     pub fn create_task(&self, mode: TaskMode) -> Option<Task> {
-        let TaskParameters { sequence, time, running_time, caller, logic_version, ref inputs } =
-            self.parameters;
+        let TaskParameters {
+            sequence,
+            time,
+            running_time,
+            caller,
+            logic_version,
+            revision,
+            ref inputs,
+        } = self.parameters;
         let body = &self.request.request.body;
         let payload = self.request.get_executed_payload()?;
         let create_input = |input: &Option<Sequence>| {
@@ -55,7 +63,7 @@ impl TaskDefinition {
             sequence,
             time,
             running_time,
-            revision: body.get_revision(),
+            revision,
             caller,
             logic_version,
             idempotency_key: body.get_idempotency_key().map(|key| key.0),
@@ -77,10 +85,24 @@ impl StoredRequest {
 
 impl RequestDescriptor {
     pub(super) fn define_task(&self, sequence: Sequence) -> TaskDefinition {
-        let RequestDescriptor { block_time: time, running_time, caller, logic_version, .. } = *self;
+        let RequestDescriptor {
+            block_time: time,
+            running_time,
+            caller,
+            logic_version,
+            revision,
+            ..
+        } = *self;
         let inputs = Inputs::from_slice(&self.assignment.inputs);
-        let parameters =
-            TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
+        let parameters = TaskParameters {
+            sequence,
+            time,
+            running_time,
+            caller,
+            logic_version,
+            revision,
+            inputs,
+        };
         TaskDefinition { request: self.request.clone(), parameters }
     }
 }
@@ -102,11 +124,13 @@ mod tests {
             running_time: Timestamp(0),
             caller: Caller { client: ClientId(1), roles: 0 },
             logic_version: LogicVersion::INITIAL,
+            revision: Revision::CURRENT,
             inputs: Inputs::from_slice(&[None]),
         };
         let original = TaskDefinition { request: request.clone().into(), parameters };
         assert!(original == TaskDefinition { request: request.into(), ..original.clone() });
-        let changes: [fn(&mut TaskParameters, &mut PlannedRequest); 9] = [
+        let changes: [fn(&mut TaskParameters, &mut PlannedRequest); 10] = [
+            |parameters, _| parameters.revision = Revision::NEWEST,
             |parameters, _| parameters.time.0 += 1,
             |parameters, _| parameters.running_time.0 += 1,
             |parameters, _| parameters.caller.roles += 1,

@@ -25,6 +25,7 @@ fn create_chunk(base: HistoryPosition, record_count: u64, reply: impl Into<Bytes
     for sequence in (1..=record_count).map(|offset| Sequence(base.sequence.0 + offset)) {
         builder.push_record(HistoryRecord {
             full_node: None,
+            activated_revision: None,
             sequence,
             time: Timestamp(0),
             running_time: Timestamp(0),

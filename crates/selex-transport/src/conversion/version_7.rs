@@ -1,0 +1,116 @@
+//! The differences between wire versions 6 and 7.
+//!
+//! A message is decoded and encoded again, which adds or removes the fields of
+//! [`selex_types::since_wire_7`]. New variants are at the ends of their enums, and each
+//! [`Message::downgrade`] drops or replaces them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_types::since_wire_7::{decode_version_6, encode_version_6};
+use selex_types::{
+    ClientMessage, PeerMessage, ServerMessage, WorkerCommand, WorkerEvent, decode, encode,
+};
+
+use super::{Conversion, FrameOrigin};
+use crate::Purpose;
+
+/// The first byte of a frame with a [`PeerMessage`].
+const COORDINATOR_TAG: u8 = 1;
+
+pub const CLIENT: Conversion = Conversion {
+    downgrade: |origin, frame| match origin.is_from_dialer {
+        true => downgrade_frame::<ClientMessage>(frame),
+        false => downgrade_frame::<ServerMessage>(frame),
+    },
+    upgrade: |origin, frame| match origin.is_from_dialer {
+        true => upgrade_frame::<ClientMessage>(frame),
+        false => upgrade_frame::<ServerMessage>(frame),
+    },
+};
+
+/// Agreement, forwarded requests, fetches and the transfer of datasets are unchanged.
+pub const PEER: Conversion = Conversion {
+    downgrade: |origin, frame| match has_peer_message(origin, &frame) {
+        true => downgrade_frame::<PeerFrame>(frame),
+        false => Some(frame),
+    },
+    upgrade: |origin, frame| match has_peer_message(origin, &frame) {
+        true => upgrade_frame::<PeerFrame>(frame),
+        false => Some(frame),
+    },
+};
+
+/// The worker is the dialer. Its first frame is an unchanged [`selex_types::WorkerInfo`].
+pub const WORKER: Conversion = Conversion {
+    downgrade: |origin, frame| match origin.is_from_dialer {
+        true => downgrade_frame::<Vec<WorkerEvent>>(frame),
+        false => downgrade_frame::<Vec<WorkerCommand>>(frame),
+    },
+    upgrade: |origin, frame| match origin.is_from_dialer {
+        true => upgrade_frame::<Vec<WorkerEvent>>(frame),
+        false => upgrade_frame::<Vec<WorkerCommand>>(frame),
+    },
+};
+
+trait Message: BorshSerialize + BorshDeserialize {
+    /// The first bytes of the frequent frames that are equal in both versions, and need no decoding.
+    const UNCHANGED_PREFIXES: &[&[u8]] = &[];
+
+    /// Returns an equivalent that has only variants of version 6, if there is one.
+    fn downgrade(self) -> Option<Self> {
+        Some(self)
+    }
+}
+
+impl Message for ClientMessage {
+    /// `Submit`, `Poll` and `GetTime`.
+    const UNCHANGED_PREFIXES: &[&[u8]] = &[&[0], &[1], &[3]];
+}
+
+impl Message for ServerMessage {
+    /// `Reply` and `Time`.
+    const UNCHANGED_PREFIXES: &[&[u8]] = &[&[0], &[3]];
+}
+
+type PeerFrame = (u8, PeerMessage);
+
+impl Message for PeerFrame {
+    /// `Receipts`.
+    const UNCHANGED_PREFIXES: &[&[u8]] = &[&[COORDINATOR_TAG, 1]];
+}
+
+impl Message for WorkerCommand {}
+
+impl Message for WorkerEvent {}
+
+impl<M: Message> Message for Vec<M> {
+    fn downgrade(self) -> Option<Self> {
+        Some(self.into_iter().filter_map(M::downgrade).collect())
+    }
+}
+
+fn has_peer_message(origin: FrameOrigin, frame: &[u8]) -> bool {
+    origin.purpose == Purpose::Peer && frame.first() == Some(&COORDINATOR_TAG)
+}
+
+fn is_unchanged<M: Message>(frame: &[u8]) -> bool {
+    M::UNCHANGED_PREFIXES.iter().any(|prefix| frame.starts_with(prefix))
+}
+
+fn downgrade_frame<M: Message>(frame: Bytes) -> Option<Bytes> {
+    if !is_unchanged::<M>(&frame)
+        && let Ok(message) = decode::<M>(&frame)
+    {
+        return Some(encode_version_6(&message.downgrade()?));
+    }
+    Some(frame)
+}
+
+fn upgrade_frame<M: Message>(frame: Bytes) -> Option<Bytes> {
+    if !is_unchanged::<M>(&frame)
+        && let Ok(message) = decode_version_6::<M>(&frame)
+    {
+        return Some(encode(&message));
+    }
+    Some(frame)
+}

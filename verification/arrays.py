@@ -18,6 +18,8 @@ async def replace_arrays_forever(cluster: Cluster) -> None:
         options = ["--currency", "USD", "--tail-count", arrays.tail_count]
         await cluster.run_program("convert-arrays", source, "--output", dataset, *options)
         upload = ["dataset", "upload", "risk_arrays", dataset, "--cluster", cluster.directory]
+        # The random profits do not follow the options' prices.
+        upload.append("--confirm")
         # A repeat keeps the version's number.
         while True:
             await asyncio.sleep(0.5)

@@ -55,7 +55,7 @@ class Connection:
     def start_dataset_call(
         self,
         name: str | None,
-        path: str | PathLike[str] | None,
+        upload: tuple[str | PathLike[str], bool] | None,
         timeout: float,
         completions: Completions,
         call_id: int,

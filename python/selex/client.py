@@ -21,6 +21,7 @@ from selex.datasets import (
     convert_risk_arrays,
     decode_datasets,
     decode_result,
+    decode_upload,
 )
 from selex.operations import GetMargin, ListPortfolios, Operation, ReplyT
 from selex.portfolios import Deficits, MarginResult, collect_deficits
@@ -211,9 +212,14 @@ class _BaseClient:
         return collect_deficits(results)
 
     def _bind_dataset_call(
-        self, name: str | None, path: str | PathLike[str] | None, timeout: float | None
+        self,
+        name: str | None,
+        upload: tuple[str | PathLike[str], bool] | None,
+        timeout: float | None,
     ) -> _Start:
-        return partial(self._connection.start_dataset_call, name, path, self._get_timeout(timeout))
+        """`upload` is the file, and whether the caller confirms it."""
+        start = self._connection.start_dataset_call
+        return partial(start, name, upload, self._get_timeout(timeout))
 
     def _get_timeout(self, timeout: float | None) -> float:
         return self.timeout if timeout is None else timeout
@@ -326,15 +332,21 @@ class Client(_BaseClient):
         return (change for batch in batches for change in batch.changes)
 
     def upload_dataset(
-        self, name: str, path: str | PathLike[str], timeout: float | None = None
+        self,
+        name: str,
+        path: str | PathLike[str],
+        timeout: float | None = None,
+        *,
+        confirm: bool = False,
     ) -> DatasetVersion:
         """Makes the file at `path` the version of the dataset `name` that all later requests read.
 
         It needs an administrator's key. After `timeout` seconds without progress it raises
-        `TimeoutError`, and a repeat resumes the upload.
+        `TimeoutError`, and a repeat resumes the upload. A file that the service finds doubtful
+        raises `RejectedError`, unless `confirm` is set.
         """
-        outcome = _block_for_outcome(self._bind_dataset_call(name, path, timeout))
-        return DatasetVersion(**decode_result(outcome))
+        outcome = _block_for_outcome(self._bind_dataset_call(name, (path, confirm), timeout))
+        return decode_upload(outcome)
 
     def upload_risk_arrays(
         self,
@@ -344,6 +356,7 @@ class Client(_BaseClient):
         currency: str | None = None,
         tail_count: int | None = None,
         row_count: int | None = None,
+        confirm: bool = False,
     ) -> DatasetVersion:
         """Converts the CSV file at `path` like `selex convert-arrays`, and uploads the result.
 
@@ -353,7 +366,7 @@ class Client(_BaseClient):
             dataset_path = convert_risk_arrays(
                 path, directory, currency=currency, tail_count=tail_count, row_count=row_count
             )
-            return self.upload_dataset("risk_arrays", dataset_path, timeout)
+            return self.upload_dataset("risk_arrays", dataset_path, timeout, confirm=confirm)
 
     def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
         """Returns the datasets, with every change that was accepted before this call."""
@@ -498,11 +511,16 @@ class AsyncClient(_BaseClient):
                 yield change
 
     async def upload_dataset(
-        self, name: str, path: str | PathLike[str], timeout: float | None = None
+        self,
+        name: str,
+        path: str | PathLike[str],
+        timeout: float | None = None,
+        *,
+        confirm: bool = False,
     ) -> DatasetVersion:
         """Like `Client.upload_dataset`."""
-        outcome = await _wait_for_outcome(self._bind_dataset_call(name, path, timeout))
-        return DatasetVersion(**decode_result(outcome))
+        outcome = await _wait_for_outcome(self._bind_dataset_call(name, (path, confirm), timeout))
+        return decode_upload(outcome)
 
     async def upload_risk_arrays(
         self,
@@ -512,12 +530,13 @@ class AsyncClient(_BaseClient):
         currency: str | None = None,
         tail_count: int | None = None,
         row_count: int | None = None,
+        confirm: bool = False,
     ) -> DatasetVersion:
         """Like `Client.upload_risk_arrays`."""
         parameters = {"currency": currency, "tail_count": tail_count, "row_count": row_count}
         with TemporaryDirectory() as directory:
             converted = await asyncio.to_thread(convert_risk_arrays, path, directory, **parameters)
-            return await self.upload_dataset("risk_arrays", converted, timeout)
+            return await self.upload_dataset("risk_arrays", converted, timeout, confirm=confirm)
 
     async def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
         """Like `Client.list_datasets`."""

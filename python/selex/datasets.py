@@ -2,7 +2,7 @@
 
 import json
 import warnings
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -18,11 +18,15 @@ _ERRORS: dict[str, type[Exception]] = {
 
 @dataclass(frozen=True)
 class DatasetVersion:
-    """One upload. `digest` is the BLAKE3 hash of its bytes, in hexadecimal."""
+    """One upload. `digest` is the BLAKE3 hash of its bytes, in hexadecimal.
+
+    The result of an upload of risk arrays has a `summary`, with the `tail_count` that is in force.
+    """
 
     number: int
     digest: str
     byte_count: int
+    summary: str | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)
@@ -54,6 +58,15 @@ def decode_result(outcome: str) -> Any:
     if "error" in fields:
         raise _ERRORS.get(fields["error"], TimeoutError)(fields["message"])
     return fields["result"]
+
+
+def decode_upload(outcome: str) -> DatasetVersion:
+    fields = decode_result(outcome)
+    for message in fields["warnings"]:
+        warnings.warn(message, stacklevel=3)
+    return DatasetVersion(
+        fields["number"], fields["digest"], fields["byte_count"], fields.get("summary")
+    )
 
 
 def decode_datasets(outcome: str) -> list[Dataset]:

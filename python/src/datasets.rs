@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use selex_client::{Client, DatasetCallError, Identity};
+use selex_client::{Client, DatasetCallError, DatasetUpload, Identity};
 use selex_margin_csv::ConvertedArrays;
 use serde_json::json;
 
@@ -25,19 +25,40 @@ pub fn convert_risk_arrays(
     })
 }
 
-/// Uploads `path` as the dataset `name`. Without `path` it removes that dataset, and without `name` it
+/// The file of an upload.
+pub struct UploadedFile {
+    pub path: PathBuf,
+    pub is_confirmed: bool,
+    /// Whether the client is one of the margin service.
+    pub is_margin: bool,
+}
+
+/// Uploads `file` as the dataset `name`. Without `file` it removes that dataset, and without `name` it
 /// lists all. Returns an object with `result`, or one with `error` and `message`.
 pub async fn call_dataset_operation(
     client: Client,
     identity: Identity,
     name: Option<String>,
-    path: Option<PathBuf>,
+    file: Option<UploadedFile>,
     timeout: Duration,
 ) -> String {
-    let result = match (name, path) {
-        (Some(name), Some(path)) => {
-            let upload = client.upload_dataset(&identity, &name, &path, timeout, |_, _, _| {});
-            upload.await.map(|active| json!(active.version))
+    let result = match (name, file) {
+        (Some(name), Some(UploadedFile { path, is_confirmed, is_margin })) => {
+            let upload = DatasetUpload {
+                client: &client,
+                identity: &identity,
+                name: &name,
+                path: &path,
+                idle_timeout: timeout,
+                is_confirmed,
+                report_progress: Box::new(|_, _, _| {}),
+            };
+            // The margin service's own program may be the codec too.
+            let report = match is_margin || name == selex_margin::RISK_ARRAYS_DATASET {
+                true => selex_margin_upload::upload_dataset(upload).await,
+                false => upload.send().await,
+            };
+            report.map(|report| json!(report))
         }
         (Some(name), None) => {
             client.remove_dataset(&identity, &name, timeout).await.map(|sequence| json!(sequence))

@@ -27,7 +27,7 @@ use crate::blocking::wait_for_future;
 use crate::changes::fetch_changes;
 use crate::codec::Codec;
 use crate::completions::{Completion, Completions};
-use crate::datasets::call_dataset_operation;
+use crate::datasets::{UploadedFile, call_dataset_operation};
 use crate::request::Request;
 
 #[pyclass(frozen, module = "selex._native")]
@@ -157,7 +157,7 @@ impl Connection {
     fn start_dataset_call(
         &self,
         name: Option<String>,
-        path: Option<PathBuf>,
+        upload: Option<(PathBuf, bool)>,
         timeout: f64,
         completions: &Completions,
         call_id: u64,
@@ -165,7 +165,10 @@ impl Connection {
         let timeout = convert_timeout(timeout)?;
         self.use_session(|session| {
             let (client, identity) = (session.client.clone(), session.identity.clone());
-            let call = call_dataset_operation(client, identity, name, path, timeout);
+            let is_margin = matches!(*session.codec, Codec::Margin);
+            let file =
+                upload.map(|(path, is_confirmed)| UploadedFile { path, is_confirmed, is_margin });
+            let call = call_dataset_operation(client, identity, name, file, timeout);
             session.start_task(call, completions, call_id)
         })
     }

@@ -12,6 +12,19 @@ import selex
 BOOK_DIRECTORY = Path(__file__).parents[2] / "examples" / "options"
 
 
+def test_doubtful_arrays_need_confirmation_and_keep_the_tail_count(tmp_path: Path) -> None:
+    source = tmp_path / "arrays.csv"
+    rows = (BOOK_DIRECTORY / "risk_arrays.csv").read_text().splitlines(keepends=True)
+    source.write_text("".join(rows[:-1]))
+    with start_cluster(tmp_path, 4, "--import", BOOK_DIRECTORY, "--tail-count", "1") as cluster:
+        administrator = selex.Client(cluster.directory, cluster.get_key_path("administrator"))
+        with pytest.raises(selex.RejectedError, match="option CLZ35-C75 needs a row"):
+            administrator.upload_risk_arrays(source)
+        with pytest.warns(UserWarning, match="CLZ35-C75"):
+            version = administrator.upload_risk_arrays(source, confirm=True)
+        assert version.summary and version.summary.endswith("the mean of the worst 1.")
+
+
 def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
     source = tmp_path / "arrays.csv"
     source.write_text(

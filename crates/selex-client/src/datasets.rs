@@ -55,6 +55,17 @@ pub struct ActiveDataset {
     pub sequence: Sequence,
 }
 
+/// What f + 1 replicas report after the request `sequence`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DatasetState {
+    /// The datasets.
+    pub entries: Vec<DatasetEntry>,
+    /// The version of the rules that read them.
+    pub logic_version: selex_types::LogicVersion,
+    /// It follows every request that was accepted before the call.
+    pub sequence: Sequence,
+}
+
 type Result<T> = std::result::Result<T, DatasetCallError>;
 
 impl Client {
@@ -118,14 +129,25 @@ impl Client {
         identity: &Identity,
         timeout: Duration,
     ) -> Result<Vec<DatasetEntry>> {
+        Ok(self.fetch_dataset_state(identity, timeout).await?.entries)
+    }
+
+    /// Like [`Self::list_datasets`], with the logic version.
+    pub async fn fetch_dataset_state(
+        &self,
+        identity: &Identity,
+        timeout: Duration,
+    ) -> Result<DatasetState> {
         let barrier = self.order_barrier(identity, timeout).await?;
         let mut statuses = pin!(self.poll_statuses(barrier, timeout).take_until(sleep(timeout)));
         let mut reports = BTreeMap::new();
-        while let Some((replica, ReplicaStatus { datasets, .. })) = statuses.next().await {
-            reports.insert(replica, datasets.clone());
-            let match_count = reports.values().filter(|other| **other == datasets).count();
+        while let Some((replica, status)) = statuses.next().await {
+            let ReplicaStatus { datasets: entries, logic_version, .. } = status;
+            let state = DatasetState { entries, logic_version, sequence: barrier };
+            reports.insert(replica, state.clone());
+            let match_count = reports.values().filter(|other| **other == state).count();
             if match_count >= self.get_quorums().weak() {
-                return Ok(datasets);
+                return Ok(state);
             }
         }
         let message = format!("no f + 1 replicas reported the same datasets in {timeout:?}");

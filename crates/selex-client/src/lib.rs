@@ -22,6 +22,7 @@
 
 mod client;
 mod clock;
+mod dataset_upload;
 mod datasets;
 mod delays;
 mod directory;
@@ -40,7 +41,8 @@ mod tracker;
 mod waiter;
 
 pub use client::{Accepted, Client, ClientOptions};
-pub use datasets::{ActiveDataset, DatasetCallError, UploadStep};
+pub use dataset_upload::{DatasetUpload, UploadReport};
+pub use datasets::{ActiveDataset, DatasetCallError, DatasetState, UploadStep};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use feed::{ChangeFeed, WatchError};
 pub use identity::{CallGuard, Identity, PreparedRequest};

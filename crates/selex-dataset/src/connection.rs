@@ -10,6 +10,7 @@ use selex_transport::{
 };
 use selex_types::{DatasetContent, DatasetVersion, Digest, WorkerInfo, decode, encode};
 
+use crate::hashing::{are_digests_of, hash_whole_chunk};
 use crate::{CHUNK_BYTES, DatasetError, DatasetFile, run_blocking};
 
 /// A transfer moves to another worker after this long, which bounds the delay by a slow or faulty one.
@@ -84,6 +85,20 @@ impl DatasetConnection {
             report_progress();
         }
         Ok(())
+    }
+
+    /// Returns the verified first chunk of `content`.
+    pub async fn fetch_first_chunk(mut self, content: DatasetContent) -> Result<Bytes> {
+        self.send_request(&DatasetRequest::GetChunkDigests(content))?;
+        self.send_request(&DatasetRequest::GetChunk(content, 0))?;
+        let (DatasetResponse::ChunkDigests(digests, _), DatasetResponse::Chunk(chunk)) =
+            (self.receive_response().await?, self.receive_response().await?)
+        else {
+            return Err(DatasetError::UnexpectedResponse);
+        };
+        let is_valid = are_digests_of(content, &digests)
+            && hash_whole_chunk(content.byte_count, 0, &chunk) == digests.first().copied();
+        is_valid.then_some(chunk).ok_or(DatasetError::WrongBytes)
     }
 
     /// Sends the chunks of `file` that the worker lacks for the version `number`.

@@ -13,7 +13,10 @@ use selex_types::limits::DATASET_ALIGNMENT;
 use selex_types::{Dataset, DatasetContent, DatasetVersion, Digest};
 
 use crate::DatasetError;
-use crate::hashing::{CHUNK_BYTES, compute_root, count_chunks, get_chunk_range, hash_chunk};
+use crate::hashing::{
+    CHUNK_BYTES, are_digests_of, compute_root, count_chunks, get_chunk_range, hash_chunk,
+    hash_whole_chunk,
+};
 
 /// A transfer leaves this much of a disk free, for the checkpoints that let a replica delete data.
 const MIN_FREE_BYTES: u64 = 256 << 20;
@@ -128,9 +131,7 @@ impl DatasetFile {
 
     /// Verifies `chunk_digests` and the free space. Returns the indexes of the chunks to write.
     pub fn begin_transfer(&self, chunk_digests: Arc<[Digest]>) -> Result<Vec<u32>> {
-        if chunk_digests.len() != count_chunks(self.content.byte_count)
-            || compute_root(&chunk_digests) != self.content.digest
-        {
+        if !are_digests_of(self.content, &chunk_digests) {
             return Err(DatasetError::WrongBytes);
         }
         self.chunks.lock().expected = Some(chunk_digests);
@@ -174,10 +175,8 @@ impl DatasetFile {
 
     /// Returns the digest of `chunk` if it is the dataset's chunk `index`.
     fn verify_chunk(&self, index: usize, chunk: &[u8]) -> Option<Digest> {
-        let byte_count = self.content.byte_count;
-        get_chunk_range(byte_count, index).filter(|range| range.len() == chunk.len())?;
-        let expected = self.get_chunk_digests()?[index];
-        (hash_chunk(byte_count, index, chunk) == expected).then_some(expected)
+        let actual = hash_whole_chunk(self.content.byte_count, index, chunk)?;
+        (actual == self.get_chunk_digests()?[index]).then_some(actual)
     }
 
     /// Verifies and writes `chunk`, after [`Self::begin_transfer`]. It is not synced.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
-use selex_types::Digest;
+use selex_types::{DatasetContent, Digest};
 
 /// The unit of transfer and verification. A power of two.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -25,6 +25,18 @@ pub(crate) fn hash_chunk(byte_count: u64, index: usize, chunk: &[u8]) -> Digest 
     }
     let offset = (index * CHUNK_BYTES) as u64;
     Digest(blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root())
+}
+
+/// Like [`hash_chunk`], but returns `None` if `chunk` has another length.
+pub(crate) fn hash_whole_chunk(byte_count: u64, index: usize, chunk: &[u8]) -> Option<Digest> {
+    get_chunk_range(byte_count, index).filter(|range| range.len() == chunk.len())?;
+    Some(hash_chunk(byte_count, index, chunk))
+}
+
+/// Returns whether `chunk_digests` are those of `content`.
+pub(crate) fn are_digests_of(content: DatasetContent, chunk_digests: &[Digest]) -> bool {
+    chunk_digests.len() == count_chunks(content.byte_count)
+        && compute_root(chunk_digests) == content.digest
 }
 
 /// Returns the digest of a dataset with `chunk_digests`, which is not empty.

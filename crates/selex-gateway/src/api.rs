@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
+use selex_client::{DatasetCallError, DatasetUpload, UploadReport};
 use selex_types::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -63,6 +64,14 @@ pub trait Api: 'static {
         _parameters: &BTreeMap<String, String>,
     ) -> Result<(Vec<u8>, Vec<String>), String> {
         Err(format!("dataset {name} has no CSV form; send it as application/octet-stream"))
+    }
+
+    /// Runs an upload of the command line or the gateway. A service may first compare the file with the
+    /// cluster's state, which `Service::check_dataset` cannot.
+    fn upload_dataset(
+        upload: DatasetUpload<'_>,
+    ) -> impl Future<Output = Result<UploadReport, DatasetCallError>> + Send {
+        upload.send()
     }
 
     /// Describes why `operation` failed, in the service's terms.

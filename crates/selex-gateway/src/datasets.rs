@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::{get, put};
 use axum::{Extension, Router};
 use futures::StreamExt;
-use selex_client::{CallError, Client, DatasetCallError};
+use selex_client::{CallError, Client, DatasetCallError, DatasetUpload};
 use selex_types::limits::MAX_DATASET_BYTES;
 use selex_types::timing::IDLE_TIMEOUT;
 use selex_types::{DatasetTable, Digest};
@@ -71,9 +71,10 @@ async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonRespons
     params(
         ("name" = String, Path, description = "The name under which the service reads it."),
         ("digest" = Option<String>, Query, nullable = false, description = "The BLAKE3 hash that the body must have."),
+        ("confirm" = Option<bool>, Query, nullable = false, description = "Activate a file that the service finds doubtful."),
     ),
     responses(
-        (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest`, `byte_count` and `warnings`."),
+        (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest`, `byte_count`, `warnings` and any `summary` by the service."),
         (status = 400, body = ErrorBody, description = "The name is invalid, the body is empty, truncated or has another digest, or the service refuses it. The active version is unchanged."),
         (status = 408, body = ErrorBody, description = "The body stalled for 60 s. Nothing changed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 2 GiB. Nothing changed."),
@@ -97,6 +98,9 @@ async fn upload_dataset<A: Api>(
     let digest = parameters.remove("digest").map(|text| text.parse()).transpose();
     let digest = digest
         .map_err(|error| ErrorCode::Invalid.with_message(format!("digest is invalid: {error}")))?;
+    let is_confirmed = parameters.remove("confirm").map_or(Ok(false), |text| text.parse());
+    let is_confirmed = is_confirmed
+        .map_err(|error| ErrorCode::Invalid.with_message(format!("confirm is invalid: {error}")))?;
     let content_type =
         headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes().to_ascii_lowercase());
     let is_csv = content_type.is_some_and(|value| value.starts_with(b"text/csv"));
@@ -116,11 +120,18 @@ async fn upload_dataset<A: Api>(
         });
         let (warnings, path, _permit) =
             conversion.await.map_err(|error| ErrorCode::Internal.with_message(error))??;
-        let (client, identity) = (&state.client, &state.key.get_identity());
-        let active = client.upload_dataset(identity, &name, &path, IDLE_TIMEOUT, |_, _, _| {});
-        let mut fields = json!(active.await?);
-        fields["warnings"] = json!(warnings);
-        Ok(JsonResponse::new(StatusCode::OK, &fields))
+        let upload = DatasetUpload {
+            client: &state.client,
+            identity: &state.key.get_identity(),
+            name: &name,
+            path: &path,
+            idle_timeout: IDLE_TIMEOUT,
+            is_confirmed,
+            report_progress: Box::new(|_, _, _| {}),
+        };
+        let mut report = A::upload_dataset(upload).await?;
+        report.warnings.splice(..0, warnings);
+        Ok(JsonResponse::new(StatusCode::OK, &report))
     };
     caller.run_until_disconnected(upload).await.ok_or_else(ErrorBody::for_disconnect)?
 }

@@ -93,6 +93,32 @@ impl RemoteCluster {
         Err(OperationError::DatasetUnavailable { content, timeout: self.timeout })
     }
 
+    /// Returns the verified first chunk of `content`, from the replica that delivers it first.
+    pub async fn fetch_first_dataset_chunk(&self, content: DatasetContent) -> Result<bytes::Bytes> {
+        let fetch_from_replica = |replica| {
+            Box::pin(async move {
+                let mut round = 0;
+                loop {
+                    let fetch = async {
+                        self.connect_to_worker(replica, round)
+                            .await?
+                            .fetch_first_chunk(content)
+                            .await
+                    };
+                    if let Ok(Ok(chunk)) = timeout(TRANSFER_TIMEOUT, fetch).await {
+                        return chunk;
+                    }
+                    round += 1;
+                    sleep(POLL_INTERVAL).await;
+                }
+            })
+        };
+        let fetches =
+            futures::future::select_all(self.get_quorums().all().iter().map(fetch_from_replica));
+        let result = timeout(self.timeout, fetches).await.map(|(chunk, ..)| chunk);
+        result.map_err(|_| OperationError::DatasetUnavailable { content, timeout: self.timeout })
+    }
+
     async fn download_from_replica(
         &self,
         replica: ReplicaId,
@@ -100,13 +126,21 @@ impl RemoteCluster {
         file: &Arc<DatasetFile>,
         report_progress: impl FnMut(),
     ) -> Result<(), DatasetError> {
+        self.connect_to_worker(replica, round).await?.download_file(file, report_progress).await
+    }
+
+    /// Each `round` selects the next worker of `replica`.
+    async fn connect_to_worker(
+        &self,
+        replica: ReplicaId,
+        round: usize,
+    ) -> Result<DatasetConnection, DatasetError> {
         let Some(QueryResponse::Workers(workers)) = self.send_query(replica, Query::Workers).await
         else {
             return Err(DatasetError::NoWorker);
         };
         let worker = workers.get(round % workers.len().max(1)).ok_or(DatasetError::NoWorker)?;
-        let connection = DatasetConnection::connect(&self.endpoint, worker).await?;
-        connection.download_file(file, report_progress).await
+        DatasetConnection::connect(&self.endpoint, worker).await
     }
 }
 

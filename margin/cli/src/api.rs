@@ -5,6 +5,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use selex_cli::{Api, Report};
+use selex_client::{DatasetCallError, DatasetUpload, UploadReport};
 use selex_margin::{
     DEFAULT_LISTED_PORTFOLIO_COUNT, MarginError, Operation, RISK_ARRAYS_DATASET, Reply, ReplyBody,
     normalize_json_numbers,
@@ -88,6 +89,10 @@ impl Api for Margin {
             return Err(format!("only the dataset {RISK_ARRAYS_DATASET} has a CSV form"));
         }
         ConvertedArrays::read_upload(path, parameters).map(|it| (it.bytes, it.skipped_rows))
+    }
+
+    async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport, DatasetCallError> {
+        selex_margin_upload::upload_dataset(upload).await
     }
 
     fn describe_failure(operation: &Operation, failure: &Failure) -> String {

@@ -21,7 +21,8 @@ pub struct Arguments {
     /// The book's currency, unless the file states it or the book counts in minor units
     #[arg(long, value_parser = Currency::from_code)]
     currency: Option<Currency>,
-    /// The requirement is the mean of this many worst scenarios [default: 2.5% of them]
+    /// The requirement is the mean of this many worst scenarios [default: an upload keeps the
+    /// count in force, which is 2.5% of them until one is named]
     #[arg(long)]
     tail_count: Option<u32>,
     /// Skip a line that is not data: `risk_arrays.csv:20`, whatever the file's name. May be repeated
@@ -50,6 +51,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     write_output().with_context(|| format!("cannot write {}", output.display()))?;
     println!("{}", RiskArrays::new(&converted.bytes)?);
+    if tail_count.is_none() {
+        println!(
+            "Without --tail-count, an upload keeps any count that was named for the active arrays."
+        );
+    }
     println!("Next: selex dataset upload {RISK_ARRAYS_DATASET} {}", output.display());
     Ok(())
 }

@@ -63,7 +63,8 @@ pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};
 pub use risk::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};
 pub use risk_arrays::{
-    ArrayFinding, FindingKind, RISK_ARRAYS_DATASET, RiskArrayEncoder, RiskArrays, compare_arrays,
+    ArrayFinding, FindingKind, RISK_ARRAYS_DATASET, RiskArrayEncoder, RiskArrays, TailSetting,
+    compare_arrays,
 };
 pub use service::{MarginService, create_service};
 pub use settings::Settings;

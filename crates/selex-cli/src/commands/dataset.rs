@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use comfy_table::{Table, presets};
-use selex_client::{ActiveDataset, DatasetCallError, UploadStep};
+use selex_client::{ActiveDataset, DatasetCallError, DatasetUpload, UploadStep};
 use selex_config::ADMINISTRATOR_NAME;
+use selex_gateway::Api;
 use selex_types::DatasetEntry;
 
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::outcome::convert_admin_error;
-use crate::output::print_line;
+use crate::output::{escape_invisible_characters, print_line};
 use crate::progress::Progress;
 use crate::runtime::block_on;
 
@@ -36,6 +37,9 @@ enum Action {
         dataset: String,
         /// A file of up to 2 GiB
         file: PathBuf,
+        /// Activate a file that the service finds doubtful
+        #[arg(long)]
+        confirm: bool,
         #[command(flatten)]
         cluster: ClusterArgument,
     },
@@ -50,7 +54,7 @@ enum Action {
     },
 }
 
-pub fn run_command(Arguments { action, caller, json }: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Api>(Arguments { action, caller, json }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (Action::Upload { cluster, .. }
         | Action::List(cluster)
@@ -58,7 +62,7 @@ pub fn run_command(Arguments { action, caller, json }: Arguments) -> anyhow::Res
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
         let (client, timeout) = (&connection.client, caller.get_timeout());
         let (value, text) = match action {
-            Action::Upload { dataset, file, .. } => {
+            Action::Upload { dataset, file, confirm, .. } => {
                 let progress = Progress::new("MiB hashed");
                 let report_progress = move |step, done_bytes: u64, total_bytes: u64| {
                     if step == UploadStep::Transfer {
@@ -67,16 +71,27 @@ pub fn run_command(Arguments { action, caller, json }: Arguments) -> anyhow::Res
                     progress
                         .set_counts(done_bytes.div_ceil(1 << 20), total_bytes.div_ceil(1 << 20));
                 };
-                let upload =
-                    client.upload_dataset(&identity, &dataset, &file, timeout, report_progress);
-                let active @ ActiveDataset { version, sequence } =
-                    upload.await.map_err(convert_error)?;
+                let upload = DatasetUpload {
+                    client,
+                    identity: &identity,
+                    name: &dataset,
+                    path: &file,
+                    idle_timeout: timeout,
+                    is_confirmed: confirm,
+                    report_progress: Box::new(report_progress),
+                };
+                let report = A::upload_dataset(upload).await.map_err(convert_error)?;
+                for warning in &report.warnings {
+                    eprintln!("warning: {}", escape_invisible_characters(warning.clone()));
+                }
+                let ActiveDataset { version, sequence } = report.active;
                 let text = format!(
                     "Version {} of dataset {dataset} is active after request {sequence}: {} bytes \
                      with the digest {}.",
                     version.number, version.content.byte_count, version.content.digest
                 );
-                (serde_json::to_value(active)?, text)
+                let lines = Vec::from_iter([text].into_iter().chain(report.summary.clone()));
+                (serde_json::to_value(report)?, lines.join("\n"))
             }
             Action::List(_) => {
                 let entries = client.list_datasets(&identity, timeout).await;

@@ -147,7 +147,7 @@ impl<A: Application> Command<A> {
             Self::RemoveWorker(arguments) => remove_worker::run_command(arguments),
             Self::Drain(arguments) => drain::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
-            Self::Dataset(arguments) => dataset::run_command(arguments),
+            Self::Dataset(arguments) => dataset::run_command::<A>(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),
             Self::Compact(arguments) => compact::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),

@@ -146,7 +146,8 @@ impl Identity {
         identity.clone()
     }
 
-    pub(crate) fn get_key(&self) -> SecretKey {
+    /// Returns the key that signs its requests.
+    pub fn get_key(&self) -> SecretKey {
         SecretKey::clone(&self.secret_key)
     }
 

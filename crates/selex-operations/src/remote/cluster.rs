@@ -45,18 +45,17 @@ pub(crate) struct Offers {
 impl RemoteCluster {
     /// Starts connecting with an administrator's `key`. Must be called within a Tokio runtime.
     pub fn connect(config: &ClusterConfig, key: &SecretKey) -> Self {
-        let endpoint = Endpoint::new(config.id, Some(key));
-        let membership = config.membership.clone();
+        let cluster = Self::connect_to_members(config.id, config.membership.clone(), key);
+        Self { restored_from: config.restored_from.clone(), ..cluster }
+    }
+
+    /// Like [`Self::connect`], for reading only the current state.
+    pub fn connect_to_members(id: ClusterId, membership: Membership, key: &SecretKey) -> Self {
+        let endpoint = Endpoint::new(id, Some(key));
         let channels = membership.members.iter().map(|member| dial_member(&endpoint, member));
         let coordinators = Coordinators { channels: channels.collect(), membership };
         let coordinators = Arc::new(RwLock::new(coordinators));
-        Self {
-            id: config.id,
-            restored_from: config.restored_from.clone(),
-            endpoint,
-            timeout: OPERATION_TIMEOUT,
-            coordinators,
-        }
+        Self { id, restored_from: Vec::new(), endpoint, timeout: OPERATION_TIMEOUT, coordinators }
     }
 
     /// Sets how long to try for a checkpoint, and for each object while no bytes arrive. The default is 30 s.

@@ -58,6 +58,9 @@ fn gateway_converts_risk_arrays_and_a_bad_file_changes_nothing() {
         ("row_count=7", without_last_row, "rows"),
         ("", &text.replace("USD", "EUR"), "EUR"),
         ("tail=1", &text, "unknown parameter"),
+        ("", without_last_row, "option CLZ35-C75 needs a row"),
+        ("", &negate_profits(&text), "but the option is worth only"),
+        ("confirm=true", &text.replace("USD", "EUR"), "EUR"),
     ] {
         let (status, body) = upload_text(query, text);
         assert!(status == 400 && body.contains(expected), "{status} {body}");
@@ -66,6 +69,62 @@ fn gateway_converts_risk_arrays_and_a_bad_file_changes_nothing() {
     assert_eq!(upload_text("tail_count=1&row_count=7", &text).0, 200);
     let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
     assert_eq!(reply["margin"]["requirement"], "211179.00");
+    let (status, body) = upload_text("confirm=true", without_last_row);
+    assert!(status == 200 && body.contains("CLZ35-C75") && body.contains("the worst 1."), "{body}");
+    let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
+    assert_eq!(reply["margin"]["requirement"], "211179.00");
+}
+
+/// Returns the arrays of `text` with the sign of a SPAN file.
+fn negate_profits(text: &str) -> String {
+    let negate_cell =
+        |cell: &str| cell.parse::<f64>().map_or(cell.into(), |it| format!("{:.2}", -it));
+    let negate_row = |row: &str| Vec::from_iter(row.split(',').map(negate_cell)).join(",") + "\n";
+    text.lines().map(negate_row).collect()
+}
+
+#[test]
+fn upload_keeps_the_tail_count_unless_it_names_one() {
+    let source = format!("{EXAMPLES_DIRECTORY}/options");
+    let workspace =
+        Workspace::with_cluster(&format!("--replicas 4 --import {source} --tail-count 1"));
+    let _cluster = workspace.start_cluster();
+    for (flag, tail_count, requirement) in
+        [("", 1, "211179.00"), ("--tail-count 2", 2, "205876.50")]
+    {
+        workspace.run_command(&format!(
+            "convert-arrays {source}/risk_arrays.csv --output arrays.bin {flag}"
+        ));
+        let output = workspace.run_command("dataset upload risk_arrays arrays.bin");
+        let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
+        assert_eq!(reply["margin"]["requirement"], requirement);
+        assert!(output.contains(&format!("the mean of the worst {tail_count}.")), "{output}");
+    }
+}
+
+#[test]
+fn upload_in_another_unit_or_without_effect_is_refused() {
+    let workspace =
+        Workspace::with_cluster(&format!("--replicas 4 --import {EXAMPLES_DIRECTORY}/import"));
+    let _cluster = workspace.start_cluster();
+    fs::write(workspace.get_path("arrays.csv"), "instrument,profit_1,profit_2\n0,-90,90\n")
+        .unwrap();
+    workspace.run_command("convert-arrays arrays.csv --output usd.bin --currency USD");
+    workspace.run_command("convert-arrays arrays.csv --output arrays.bin");
+    workspace.assert_error("dataset upload risk_arrays usd.bin --confirm", "minor units");
+    workspace.assert_error(
+        "dataset upload risk_arrays arrays.bin",
+        "logic version 1 uses no risk arrays",
+    );
+    workspace.run_command("logic set 3");
+    for file in ["arrays.bin", "arrays.csv"] {
+        workspace.assert_error(
+            &format!("dataset upload risk-arrays {file}"),
+            "only the dataset risk_arrays",
+        );
+    }
+    assert_eq!(workspace.run_command("dataset list --json").trim(), "[]");
+    workspace.run_command("dataset upload risk_arrays arrays.bin");
 }
 
 /// Returns what every copy of the cluster must answer alike.

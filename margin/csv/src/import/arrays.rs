@@ -23,6 +23,11 @@ pub struct ConvertedArrays {
 }
 
 impl ConvertedArrays {
+    /// Returns whether the file at `path` has the header of `risk_arrays.csv`.
+    pub fn is_convertible(path: &Path) -> bool {
+        Source::new(path, ImportOptions::default()).open_path(path.into(), &RISK_ARRAYS).is_some()
+    }
+
     /// Like [`Self::read`], with the `parameters` of an upload: `currency`, `tail_count` and `row_count`.
     pub fn read_upload(path: &Path, parameters: &BTreeMap<String, String>) -> Result<Self, String> {
         let (mut currency, mut options) = (None, ImportOptions::default());

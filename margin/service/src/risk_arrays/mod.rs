@@ -30,7 +30,7 @@ const MAGIC: &[u8] = b"selex risk arrays 1\n";
 const LINE_BYTES: usize = 64;
 const SLOTS_PER_NAME: usize = 2;
 /// By default the requirement is the mean of the worst 2.5% of the scenarios.
-const SCENARIOS_PER_TAIL_SCENARIO: usize = 40;
+const SCENARIOS_PER_TAIL_SCENARIO: u32 = 40;
 
 /// One instrument's profits, with their padding.
 pub(crate) type RiskArray<'a> = &'a [[u8; 4]];
@@ -43,9 +43,34 @@ struct Header {
     tail_count: u32,
     /// Absent for a book in minor units.
     currency: Option<[u8; 3]>,
+    /// 1 if `tail_count` was named although it is the default. Release 0.5 reads it as padding.
+    names_default_tail: u8,
 }
 
 impl Header {
+    fn decode(bytes: &[u8]) -> Result<Self, MarginError> {
+        let header = bytes.strip_prefix(MAGIC).and_then(|mut it| Self::deserialize(&mut it).ok());
+        let header = header.ok_or(MarginError::UnconvertedArrays)?;
+        header.validate().map(|()| header)
+    }
+
+    /// Overwrites the start of a dataset's `bytes`.
+    fn write_prefix(&self, bytes: &mut [u8]) {
+        let prefix = [MAGIC, &selex_types::encode(self)].concat();
+        bytes[..prefix.len()].copy_from_slice(&prefix);
+    }
+
+    fn with_tail_count(self, tail_count: Option<u32>) -> Result<Self, MarginError> {
+        let default = self.get_default_tail_count();
+        let names_default_tail = (tail_count == Some(default)).into();
+        let header = Self { tail_count: tail_count.unwrap_or(default), names_default_tail, ..self };
+        header.validate().map(|()| header)
+    }
+
+    fn get_default_tail_count(&self) -> u32 {
+        (self.scenario_count / SCENARIOS_PER_TAIL_SCENARIO).max(1)
+    }
+
     fn validate(&self) -> Result<(), MarginError> {
         check_range("the number of scenarios", self.scenario_count, 2..=MAX_ARRAY_SCENARIO_COUNT)?;
         check_range("tail_count", self.tail_count, 1..=self.scenario_count - 1)
@@ -61,6 +86,30 @@ impl Header {
     }
 }
 
+/// How many of a dataset's scenarios count.
+#[derive(Clone, Copy, Debug)]
+pub struct TailSetting {
+    /// Absent if the dataset has the default because no count was named.
+    pub named_count: Option<u32>,
+    pub scenario_count: u32,
+}
+
+impl TailSetting {
+    /// Reads the header at the start of `bytes`, which need not be the whole dataset.
+    pub fn read(bytes: &[u8]) -> Result<Self, MarginError> {
+        let header = Header::decode(bytes)?;
+        let is_named =
+            header.names_default_tail != 0 || header.tail_count != header.get_default_tail_count();
+        let named_count = is_named.then_some(header.tail_count);
+        Ok(Self { named_count, scenario_count: header.scenario_count })
+    }
+
+    /// Changes a dataset's `bytes` to those of a conversion that names `tail_count`.
+    pub fn write_count(bytes: &mut [u8], tail_count: u32) -> Result<(), MarginError> {
+        Header::decode(bytes)?.with_tail_count(Some(tail_count)).map(|it| it.write_prefix(bytes))
+    }
+}
+
 /// A view of the dataset's bytes.
 #[derive(Clone, Copy)]
 pub struct RiskArrays<'a> {
@@ -73,9 +122,7 @@ pub struct RiskArrays<'a> {
 impl<'a> RiskArrays<'a> {
     /// Checks the header and the size, in constant time. No method panics on any other bytes.
     pub fn new(bytes: &'a [u8]) -> Result<Self, MarginError> {
-        let header = bytes.strip_prefix(MAGIC).and_then(|mut it| Header::deserialize(&mut it).ok());
-        let header = header.ok_or(MarginError::UnconvertedArrays)?;
-        header.validate()?;
+        let header = Header::decode(bytes)?;
         let (actual, expected) = (bytes.len(), header.get_dataset_bytes());
         if actual != expected {
             return Err(MarginError::TruncatedArrays { actual, expected });
@@ -131,7 +178,7 @@ impl<'a> RiskArrays<'a> {
 
 impl std::fmt::Display for RiskArrays<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Header { instrument_count, scenario_count, tail_count, currency } = self.header;
+        let Header { instrument_count, scenario_count, tail_count, currency, .. } = self.header;
         write!(
             formatter,
             "{instrument_count} risk arrays of {scenario_count} scenarios, in {}. A requirement is \
@@ -169,14 +216,14 @@ impl RiskArrayEncoder {
         tail_count: Option<u32>,
         currency: Option<&Currency>,
     ) -> Result<Self, MarginError> {
-        let default_tail_count = (scenario_count / SCENARIOS_PER_TAIL_SCENARIO).max(1) as u32;
         let header = Header {
             instrument_count: 0,
             scenario_count: scenario_count.try_into().unwrap_or(u32::MAX),
-            tail_count: tail_count.unwrap_or(default_tail_count),
+            tail_count: 0,
             currency: currency.map(Currency::encode_code),
+            names_default_tail: 0,
         };
-        header.validate()?;
+        let header = header.with_tail_count(tail_count)?;
         Ok(Self { header, bytes: vec![0; LINE_BYTES], names: Vec::new() })
     }
 
@@ -201,8 +248,7 @@ impl RiskArrayEncoder {
             return Err(MarginError::NoArrays);
         }
         crate::market::check_unique("the risk array of", names.iter())?;
-        let prefix = [MAGIC, &selex_types::encode(&header)].concat();
-        bytes[..prefix.len()].copy_from_slice(&prefix);
+        header.write_prefix(&mut bytes);
         let mut slots = vec![[0; 4]; names.len() * SLOTS_PER_NAME];
         for (number, name) in (1u32..).zip(&names) {
             let symbol = name.to_string().into_bytes();

@@ -1,0 +1,141 @@
+//! The upload of the margin service's command line, gateway and Python client. It compares risk arrays
+//! with the cluster's state before it orders any change, so it needs nothing new from the replicas.
+
+mod review;
+
+use std::fmt::Display;
+use std::io::{Read, Write};
+use std::path::Path;
+
+use futures::TryStreamExt;
+use review::{check_findings, select_tail_count};
+use selex_client::{DatasetCallError, DatasetUpload, UploadReport};
+use selex_dataset::run_blocking;
+use selex_margin::{MARKET_OBJECT, MarketData, RISK_ARRAYS_DATASET, RiskArrays, TailSetting};
+use selex_margin_csv::ConvertedArrays;
+use selex_operations::{CheckpointReader, OperationError, RemoteCluster};
+use selex_types::limits::MAX_DATASET_BYTES;
+use selex_types::{Digest, Sequence};
+use tempfile::NamedTempFile;
+
+/// More than the header of converted arrays.
+const PREFIX_BYTES: u64 = 4_096;
+
+type Result<T> = std::result::Result<T, DatasetCallError>;
+
+/// Refuses risk arrays that would have no effect, or that contradict the market data. Arrays that name no
+/// `tail_count` get the one in force.
+pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
+    if upload.name != RISK_ARRAYS_DATASET {
+        return upload_unused_dataset(upload).await;
+    }
+    let DatasetUpload { client, identity, idle_timeout, is_confirmed, .. } = upload;
+    let path = upload.path.to_owned();
+    let (mut bytes, digest) = run_blocking(move || read_arrays(&path)).await?;
+    let state = client.fetch_dataset_state(identity, idle_timeout).await?;
+    let entry = state.entries.iter().find(|entry| entry.name == RISK_ARRAYS_DATASET);
+    let active = entry.and_then(|entry| entry.active).map(|version| version.content);
+    let (mut market, mut tail_count) = (None, None);
+    // The active file repairs a lost version, which no replica can deliver, and which stops checkpoints.
+    if active.is_none_or(|content| content.digest != digest) {
+        let membership = client.watch_membership().borrow().clone();
+        let cluster =
+            RemoteCluster::connect_to_members(client.cluster_id(), membership, &identity.get_key());
+        let cluster = cluster.with_timeout(idle_timeout);
+        // A confirmed file must only have the book's unit, which never changes.
+        let min_sequence = if is_confirmed { Sequence(0) } else { state.sequence };
+        market = Some(fetch_market(&cluster, min_sequence).await?);
+        let new = TailSetting::read(&bytes).map_err(refuse_file)?;
+        if let Some(content) = active.filter(|_| new.named_count.is_none()) {
+            let chunk = cluster.fetch_first_dataset_chunk(content).await.map_err(|error| {
+                convert_error(error, "the tail_count in force", "name a tail_count")
+            })?;
+            let active = TailSetting::read(&chunk).map_err(refuse_file)?;
+            tail_count = select_tail_count(active, new).map_err(refuse_file)?;
+        }
+    }
+    let review = run_blocking(move || {
+        tail_count
+            .map(|count| TailSetting::write_count(&mut bytes, count))
+            .transpose()
+            .map_err(refuse_file)?;
+        let arrays = RiskArrays::new(&bytes).map_err(refuse_file)?;
+        let warnings = check_findings(&arrays, market.as_ref(), state.logic_version, is_confirmed);
+        let warnings = warnings.map_err(refuse_file)?;
+        let copy = tail_count.map(|_| write_copy(&bytes)).transpose();
+        let copy = copy
+            .map_err(|error| refuse_file(format_args!("cannot write a temporary file: {error}")))?;
+        Result::Ok((arrays.to_string(), warnings, copy))
+    });
+    let (summary, warnings, copy) = review.await?;
+    let path = copy.as_ref().map_or(upload.path, NamedTempFile::path);
+    let report = DatasetUpload { path, ..upload }.send().await?;
+    Ok(UploadReport { summary: Some(summary), warnings, ..report })
+}
+
+/// Refuses risk arrays under a name that no margin reads.
+async fn upload_unused_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
+    let (name, path) = (upload.name, upload.path.to_owned());
+    let has_arrays = run_blocking(move || {
+        read_prefix(&path, PREFIX_BYTES).is_ok_and(|bytes| TailSetting::read(&bytes).is_ok())
+            || ConvertedArrays::is_convertible(&path)
+    });
+    let message = format!("margins use only the dataset {RISK_ARRAYS_DATASET}, and not {name:?}");
+    if has_arrays.await {
+        return Err(refuse_file(format_args!("the file has risk arrays, but {message}")));
+    }
+    Ok(UploadReport { warnings: vec![message], ..upload.send().await? })
+}
+
+fn read_arrays(path: &Path) -> Result<(Vec<u8>, Digest)> {
+    let describe_error =
+        |error| refuse_file(format_args!("cannot read {}: {error}", path.display()));
+    // A file of another kind is refused before it is in memory.
+    TailSetting::read(&read_prefix(path, PREFIX_BYTES).map_err(describe_error)?)
+        .map_err(refuse_file)?;
+    let bytes = read_prefix(path, MAX_DATASET_BYTES + 1).map_err(describe_error)?;
+    RiskArrays::new(&bytes).and_then(|arrays| arrays.check_index()).map_err(refuse_file)?;
+    let digest = Digest::of_bytes(&bytes);
+    Ok((bytes, digest))
+}
+
+fn read_prefix(path: &Path, byte_count: u64) -> std::io::Result<Vec<u8>> {
+    let file = std::fs::File::open(path)?;
+    let mut bytes = Vec::with_capacity(file.metadata()?.len().min(byte_count) as usize);
+    file.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+fn write_copy(bytes: &[u8]) -> std::io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new()?;
+    file.write_all(bytes).map(|()| file)
+}
+
+/// Returns the market data of a stable checkpoint that covers `min_sequence`.
+async fn fetch_market(cluster: &RemoteCluster, min_sequence: Sequence) -> Result<MarketData> {
+    let describe_error = |error| {
+        convert_error(error, "the market data", "confirm the upload, which accepts older data")
+    };
+    let reader = CheckpointReader::open(cluster, min_sequence).await.map_err(describe_error)?;
+    let entry = reader.checkpoint().snapshot.find_object(MARKET_OBJECT);
+    let objects = reader.read_objects(entry.into_iter()).try_collect::<Vec<_>>().await;
+    reader.release();
+    let (_, object) = objects
+        .map_err(describe_error)?
+        .pop()
+        .ok_or_else(|| refuse_file("the cluster is not one of the margin service"))?;
+    MarketData::decode(&object).map_err(refuse_file)
+}
+
+fn convert_error(error: OperationError, subject: &str, alternative: &str) -> DatasetCallError {
+    match error {
+        OperationError::Unauthorized => refuse_file(error),
+        error => DatasetCallError::Unavailable(format!(
+            "cannot read {subject}: {error}. The active version is unchanged; repeat the upload, or \
+             {alternative}"
+        )),
+    }
+}
+
+fn refuse_file(cause: impl Display) -> DatasetCallError {
+    DatasetCallError::Invalid(format!("{cause}. The active version is unchanged"))
+}

@@ -101,7 +101,8 @@ def upgrade_cluster(cluster, options):
     start_archiver(cluster, new)
     cluster.print_step("activation")
     cluster.check_command(*activate, *(["--force"] if options.force else []), program=new)
-    check_refusal(cluster, "exceeds the limit", *update_weight)
+    if options.patch_rule:
+        check_refusal(cluster, "exceeds the limit", *update_weight)
     if options.force:
         assert cluster.children[replicas[-1], None].wait(RESTART_S) != 0
     for worker in [None, *cluster.list_workers(replicas[-1])]:
@@ -132,6 +133,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old", dest="selex", type=Path, default=ROOT / "target/release/selex")
     parser.add_argument("--new", type=Path, help=f"[default: build it with {PATCH_PATH.name}]")
+    parser.add_argument(
+        "--patch-rule",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help=f"expect the new build to have the rule of {PATCH_PATH.name}",
+    )
     parser.add_argument("--build-only", action="store_true", help="print the new build's path")
     parser.add_argument("--rollback-count", type=int, default=2, help="replicas that go back")
     parser.add_argument("--drain", action=argparse.BooleanOptionalAction, default=True)

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use selex_agreement::BatchCopies;
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{
@@ -121,7 +122,10 @@ impl Cluster {
             .into_iter()
             .filter(|&voter| self.collect_vote(voter, proposer, &block, &copies))
             .collect();
-        if self.count_replicas(accepting.iter().copied()) < self.placement.quorums().strong() {
+        let probability = self.conditions.abandonment_probability;
+        if self.count_replicas(accepting.iter().copied()) < self.placement.quorums().strong()
+            || (probability > 0.0 && self.random.random_bool(probability))
+        {
             return Some(ROUND_TIMEOUT);
         }
         self.finalize_block(block, &accepting);

@@ -24,6 +24,8 @@ use crate::simplex::SimplexEvent;
 pub struct Conditions {
     pub loss_probability: f64,
     pub duplication_probability: f64,
+    /// That the model agreement abandons a block that its voters have checked.
+    pub abandonment_probability: f64,
     pub max_message_delay: Duration,
     pub max_disk_delay: Duration,
     /// Added to each write of the production agreement's log.
@@ -37,6 +39,7 @@ impl Default for Conditions {
         Self {
             loss_probability: 0.0,
             duplication_probability: 0.0,
+            abandonment_probability: 0.0,
             max_message_delay: Duration::from_millis(1),
             max_disk_delay: Duration::from_millis(4),
             log_write_delay: Duration::ZERO,

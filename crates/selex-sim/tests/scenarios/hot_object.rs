@@ -2,7 +2,7 @@
 //! it would reach 250 requests a second, and on the threads of f + 1 replicas 750.
 
 use selex_faults::Faults;
-use selex_sim::{Hardware, Operation, Predictor};
+use selex_sim::{Conditions, Hardware, Operation, Predictor, SHARED_OBJECT};
 
 use crate::*;
 
@@ -164,4 +164,17 @@ fn power_loss_within_a_chain_loses_no_accepted_write() {
     cut_power(&mut cluster);
     cluster.wait_for_all_answers();
     cluster.wait_until_settled();
+}
+
+#[test]
+fn chain_continues_while_a_third_of_its_blocks_are_abandoned() {
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 2, 3);
+    cluster.set_conditions(Conditions { abandonment_probability: 0.3, ..Conditions::default() });
+    for _ in 0..6 {
+        cluster.submit_operation(OTHER_CLIENT, Operation::write(SHARED_OBJECT));
+        cluster.run_chain(CLIENT, OBJECT, 800, SECOND / 2, 2);
+    }
+    cluster.set_conditions(Conditions::default());
+    cluster.wait_until_settled();
+    assert!(cluster.sum_statuses(|status| status.counters.discarded_speculation_count) > 0);
 }

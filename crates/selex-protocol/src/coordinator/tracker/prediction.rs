@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Sequence, TaskInput, TaskMode, WorkerCommand, WorkerId};
+use selex_types::{Sequence, Snapshot, TaskInput, TaskMode, WorkerCommand, WorkerId};
 
 use super::RequestTracker;
 use super::log::Execution;
@@ -13,6 +13,7 @@ use super::task::TaskDefinition;
 use crate::coordinator::{Context, Outbox};
 
 /// The requests of spread chains in blocks that are not final, each with the workers that know it.
+/// Those of an abandoned block stay until the order passes them or a spread request replaces them.
 #[derive(Default)]
 pub(super) struct ProposedRequests(BTreeMap<Sequence, (TaskDefinition, Vec<WorkerId>)>);
 
@@ -73,7 +74,10 @@ impl RequestTracker {
         if sequence > context.state.position.sequence {
             let is_own = self.speculations.find_worker(sequence) == Some(worker);
             let (definition, workers) = self.speculations.proposed.0.get_mut(&sequence)?;
-            return (!is_own && !workers.contains(&worker)).then(|| {
+            let is_needed = !is_own
+                && !workers.contains(&worker)
+                && !has_superseded_input(definition, &context.state.base);
+            return is_needed.then(|| {
                 workers.push(worker);
                 definition.clone()
             });
@@ -84,6 +88,16 @@ impl RequestTracker {
             && self.predicted_requests.insert((sequence, worker));
         is_needed.then(|| stored.define_task())
     }
+}
+
+/// Returns whether an input precedes the log, and is not in the stable checkpoint `base`. That is so if
+/// the request's block was abandoned, and a final one has written the object.
+fn has_superseded_input(definition: &TaskDefinition, base: &Snapshot) -> bool {
+    let mut inputs = definition.request.plan.accesses.iter().zip(&definition.parameters.inputs);
+    inputs.any(|(access, &input)| {
+        input.is_some_and(|version| version <= base.position().sequence)
+            && input != base.find_object(access.object).map(|entry| entry.version)
+    })
 }
 
 /// Nobody predicts a table, and every worker computes the shared objects.

@@ -289,18 +289,14 @@ mod tests {
     use selex_types::{BucketId, Caller, ClientId, ObjectId, ReplicaSet, RequestNumber, Timestamp};
 
     use super::*;
+    use crate::coordinator::Action;
     use crate::coordinator::state::Assignment;
     use crate::coordinator::testing::{MILLISECOND, create_context, create_planned_request};
 
     const SEQUENCE: Sequence = Sequence(1);
 
-    /// Speculates on a request in a block with `time`, which replaces the previous speculation.
-    fn propose_request(
-        tracker: &mut RequestTracker,
-        context: &Context,
-        outbox: &mut Outbox,
-        time: u64,
-    ) {
+    /// Returns a request in a block with `time`, which this replica is to execute.
+    fn create_prediction(context: &Context, time: u64) -> (SharedRequest, Prediction) {
         let request = create_planned_request(ClientId(1), RequestNumber(0), ObjectId(7));
         let assignment = Assignment {
             inputs: [None].into_iter().collect(),
@@ -316,8 +312,19 @@ mod tests {
             caller,
             assignment,
         };
+        (request.into(), prediction)
+    }
+
+    /// Speculates on a request in a block with `time`, which replaces the previous speculation.
+    fn propose_request(
+        tracker: &mut RequestTracker,
+        context: &Context,
+        outbox: &mut Outbox,
+        time: u64,
+    ) {
+        let (request, prediction) = create_prediction(context, time);
         tracker.record_ordered_start();
-        tracker.start_speculation(context, outbox, request.into(), prediction);
+        tracker.start_speculation(context, outbox, request, prediction);
     }
 
     #[test]
@@ -331,6 +338,35 @@ mod tests {
             tracker.handle_speculated(&context, &mut outbox, id, SEQUENCE, outcome, usage);
             let state = &tracker.speculations.by_sequence[&SEQUENCE].state;
             assert_eq!(matches!(state, SpeculationState::Finished(..)), is_finished, "{id:?}");
+        }
+    }
+
+    #[test]
+    fn abandoned_request_with_an_outdated_input_is_no_predecessor() {
+        // The stable checkpoint has no version 0 of the object.
+        for (first_input, expected_count) in [(None, 1), (Some(Sequence(0)), 0)] {
+            let (context, mut outbox) = (create_context(1), Outbox::default());
+            let mut tracker = RequestTracker::new(&context, Vec::new());
+            tracker.record_ordered_start();
+            let own = ReplicaSet::single(context.config.replica);
+            for (sequence, input, executors) in
+                [(SEQUENCE, first_input, ReplicaSet::EMPTY), (SEQUENCE.next(), Some(SEQUENCE), own)]
+            {
+                let (request, mut prediction) = create_prediction(&context, 1);
+                let inputs = [input].into_iter().collect();
+                prediction.sequence = sequence;
+                prediction.assignment =
+                    Assignment { inputs, executors, is_spread: true, ..prediction.assignment };
+                tracker.start_speculation(&context, &mut outbox, request, prediction);
+            }
+            let is_prediction = |action: &&Action| {
+                matches!(action, Action::SendToWorker { command: WorkerCommand::Predict(_), .. })
+            };
+            assert_eq!(outbox.counters.speculated_request_count, 1);
+            assert_eq!(
+                outbox.drain(context.now).iter().filter(is_prediction).count(),
+                expected_count
+            );
         }
     }
 

@@ -132,6 +132,8 @@ pub struct ReplicaReport {
     pub state: ReplicaState,
     /// Why the replica is demoted, also if its state is a worse one.
     pub demotion: Option<FaultKind>,
+    /// It votes for checkpoints, but has not confirmed their writes to its object disks for 10 s.
+    pub has_overdue_writes: bool,
     /// The replica's own, unverified report.
     pub status: Option<ReplicaStatus>,
     /// The buckets that it may lack, if it is repairing nothing else. It is faulty only for those.
@@ -193,11 +195,16 @@ impl ReplicaReport {
             ReplicaState::Suspected => "suspected",
             ReplicaState::Healthy => "healthy",
         };
-        let Some(reason) = self.demotion else { return state.to_owned() };
+        let state = match self.has_overdue_writes {
+            true => format!("{state}, writes overdue"),
+            false => state.to_owned(),
+        };
+        let Some(reason) = self.demotion else { return state };
         match self.state {
-            ReplicaState::Demoted => format!("demoted ({reason})"),
+            ReplicaState::Demoted if !self.has_overdue_writes => format!("demoted ({reason})"),
+            ReplicaState::Demoted => format!("demoted ({reason}), writes overdue"),
             // It was silent while it was down, and is restored once its repair ends.
-            ReplicaState::Repairing if reason == FaultKind::Silent => state.to_owned(),
+            ReplicaState::Repairing if reason == FaultKind::Silent => state,
             _ => format!("{state}, demoted ({reason})"),
         }
     }
@@ -313,6 +320,17 @@ impl ClusterStatus {
         ))
     }
 
+    fn describe_overdue_writes(&self) -> Option<String> {
+        let overdue = self.replicas.iter().filter(|report| report.has_overdue_writes);
+        let replicas = Vec::from_iter(overdue.map(|report| report.replica.to_string()));
+        (!replicas.is_empty()).then(|| {
+            format!(
+                "Replicas whose checkpoint writes are overdue: {}. Check their workers' disks.",
+                replicas.join(", ")
+            )
+        })
+    }
+
     /// Returns the health and the remaining tolerance in one sentence.
     pub fn describe_health(&self) -> String {
         let (replica_count, faulty_count) = (self.replicas.len(), self.faulty_replica_count);
@@ -324,6 +342,10 @@ impl ClusterStatus {
             _ if self.faulty_count == 0 => format!("All {replica_count} replicas are working."),
             Some(0) => format!("{cause}, and no further fault is tolerated."),
             _ => format!("{cause}, which is tolerated."),
+        };
+        let faults = match self.describe_overdue_writes() {
+            Some(writes) => format!("{writes} {faults}"),
+            None => faults,
         };
         let faults = match self.lost_object_count {
             Some(count @ 1..) => {
@@ -503,10 +525,22 @@ impl Reports<'_> {
             Ok(_) => ReplicaState::Healthy,
         };
         let (status, error) = (result.clone().ok(), result.as_ref().err().map(ToString::to_string));
+        let has_overdue_writes = self.is_confirmed(|other| other.overdue_writers.contains(replica));
+        // A replica that withholds its claims would otherwise decide for which buckets it is faulty.
         let unrecovered_bucket_count = (status.as_ref())
-            .filter(|_| state == ReplicaState::Repairing && demotion.is_none())
+            .filter(|_| {
+                state == ReplicaState::Repairing && demotion.is_none() && !has_overdue_writes
+            })
             .and_then(|own| Some(own.unrecovered_buckets.as_ref()?.count_members()));
-        ReplicaReport { replica, state, demotion, status, unrecovered_bucket_count, error }
+        ReplicaReport {
+            replica,
+            state,
+            demotion,
+            has_overdue_writes,
+            status,
+            unrecovered_bucket_count,
+            error,
+        }
     }
 
     /// Counts the other replicas that order blocks, and get no votes from `replica`.

@@ -79,6 +79,13 @@ pub struct ReplicaStatus {
     /// Replicas that have not recovered from a start, or whose checkpoint votes do not show all their
     /// buckets as complete.
     pub repairing: ReplicaSet,
+    /// Peers that have voted for checkpoints for 10 s without claiming the changes of their own buckets.
+    #[borsh(
+        serialize_with = "crate::since_wire_7::serialize",
+        deserialize_with = "crate::since_wire_7::deserialize"
+    )]
+    #[serde(default)]
+    pub overdue_writers: ReplicaSet,
     /// Ordered requests that no stable checkpoint covers.
     pub stored_request_count: u64,
     pub uncertified_request_count: u64,

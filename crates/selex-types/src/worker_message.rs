@@ -218,9 +218,9 @@ pub struct PersistJobId(pub u64);
 /// Why a worker puts versions on disk, in descending priority. Requests' inputs precede them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum PersistPriority {
-    /// A checkpoint's changes to a bucket that this replica stores.
+    /// A checkpoint's changes to a bucket of which this replica stores at least outdated copies.
     Maintainer,
-    /// A checkpoint's changes to a bucket that lacks holders.
+    /// A checkpoint's changes to any other bucket that lacks holders.
     Substitute,
     /// What is missing of the stable checkpoint.
     Repair,

@@ -169,7 +169,9 @@ fn format_drains(status: &ClusterStatus) -> impl Iterator<Item = String> {
 /// After a start of the whole cluster, the summary counts every replica as faulty.
 fn explain_repair(status: &ClusterStatus) -> Option<&'static str> {
     let is_repairing = |report: &ReplicaReport| {
-        report.state == ReplicaState::Repairing && report.unrecovered_bucket_count.is_none()
+        report.state == ReplicaState::Repairing
+            && report.unrecovered_bucket_count.is_none()
+            && !report.has_overdue_writes
     };
     status.replicas.iter().any(is_repairing).then_some(
         "A repairing replica counts as faulty until its disks are proven current. That is normal \

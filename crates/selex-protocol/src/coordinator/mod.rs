@@ -80,7 +80,7 @@ pub use interface::*;
 pub use job::{Job, JobOutput};
 use loss_detector::LossDetector;
 pub use monitor::TrafficReport;
-use monitor::{HolderMonitor, ProgressMonitor, RecoveryMonitor, TrafficMonitor};
+use monitor::{ClaimMonitor, HolderMonitor, ProgressMonitor, RecoveryMonitor, TrafficMonitor};
 pub use ordering::{BlockVerdict, OrderingAction, OrderingHalf, OrderingInput};
 use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
@@ -117,6 +117,7 @@ pub struct TrackingHalf {
     progress: ProgressMonitor,
     recovery: RecoveryMonitor,
     holders: HolderMonitor,
+    claims: ClaimMonitor,
     traffic: TrafficMonitor,
 }
 
@@ -164,6 +165,7 @@ impl TrackingHalf {
             progress: ProgressMonitor::new(&context),
             recovery: RecoveryMonitor::new(&context),
             holders: HolderMonitor::default(),
+            claims: ClaimMonitor::new(&context),
             traffic: TrafficMonitor::new(&context, service),
             context,
         };

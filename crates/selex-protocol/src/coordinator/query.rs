@@ -189,6 +189,7 @@ impl TrackingHalf {
             is_draining: self.context.is_draining,
             draining_workers: self.list_draining_workers(),
             repairing: self.vote_reviewer.get_repairing().union(unrecovered),
+            overdue_writers: self.claims.list_overdue_writers(&self.context),
             stored_request_count: self.tracker.get_log().len() as u64,
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.ordering.pooled_request_count,

@@ -50,8 +50,8 @@ pub enum Progress {
         object: Object,
         /// The bytes that were loaded or fetched.
         byte_count: usize,
-        /// It took a request to a peer.
-        is_fetched: bool,
+        /// The peer that has delivered it, unless it is from disk.
+        source: Option<WorkerAddress>,
         is_repair: bool,
     },
     /// A copy or a large delta has been verified. [`Progress::Verified`] follows if its acquisition was running.
@@ -121,7 +121,12 @@ impl Acquisition {
     }
 
     /// The only way in which bytes from disk or from a peer become an acquisition's result.
-    fn verify_object(&self, key: ObjectVersion, object: Object) -> Result<Progress, Object> {
+    fn verify_object(
+        &self,
+        key: ObjectVersion,
+        object: Object,
+        source: Option<WorkerAddress>,
+    ) -> Result<Progress, Object> {
         if object.digest() != self.digest {
             return Err(object);
         }
@@ -129,7 +134,7 @@ impl Acquisition {
             key,
             object,
             byte_count: self.byte_count,
-            is_fetched: !self.asked.is_empty() || !self.is_first_round(),
+            source,
             is_repair: self.is_repair,
         })
     }
@@ -392,7 +397,7 @@ impl ObjectFetcher {
             // return after all replicas have answered that they lack it.
             let is_exact = version == key.version;
             let result =
-                if is_exact { acquisition.verify_object(key, object) } else { Err(object) };
+                if is_exact { acquisition.verify_object(key, object, None) } else { Err(object) };
             let object = match result {
                 Ok(verified) => return self.finish_acquisition(verified),
                 Err(object) => object,
@@ -464,7 +469,9 @@ impl ObjectFetcher {
         };
         acquisition.byte_count += byte_count;
         let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
-        if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
+        if let Ok(Ok(verified)) =
+            object.map(|object| acquisition.verify_object(key, object, Some(source)))
+        {
             context.outbox.counters.fetch_count += 1;
             context.outbox.counters.fetched_bytes += byte_count as u64;
             if acquisition.producers.is_empty() {

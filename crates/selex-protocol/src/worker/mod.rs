@@ -53,10 +53,12 @@ use selex_types::{
 };
 
 use acquisition::{ObjectFetcher, Progress};
+pub(crate) use budget::MAX_WINDOW_BYTES;
 pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
 use patching::PatchFetcher;
+pub(crate) use persistence::MIN_ENTRY_BYTES;
 use persistence::Persister;
 use prediction::Predictor;
 use result_batch::{ResultBatch, SpeculativeResult};
@@ -182,7 +184,7 @@ impl Worker {
         let context = &mut self.context;
         match command {
             WorkerCommand::Directory(directory) => {
-                self.persister.set_bucket_count(directory.parameters.bucket_count);
+                self.persister.set_directory(&directory);
                 self.fetcher.set_directory(*directory);
             }
             WorkerCommand::Execute(task) => self.handle_final_task(task),
@@ -271,7 +273,7 @@ impl Worker {
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
                 if self.persister.has_request(source, fetch_id) =>
             {
-                self.persister.handle_response(context, &mut self.fetcher, fetch_id, delta);
+                self.persister.handle_response(context, &mut self.fetcher, source, fetch_id, delta);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
                 if self.probes.has_request(source, fetch_id) =>
@@ -391,9 +393,9 @@ impl Worker {
     fn handle_progress(&mut self) {
         while let Some(progress) = self.fetcher.pop_progress() {
             match progress {
-                Progress::Verified { key, object, byte_count, is_fetched, is_repair } => {
-                    if is_fetched {
-                        self.persister.record_fetch(self.context.now, key);
+                Progress::Verified { key, object, byte_count, source, is_repair } => {
+                    if let Some(source) = source {
+                        self.persister.record_fetch(self.context.now, key, source);
                     }
                     self.supply_version(key, &object, byte_count);
                     // Repair touches every object once, and would evict the ones in use.

@@ -4,8 +4,8 @@
 //! a presence check. If it is missing, it is patched from an older version, or acquired and written.
 //! One sync completes all jobs whose entries are done.
 //!
-//! The maintainer's lane writes changed pages, in proportion to the requests, so only the sources'
-//! windows limit it.
+//! The maintainer's lane writes changed pages, in proportion to the requests, so it needs a budget only
+//! for the many fetches that a long link has in flight.
 //! The others may copy whole objects. They share one budget for fetches and one for writes, in strict
 //! order of priority, and each but the standby's may always have a few entries in flight, so that it
 //! finishes at any speed.
@@ -15,29 +15,30 @@ use std::time::Duration;
 
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{
-    BucketId, Digest, DiskSpace, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch,
-    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, SizeClass, VersionSearch,
-    WorkerAddress, WorkerEvent, get_bucket,
+    BucketId, Digest, Directory, DiskSpace, LocalTime, Object, ObjectDelta, ObjectEntry,
+    ObjectPatch, ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, SizeClass,
+    VersionSearch, WorkerAddress, WorkerEvent, get_bucket,
 };
 
 use super::acquisition::ObjectFetcher;
 use super::budget::{Budget, MAX_WINDOW_BYTES};
 use super::patching::PatchFetcher;
+use super::sources::is_announced;
 use super::store_queue::StoreQueue;
 use super::superseded::{JobNumber, SupersededVersions};
 use super::{Context, LoadId, LoadPurpose, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
-/// The floor and the limit of each lane's concurrent acquisitions.
+/// The concurrent acquisitions for which a lane needs no budget, and the same for the maintainer's.
 const MIN_ACQUISITION_COUNT: usize = 2;
-const MAX_ACQUISITION_COUNT: usize = 512;
+const MIN_MAINTAINER_ACQUISITION_COUNT: usize = 512;
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
 /// A further search gets no answer until it is repeated.
 const MAX_SEARCH_LOAD_COUNT: usize = 256;
 /// How long background fetches may make a request's input wait.
 const TARGET_FETCH_DELAY: Duration = Duration::from_millis(10);
 /// The least that an entry counts for against the budget and the rate limit.
-const MIN_ENTRY_BYTES: usize = 2 << 10;
+pub(crate) const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// A smaller object is fetched whole in less time than a load of its base takes.
 const MIN_LOADED_BASE_BYTES: u64 = 768;
 /// Repair starts entries in bursts of this duration's worth, to save wake-ups.
@@ -108,7 +109,8 @@ pub struct Persister {
     /// Indexed by [`PersistPriority`].
     lanes: [Lane; PersistPriority::ALL.len()],
     acquiring: HashMap<ObjectVersion, Vec<Entry>>,
-    fetch_budget: Budget,
+    maintainer_budget: Budget<WorkerAddress>,
+    background_budget: Budget<WorkerAddress>,
     /// The assumed size of a version that is being acquired.
     mean_bytes: usize,
     repair_bytes_per_second: u64,
@@ -134,7 +136,8 @@ impl Persister {
             next_job: JobNumber(0),
             lanes: Default::default(),
             acquiring: HashMap::default(),
-            fetch_budget: Budget::new(TARGET_FETCH_DELAY),
+            maintainer_budget: Budget::new(TARGET_FETCH_DELAY),
+            background_budget: Budget::new(TARGET_FETCH_DELAY),
             mean_bytes: MIN_ENTRY_BYTES,
             repair_bytes_per_second: repair_bytes_per_second.max(1),
             patch_fetcher: PatchFetcher::default(),
@@ -146,8 +149,11 @@ impl Persister {
         }
     }
 
-    pub fn set_bucket_count(&mut self, bucket_count: u16) {
-        self.superseded.bucket_count = bucket_count;
+    pub fn set_directory(&mut self, directory: &Directory) {
+        self.superseded.bucket_count = directory.parameters.bucket_count;
+        for budget in [&mut self.maintainer_budget, &mut self.background_budget] {
+            budget.retain_sources(|&source| is_announced(directory, source));
+        }
     }
 
     pub fn get_deadline(&self) -> Option<LocalTime> {
@@ -270,15 +276,16 @@ impl Persister {
         }
     }
 
-    /// Adapts the budget for fetches to one that a peer has just answered.
-    pub fn record_fetch(&mut self, now: LocalTime, key: ObjectVersion) {
-        let first =
-            self.acquiring.get(&key).into_iter().flatten().min_by_key(|entry| entry.priority);
-        if let Some(first) = first.filter(|first| first.priority != PersistPriority::Maintainer) {
-            let latency = now.duration_since(first.started_at);
-            let in_flight_bytes = self.get_background_fetch_bytes();
-            self.fetch_budget.record_completion(self.mean_bytes, in_flight_bytes, latency);
-        }
+    /// Adapts a budget for fetches to one that `source` has just answered.
+    pub fn record_fetch(&mut self, now: LocalTime, key: ObjectVersion, source: WorkerAddress) {
+        let entries = self.acquiring.get(&key).into_iter().flatten();
+        let Some(first) = entries.min_by_key(|entry| entry.priority) else { return };
+        let in_flight_bytes = self.get_fetch_bytes(first.priority);
+        let budget = match first.priority {
+            PersistPriority::Maintainer => &mut self.maintainer_budget,
+            _ => &mut self.background_budget,
+        };
+        budget.record_completion(source, self.mean_bytes, in_flight_bytes, first.started_at, now);
     }
 
     /// Writes a trusted version if an entry waits for it.
@@ -316,10 +323,14 @@ impl Persister {
         &mut self,
         context: &mut Context,
         fetcher: &mut ObjectFetcher,
+        source: WorkerAddress,
         fetch_id: u64,
         delta: Option<ObjectDelta>,
     ) {
         let (key, patch) = self.patch_fetcher.verify_response(context, fetcher, fetch_id, delta);
+        if patch.is_some() {
+            self.record_fetch(context.now, key, source);
+        }
         self.handle_patch(key, patch);
     }
 
@@ -587,16 +598,15 @@ impl Persister {
 
     fn can_fetch(&self, priority: PersistPriority) -> bool {
         let count = self.lanes[priority as usize].acquiring_count;
+        let in_flight_bytes = self.get_fetch_bytes(priority);
         let has_capacity = if priority == PersistPriority::Maintainer {
-            count * self.mean_bytes < MAX_WINDOW_BYTES
+            (count < MIN_MAINTAINER_ACQUISITION_COUNT && in_flight_bytes < MAX_WINDOW_BYTES)
+                || self.maintainer_budget.has_capacity(in_flight_bytes)
         } else {
-            !self.is_preempted(priority)
-                && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())
+            !self.is_preempted(priority) && self.background_budget.has_capacity(in_flight_bytes)
         };
         count < MIN_ACQUISITION_COUNT
-            || (has_capacity
-                && self.store.get_disk_space() < DiskSpace::Full
-                && count < MAX_ACQUISITION_COUNT)
+            || (has_capacity && self.store.get_disk_space() < DiskSpace::Full)
     }
 
     /// Returns whether entries of a higher priority are waiting to start.
@@ -605,9 +615,11 @@ impl Persister {
         higher.any(|lane| !lane.queued.is_empty() || !lane.missing.is_empty())
     }
 
-    fn get_background_fetch_bytes(&self) -> usize {
-        let [_, background @ ..] = &self.lanes;
-        background.iter().map(|lane| lane.acquiring_count).sum::<usize>() * self.mean_bytes
+    /// Returns the bytes in flight that count against the budget of `priority`.
+    fn get_fetch_bytes(&self, priority: PersistPriority) -> usize {
+        let (maintainer, background) = self.lanes.split_at(1);
+        let lanes = if priority == PersistPriority::Maintainer { maintainer } else { background };
+        lanes.iter().map(|lane| lane.acquiring_count).sum::<usize>() * self.mean_bytes
     }
 
     /// Finishes an entry that is superseded or in memory, and returns any other.

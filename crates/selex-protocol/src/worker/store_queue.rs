@@ -41,7 +41,7 @@ pub struct StoreQueue<T> {
     writes: Vec<VersionWrite>,
     bytes_in_writes: ByteCounts,
     unwritten_bytes: ByteCounts,
-    budget: Budget,
+    budget: Budget<()>,
     unsynced_bytes: usize,
     /// Jobs that wait only for a sync that has not started.
     unsynced_jobs: Vec<PersistJobId>,
@@ -158,10 +158,10 @@ impl<T> StoreQueue<T> {
             (Completion::Return(state), result) => return Some((state, result)),
             (Completion::Write { byte_counts, submitted_at }, StoreResult::Done(_)) => {
                 // A smaller window would not shorten a sync, so the wait for one does not count.
-                let latency = context.now.duration_since(submitted_at.max(self.last_sync.end));
+                let queued_at = submitted_at.max(self.last_sync.end);
                 let [finished, in_flight] =
                     [byte_counts, self.unwritten_bytes].map(sum_background_bytes);
-                self.budget.record_completion(finished, in_flight, latency);
+                self.budget.record_completion((), finished, in_flight, queued_at, context.now);
                 for (unwritten, written) in self.unwritten_bytes.iter_mut().zip(byte_counts) {
                     *unwritten -= written;
                 }

@@ -102,9 +102,9 @@ fn first_short_call_succeeds_once_a_report_has_shown_the_distant_link() {
 #[test]
 fn first_short_call_of_an_idle_client_succeeds() {
     for idle_s in 1..=5 {
-        let mut cluster = start_distant_cluster(1, 40);
+        let mut cluster = start_distant_cluster(1, 80);
         cluster.run_for(idle_s * SECOND);
-        let handles = send_reads(&mut cluster, 1, SECOND, 100 * MILLISECOND);
+        let handles = send_reads(&mut cluster, 1, SECOND, 200 * MILLISECOND);
         assert_eq!(count_failures(&mut cluster, &handles), 0, "the first call failed");
     }
 }

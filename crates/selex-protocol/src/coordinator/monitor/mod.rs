@@ -1,5 +1,6 @@
 //! Observes the other components, to tell whether requests are being served.
 
+mod claims;
 mod continuity;
 mod holders;
 mod late_replies;
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+pub(super) use claims::ClaimMonitor;
 pub(super) use holders::{Blocked, HolderMonitor};
 use late_replies::LateReplies;
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};

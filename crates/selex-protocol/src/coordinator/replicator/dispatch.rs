@@ -16,6 +16,7 @@ use selex_types::{
 use super::Replicator;
 use super::inventory::Job;
 use crate::coordinator::{Context, Outbox, RequestLog};
+use crate::worker::MIN_ENTRY_BYTES;
 
 #[derive(Clone, Copy)]
 pub(super) struct OpenJob {
@@ -29,6 +30,22 @@ pub(super) struct QueuedJob {
     open: OpenJob,
     snapshot: Arc<Snapshot>,
     due_at: LocalTime,
+}
+
+/// Lists the entries of `snapshot` that `job` covers.
+pub(super) fn list_entries(Job { bucket, span, .. }: Job, snapshot: &Snapshot) -> Vec<ObjectEntry> {
+    match span.after {
+        Some(after) => (snapshot.iter_changes(bucket, after))
+            .filter(|entry| entry.version <= span.through)
+            .collect(),
+        None => snapshot.iter_bucket(bucket).collect(),
+    }
+}
+
+/// Returns what a worker counts for `entries` if it has to fetch them, or `max_bytes` if that is less.
+pub(super) fn count_fetch_bytes(entries: &[ObjectEntry], max_bytes: usize) -> usize {
+    let sizes = entries.iter().map(|entry| entry.size_class.get_byte_count() as usize);
+    sizes.map(|byte_count| byte_count.max(MIN_ENTRY_BYTES)).sum::<usize>().min(max_bytes)
 }
 
 impl Replicator {
@@ -97,28 +114,11 @@ impl Replicator {
         log: Option<&RequestLog>,
     ) -> usize {
         match self.inventory.is_open(open.id) {
-            true => self.send_job(context, outbox, open, &snapshot, log),
+            true => {
+                self.send_entries(context, outbox, open, list_entries(open.job, &snapshot), log)
+            }
             false => 0,
         }
-    }
-
-    /// Sends the job's entries of `snapshot`, and returns their count.
-    pub(super) fn send_job(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        open: OpenJob,
-        snapshot: &Snapshot,
-        log: Option<&RequestLog>,
-    ) -> usize {
-        let Job { bucket, span, .. } = open.job;
-        let entries = match span.after {
-            Some(after) => (snapshot.iter_changes(bucket, after))
-                .filter(|entry| entry.version <= span.through)
-                .collect(),
-            None => snapshot.iter_bucket(bucket).collect(),
-        };
-        self.send_entries(context, outbox, open, entries, log)
     }
 
     /// Returns the count of `entries`. `log` has the producers of versions after the stable checkpoint.

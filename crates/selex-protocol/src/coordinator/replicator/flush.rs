@@ -2,9 +2,9 @@
 //!
 //! A replica writes every checkpoint while its disks keep up, and otherwise only those whose
 //! alignment is at least its lag. A standby that has its outdated copies writes only pages, so it
-//! replaces a demoted maintainer at once. Any other substitute may copy whole objects, and starts only
-//! when its own writes are done and the missing claims are seconds overdue. Slow disks therefore get
-//! less to write, never more.
+//! replaces a demoted maintainer at once, and its jobs always have a maintainer's priority. Otherwise a
+//! substitute starts only when its own writes are done and the missing claims are seconds overdue. Slow
+//! disks therefore get less to write, never more.
 //!
 //! A faulty voter can send each replica other claims. So replicas tell each other which buckets of an
 //! overdue checkpoint lack holders, and a substitute acts on any replica's list.
@@ -229,18 +229,19 @@ impl Replicator {
             if flush.requested.contains(bucket) {
                 continue;
             }
-            let priority = match self.writes_all_changes(context, bucket) {
-                true => Some(PersistPriority::Maintainer),
-                false => is_substitute(bucket).then_some(PersistPriority::Substitute),
-            };
-            if let Some(priority) = priority
+            let is_maintainer = self.writes_all_changes(context, bucket);
+            if (is_maintainer || is_substitute(bucket))
                 && let Some(owner) = context.workers.get_owner(bucket)
                 && let Some(span) = self.inventory.plan_span(bucket, through)
             {
+                let priority = match is_maintainer || self.outdated_copies.is_filled(bucket) {
+                    true => PersistPriority::Maintainer,
+                    false => PersistPriority::Substitute,
+                };
                 jobs.push((owner, Job { bucket, span, priority, height }));
                 flush.requested.insert(bucket);
                 flush.open.insert(bucket);
-                if priority == PersistPriority::Maintainer {
+                if is_maintainer {
                     flush.open_as_maintainer.insert(bucket);
                 }
             } else if !snapshot.has_changes(bucket, stable) {

@@ -47,6 +47,8 @@ struct Bucket {
     /// The end of the latest of those jobs, open or closed.
     requested_through: Sequence,
     repair: Option<(Job, PersistJobId)>,
+    /// Its part of [`Inventory::repair_bytes`].
+    repair_bytes: usize,
     /// Workers that may have versions on disk, each with the last checkpoint that may count on
     /// them. That is unknown after the worker or the coordinator has started.
     holders: BTreeMap<WorkerId, Option<Height>>,
@@ -101,7 +103,8 @@ pub(super) struct Inventory {
     stable: Sequence,
     job_buckets: HashMap<PersistJobId, BucketId>,
     job_count: u64,
-    repair_count: usize,
+    /// What the open repairs count for against their limit.
+    repair_bytes: usize,
     has_unknown_claims: bool,
     closed: Vec<ClosedJob>,
 }
@@ -115,7 +118,7 @@ impl Inventory {
             stable,
             job_buckets: HashMap::default(),
             job_count: 0,
-            repair_count: 0,
+            repair_bytes: 0,
             has_unknown_claims: false,
             closed: Vec::new(),
         }
@@ -162,10 +165,10 @@ impl Inventory {
     pub fn invalidate_bucket(&mut self, bucket: BucketId) {
         let state = &mut self.buckets[bucket.index()];
         let holders = std::mem::take(&mut state.holders);
-        let Bucket { jobs, repair, complete_through, .. } =
+        let Bucket { jobs, repair, repair_bytes, complete_through, .. } =
             std::mem::replace(state, Bucket { holders, ..Bucket::default() });
         self.update_counts(bucket, complete_through);
-        self.repair_count -= usize::from(repair.is_some());
+        self.repair_bytes -= repair_bytes;
         for id in jobs.iter().filter_map(|(_, id)| *id).chain(repair.map(|(_, id)| id)) {
             self.job_buckets.remove(&id);
         }
@@ -181,8 +184,14 @@ impl Inventory {
         self.buckets[bucket.index()].repair.is_some()
     }
 
-    pub fn get_repair_count(&self) -> usize {
-        self.repair_count
+    pub fn get_repair_bytes(&self) -> usize {
+        self.repair_bytes
+    }
+
+    /// Counts `byte_count` for the open repair of `bucket`, until that ends.
+    pub fn add_repair_bytes(&mut self, bucket: BucketId, byte_count: usize) {
+        self.buckets[bucket.index()].repair_bytes += byte_count;
+        self.repair_bytes += byte_count;
     }
 
     /// Returns whether a vote may count on `worker` for `bucket`.
@@ -263,7 +272,6 @@ impl Inventory {
                 "bucket {} has two repairs",
                 job.bucket
             );
-            self.repair_count += 1;
         } else {
             state.jobs.push((job, Some(id)));
             state.requested_through = job.span.through;
@@ -277,7 +285,7 @@ impl Inventory {
         let state = &mut self.buckets[bucket.index()];
         let previous = state.complete_through;
         if let Some((job, _)) = state.repair.take_if(|(_, repair)| *repair == id) {
-            self.repair_count -= 1;
+            self.repair_bytes -= std::mem::take(&mut state.repair_bytes);
             state.record_span(job.span);
         } else {
             state

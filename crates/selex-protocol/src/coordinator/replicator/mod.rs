@@ -29,8 +29,8 @@ mod write_ahead;
 use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    BucketId, BucketSet, DiskSpace, ExecutionMode, Height, LocalTime, PersistJobId, ReplicaSet,
-    Sequence, WorkerId,
+    BucketId, BucketSet, DiskSpace, ExecutionMode, Height, LocalTime, PersistJobId, ReplicaId,
+    ReplicaSet, Sequence, WorkerId,
 };
 
 use super::{Context, Outbox, RequestLog};
@@ -59,7 +59,7 @@ pub(super) struct Replicator {
     repair_queue: VecDeque<BucketId>,
     /// When the latest repair started.
     last_repair_at: LocalTime,
-    stalled_repair_count: usize,
+    stalled_repair_bytes: usize,
 }
 
 impl Replicator {
@@ -91,7 +91,7 @@ impl Replicator {
             output_percents: BTreeMap::new(),
             repair_queue: VecDeque::new(),
             last_repair_at: context.now,
-            stalled_repair_count: 0,
+            stalled_repair_bytes: 0,
         }
     }
 
@@ -117,6 +117,11 @@ impl Replicator {
         (replay_time_s / tuning.max_replay_time.as_secs_f64())
             .max((log.stored_bytes + session_bytes) as f64 / tuning.max_stored_request_bytes as f64)
             .max(f64::from(output_percent) / 100.0)
+    }
+
+    /// Returns the buckets of `replica` while none is demoted.
+    pub fn get_maintained_buckets(&self, replica: ReplicaId) -> &BucketSet {
+        &self.maintained[replica.index()]
     }
 
     pub fn has_full_disk(&self) -> bool {

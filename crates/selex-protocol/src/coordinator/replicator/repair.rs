@@ -6,12 +6,16 @@ use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{BucketId, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
-use super::dispatch::OpenJob;
+use super::dispatch::{OpenJob, count_fetch_bytes, list_entries};
 use super::inventory::{Job, Span};
 use crate::coordinator::checkpointer::PendingCheckpoint;
 use crate::coordinator::{Context, Outbox};
+use crate::worker::MAX_WINDOW_BYTES;
 
-const MAX_REPAIRS_PER_WORKER: usize = 4;
+/// The open repairs fill a worker's window for fetches, while as many bytes wait for their sync.
+const MAX_REPAIR_BYTES_PER_WORKER: usize = 2 * MAX_WINDOW_BYTES;
+/// The most that one repair counts for, so that the last entries of a large one do not delay the next.
+const MAX_BYTES_PER_REPAIR: usize = MAX_REPAIR_BYTES_PER_WORKER / 4;
 /// A substitute copies whole buckets only after their maintainer has been demoted this long, and
 /// not while that maintainer is refilling them.
 const REPLICATION_GRACE: Duration = Duration::from_secs(60);
@@ -36,17 +40,15 @@ impl Replicator {
     pub fn start_repairs(&mut self, context: &Context, outbox: &mut Outbox) {
         let position = context.state.base.position();
         // An object that no peer delivers keeps its bucket's job open, and must not block the others.
-        let repair_count = self.inventory.get_repair_count();
-        if repair_count == 0 {
-            self.stalled_repair_count = 0;
-        } else if context.now > self.last_repair_at + STALL_TIMEOUT {
-            self.stalled_repair_count = repair_count;
+        let repair_bytes = self.inventory.get_repair_bytes();
+        if repair_bytes == 0 || context.now > self.last_repair_at + STALL_TIMEOUT {
+            self.stalled_repair_bytes = repair_bytes;
         }
-        let max_repair_count =
-            MAX_REPAIRS_PER_WORKER * context.workers.len() + self.stalled_repair_count;
+        let max_repair_bytes =
+            MAX_REPAIR_BYTES_PER_WORKER * context.workers.len() + self.stalled_repair_bytes;
         while context.has_state
             && context.workers.has_owners()
-            && self.inventory.get_repair_count() < max_repair_count
+            && self.inventory.get_repair_bytes() < max_repair_bytes
             && let Some(bucket) = self.repair_queue.pop_front()
         {
             if self.inventory.is_repairing(bucket) {
@@ -77,26 +79,16 @@ impl Replicator {
             if let Some(check) = &mut self.redundancy {
                 check.record_repair(id, bucket);
             }
-            self.send_job(context, outbox, OpenJob { id, owner, job }, &context.state.base, None);
+            let entries = list_entries(job, &context.state.base);
+            self.inventory
+                .add_repair_bytes(bucket, count_fetch_bytes(&entries, MAX_BYTES_PER_REPAIR));
+            self.send_entries(context, outbox, OpenJob { id, owner, job }, entries, None);
         }
         if context.has_state && self.repair_queue.is_empty() {
-            let span = Span { after: None, through: position.sequence };
-            for (id, owner, bucket) in
-                self.outdated_copies.open_jobs(context.now, &mut self.inventory)
+            while let Some((open, entries)) =
+                self.outdated_copies.open_next_job(context, &mut self.inventory)
             {
-                let job = Job {
-                    bucket,
-                    span,
-                    priority: PersistPriority::Standby,
-                    height: position.height,
-                };
-                self.send_job(
-                    context,
-                    outbox,
-                    OpenJob { id, owner, job },
-                    &context.state.base,
-                    None,
-                );
+                self.send_entries(context, outbox, open, entries, None);
             }
         }
     }

@@ -6,28 +6,39 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::timing::STALL_TIMEOUT;
-use selex_types::{BucketId, DiskSpace, LocalTime, PersistJobId, WorkerCommand, WorkerId};
+use selex_types::{
+    BucketId, DiskSpace, LocalTime, ObjectEntry, PersistJobId, PersistPriority, Position,
+    WorkerCommand, WorkerId,
+};
 
-use super::inventory::Inventory;
+use super::dispatch::{OpenJob, count_fetch_bytes, list_entries};
+use super::inventory::{Inventory, Job, Span};
 use crate::coordinator::{Context, Outbox};
 
 /// How often a bucket is checked for objects that were created since its last job.
 const FILL_INTERVAL: Duration = Duration::from_secs(600);
+/// A worker's open jobs fill a long link with this many bytes. A larger job runs alone.
+const MAX_OPEN_BYTES: usize = 8 << 20;
 
 /// A worker that has reported its disk space.
 struct Worker {
     space: DiskSpace,
     due_buckets: Vec<BucketId>,
-    open_jobs: Vec<(PersistJobId, BucketId)>,
+    /// Each with the bytes that it counts for.
+    open_jobs: BTreeMap<PersistJobId, (BucketId, usize)>,
     last_job_started_at: LocalTime,
 }
 
 impl Worker {
-    /// One job runs at a time, so that little is written after the space has become low. An object
+    /// Few bytes are open at a time, so that little is written after the space has become low. An object
     /// that no peer delivers keeps its job open, so further jobs start after growing timeouts.
     fn can_start_job(&self, now: LocalTime) -> bool {
-        let timeout = STALL_TIMEOUT * self.open_jobs.len().pow(2) as u32;
-        self.space == DiskSpace::Sufficient && now >= self.last_job_started_at + timeout
+        if self.due_buckets.is_empty() || self.space != DiskSpace::Sufficient {
+            return false;
+        }
+        let open_bytes: usize = self.open_jobs.values().map(|(_, byte_count)| byte_count).sum();
+        let timeout = STALL_TIMEOUT * (open_bytes / MAX_OPEN_BYTES).pow(2) as u32;
+        now >= self.last_job_started_at + timeout
     }
 }
 
@@ -88,15 +99,14 @@ impl OutdatedCopies {
     pub fn invalidate_bucket(&mut self, bucket: BucketId) {
         self.fill_times.remove(&bucket);
         if let Some(worker) = self.locations.get(&bucket).and_then(|id| self.workers.get_mut(id)) {
-            worker.open_jobs.retain(|&(_, other)| other != bucket);
+            worker.open_jobs.retain(|_, &mut (other, _)| other != bucket);
             worker.due_buckets.retain(|&other| other != bucket);
         }
     }
 
     pub fn finish_job(&mut self, now: LocalTime, worker: WorkerId, id: PersistJobId) {
         if let Some(worker) = self.workers.get_mut(&worker) {
-            let finished = worker.open_jobs.extract_if(.., |(other, _)| *other == id);
-            self.fill_times.extend(finished.map(|(_, bucket)| (bucket, now)));
+            self.fill_times.extend(worker.open_jobs.remove(&id).map(|(bucket, _)| (bucket, now)));
         }
     }
 
@@ -126,26 +136,28 @@ impl OutdatedCopies {
             self.locations.insert(bucket, id);
             if self.fill_times.get(&bucket).is_none_or(|&time| context.now > time + FILL_INTERVAL)
                 && let Some(worker) = self.workers.get_mut(&id)
-                && worker.open_jobs.iter().all(|&(_, other)| other != bucket)
+                && worker.open_jobs.values().all(|&(other, _)| other != bucket)
             {
                 worker.due_buckets.push(bucket);
             }
         }
     }
 
-    /// Opens the jobs that can start now, and returns them for sending.
-    pub fn open_jobs(
+    /// Opens a job if one can start now, and returns it with its entries.
+    pub fn open_next_job(
         &mut self,
-        now: LocalTime,
+        context: &Context,
         inventory: &mut Inventory,
-    ) -> Vec<(PersistJobId, WorkerId, BucketId)> {
-        let ready = self.workers.iter_mut().filter(|(_, worker)| worker.can_start_job(now));
-        let open_job = |(&worker_id, worker): (&WorkerId, &mut Worker)| {
-            let (bucket, id) = (worker.due_buckets.pop()?, inventory.allocate_job_id());
-            worker.open_jobs.push((id, bucket));
-            worker.last_job_started_at = now;
-            Some((id, worker_id, bucket))
-        };
-        ready.filter_map(open_job).collect()
+    ) -> Option<(OpenJob, Vec<ObjectEntry>)> {
+        let (&owner, worker) =
+            self.workers.iter_mut().find(|(_, worker)| worker.can_start_job(context.now))?;
+        let (bucket, id) = (worker.due_buckets.pop()?, inventory.allocate_job_id());
+        let Position { height, sequence, .. } = context.state.base.position();
+        let span = Span { after: None, through: sequence };
+        let job = Job { bucket, span, priority: PersistPriority::Standby, height };
+        let entries = list_entries(job, &context.state.base);
+        worker.open_jobs.insert(id, (bucket, count_fetch_bytes(&entries, MAX_OPEN_BYTES)));
+        worker.last_job_started_at = context.now;
+        Some((OpenJob { id, owner, job }, entries))
     }
 }

@@ -4,18 +4,21 @@ use selex_types::Snapshot;
 use serde::{Deserialize, Serialize};
 
 /// What the exported cluster had. A manifest of release 0.4 or earlier does not say, so the default
-/// assumes both.
+/// assumes idempotency keys and reservations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Omissions {
     /// Whether the cluster may have had unexpired idempotency keys.
     pub idempotency_keys: bool,
-    /// Whether it had unexpired reservations.
+    /// Whether it had unexpired reservations, open or filled.
     pub reservations: bool,
+    /// Whether a client had more than one key. A manifest of release 0.5 does not say.
+    #[serde(default)]
+    pub additional_keys: bool,
 }
 
 impl Default for Omissions {
     fn default() -> Self {
-        Self { idempotency_keys: true, reservations: true }
+        Self { idempotency_keys: true, reservations: true, additional_keys: false }
     }
 }
 

@@ -64,6 +64,10 @@ pub(crate) const MULTIPLIER: Column =
 const TYPE: Column = Column::new_text("type", &["instrument_type", "security_type"]);
 const STRIKE: Column = Column::new_number("strike", &["strike_price"]);
 const EXPIRY: Column = Column::new_text("expiry", &["expiration", "expiry_date", "maturity"]);
+/// An export's order of a portfolio's lots, of the instruments and of the classes, which replies show.
+pub(crate) const SORT_INDEX: Column = Column::new_number("sort_index", &[]);
+/// What an export has for a removed instrument. A name that starts so is written with a prefix.
+pub(crate) const REMOVED_INSTRUMENT: &str = "#removed";
 const PUT_CALL: Column = Column::new_text("put_call", &[]);
 const UNDERLYING: Column = Column::new_text("underlying", &[]).with_truncation_detected();
 const ISIN: Column = Column::new_text("isin", &[]).with_truncation_detected();
@@ -90,12 +94,12 @@ pub(crate) static PORTFOLIOS: Schema<8> = Schema {
     ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) static POSITIONS: Schema<19> = LOTS;
+pub(crate) static POSITIONS: Schema<20> = LOTS;
 /// Only an export writes this file.
-pub(crate) static CLOSED_LOTS: Schema<19> =
+pub(crate) static CLOSED_LOTS: Schema<20> =
     Schema { file_name: "closed_lots.csv", total_column: None, ..LOTS };
 
-const LOTS: Schema<19> = Schema {
+const LOTS: Schema<20> = Schema {
     file_name: "positions.csv",
     columns: [
         PORTFOLIO.with_truncation_detected(),
@@ -107,6 +111,7 @@ const LOTS: Schema<19> = Schema {
         Column::new_text("counterparty", &[]),
         Column::new_number("pending_credit", &[]),
         Column::new_number("leg_count", &[]),
+        SORT_INDEX,
         Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"])
             .with_truncation_detected(),
         MULTIPLIER,
@@ -124,7 +129,7 @@ const LOTS: Schema<19> = Schema {
     ignored_columns: &["trade_date", "order_id"],
 };
 
-pub(crate) static PRICES: Schema<14> = Schema {
+pub(crate) static PRICES: Schema<16> = Schema {
     file_name: "prices.csv",
     columns: [
         INSTRUMENT,
@@ -134,6 +139,8 @@ pub(crate) static PRICES: Schema<14> = Schema {
         Column::new_number("price_floor", &[]),
         EXPIRY,
         Column::new_text("is_expired", &[]),
+        Column::new_number("settlements_since_expiry", &[]),
+        SORT_INDEX,
         CURRENCY,
         TYPE,
         STRIKE,
@@ -148,7 +155,7 @@ pub(crate) static PRICES: Schema<14> = Schema {
 };
 
 #[rustfmt::skip]
-pub(crate) static SCENARIOS: Schema<{ SCENARIO_COUNT + 3 }> = Schema {
+pub(crate) static SCENARIOS: Schema<{ SCENARIO_COUNT + 4 }> = Schema {
     file_name: "scenarios.csv",
     columns: [
         RISK_CLASS,
@@ -162,6 +169,7 @@ pub(crate) static SCENARIOS: Schema<{ SCENARIO_COUNT + 3 }> = Schema {
         Column::new_number("shock_15", &[]), Column::new_number("shock_16", &[]),
         Column::new_text("offset_group", &[]),
         Column::new_number("price_band", &[]),
+        SORT_INDEX,
     ],
     required_count: 1 + SCENARIO_COUNT,
     total_column: None,
@@ -258,11 +266,11 @@ pub(crate) fn find_file(name: &str) -> Result<(&'static str, &'static [Column]),
 }
 
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
-pub(crate) const FORMAT_VERSION: u32 = 4;
+pub(crate) const FORMAT_VERSION: u32 = 5;
 
 /// The checkpoint that an export was made from. Format 1 ends with `price_version`.
 /// Formats 1 and 2 have shocks in basis points without that unit. Formats 1 to 3 have names such as
-/// `Total Return` without a prefix.
+/// `Total Return` without a prefix. Formats 1 to 4 lack [`SORT_INDEX`] and [`REMOVED_INSTRUMENT`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportManifest {
     pub format_version: u32,
@@ -278,6 +286,9 @@ pub(crate) struct ExportManifest {
     pub settlement_price_version: Option<u64>,
     /// The digest of [`RISK_ARRAYS_DATASET_FILE_NAME`], if the cluster had risk arrays.
     pub risk_arrays_digest: Option<Digest>,
+    /// Whether a row names [`REMOVED_INSTRUMENT`].
+    #[serde(default)]
+    pub has_removed_instruments: bool,
     /// The roots of the trade tables of which a recent restore has omitted a part.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub incomplete_trade_tables: BTreeSet<TableRoot>,

@@ -1,4 +1,4 @@
-//! The columns that say what an instrument is.
+//! The columns that say what an instrument or a trade is.
 
 mod common;
 
@@ -75,4 +75,25 @@ fn same_terms_in_another_notation_are_accepted() {
     }
     let positions = ["expiry", "23-Nov-35", "24-Nov-35"];
     assert_error(import_terms(&["expiry", "2035-11-23"], &positions), "no such expiry");
+}
+
+#[test]
+fn cleared_trade_needs_two_opposite_sides() {
+    let import_sides = |second: &str| {
+        let header = "portfolio,instrument,quantity,price,trade_id,lot_kind,counterparty";
+        import_file("positions.csv", &format!("{header}\n7,0,5,100,T-1,cleared,9\n{second}\n"))
+    };
+    import_sides("9,0,-5,100,T-1,cleared,7").unwrap();
+    for second in [
+        "9,0,5,100,T-1,cleared,7",
+        "9,0,-4,100,T-1,cleared,7",
+        "9,0,-5,101,T-1,cleared,7",
+        "9,1,-5,250,T-1,cleared,7",
+        "9,0,-5,100,T-2,cleared,7",
+        "9,0,-5,100,T-1,cleared,8",
+        "9,0,-5,100,T-1,booked,",
+        "",
+    ] {
+        assert_error(import_sides(second), "the counterparty of the cleared trade T-1 has no");
+    }
 }

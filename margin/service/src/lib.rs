@@ -51,6 +51,7 @@ pub use json_number::normalize_json_numbers;
 pub use market::{
     ContractTerms, ExpiryDate, Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass,
     SPOT_TYPE, Settlement, find_linear_type, get_instrument_slot, is_option_type,
+    restore_expiry_states,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use new_name::check_visible_ends;
@@ -58,6 +59,7 @@ pub use operation::{
     DEFAULT_LISTED_LOT_COUNT, DEFAULT_LISTED_PORTFOLIO_COUNT, DEFAULT_RESERVATION_MS, Leg,
     Operation, PriceUpdate,
 };
+pub use order_table::has_filled_orders;
 pub use owner_index::{COMPLETION_MARKER, create_completion_marker, encode_owner_index};
 pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, ReplyDetail, Status, Trade};

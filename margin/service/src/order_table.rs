@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use selex_service::{
-    Digest, ObjectId, ObjectView, RetentionTable, TableFull, TableLoss, Timestamp,
+    Digest, Object, ObjectId, ObjectView, RetentionTable, TableFull, TableLoss, Timestamp,
 };
 
 use crate::limits::MAX_RESERVATION_MS;
 use crate::risk::Reservation;
+use crate::trade_table::create_read_view;
 use crate::{MarginError, Name};
 
 /// No trade's record starts with these bytes, which would be a quantity of 0.
@@ -20,6 +21,36 @@ const RETENTION: Duration = Duration::from_millis(MAX_RESERVATION_MS as u64);
 /// Returns whether a restore has omitted a part of `table` whose orders may not have expired.
 pub(crate) fn has_lost_orders(table: &ObjectView, now: Timestamp) -> bool {
     TableLoss::iter_losses(table).any(|loss| now <= loss.time + RETENTION)
+}
+
+/// Returns whether the node `table` retains a filled order that has not expired at the given times.
+pub fn has_filled_orders(
+    table: ObjectId,
+    object: &Object,
+    block_time: Timestamp,
+    running_time: Timestamp,
+) -> Result<bool, MarginError> {
+    let view = create_read_view(table, object);
+    let entries = RetentionTable::iter_entries(&view, running_time);
+    for (.., value) in entries.filter(|_| !table.is_key_index_node()) {
+        if decode_order(value)?.iter().any(|leg| !leg.is_expired(block_time, running_time)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The `value` of a trade has no legs of an order.
+fn decode_order(value: &[u8]) -> Result<Vec<Reservation>, MarginError> {
+    let (mut remaining, mut legs) =
+        (value.strip_prefix(&ORDER_PREFIX).unwrap_or_default(), Vec::new());
+    while !remaining.is_empty() {
+        let invalid = |_| MarginError::InvalidObject { format: "order", byte_count: value.len() };
+        let (leg, origin, limits) =
+            BorshDeserialize::deserialize(&mut remaining).map_err(invalid)?;
+        legs.push(Reservation { origin, limits, ..leg });
+    }
+    Ok(legs)
 }
 
 /// The digest of a portfolio's object and an order's identifier.
@@ -41,19 +72,8 @@ impl OrderKey {
         table: &ObjectView,
         now: Timestamp,
     ) -> Result<Vec<Reservation>, MarginError> {
-        let Some(value) = RetentionTable::find_value(table, self.0, now) else {
-            return Ok(Vec::new());
-        };
-        let (mut remaining, mut legs) =
-            (value.strip_prefix(&ORDER_PREFIX).unwrap_or_default(), Vec::new());
-        while !remaining.is_empty() {
-            let invalid =
-                |_| MarginError::InvalidObject { format: "order", byte_count: value.len() };
-            let (leg, origin, limits) =
-                BorshDeserialize::deserialize(&mut remaining).map_err(invalid)?;
-            legs.push(Reservation { origin, limits, ..leg });
-        }
-        Ok(legs)
+        RetentionTable::find_value(table, self.0, now)
+            .map_or(Ok(Vec::new()), |it| decode_order(&it))
     }
 
     pub fn insert_order(

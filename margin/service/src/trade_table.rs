@@ -57,7 +57,7 @@ pub fn mark_incomplete_table(root: ObjectId, object: Object) -> Result<Object, M
     loss.add_mark(root, object).map_err(|TableFull| error)
 }
 
-fn create_read_view(table: ObjectId, object: &Object) -> ObjectView {
+pub(crate) fn create_read_view(table: ObjectId, object: &Object) -> ObjectView {
     ObjectView::new(Access { object: table, mode: AccessMode::Read }, object.clone())
 }
 
@@ -212,6 +212,12 @@ impl RetainedTrade {
         Lot::new(instrument, quantity, price, None).validate(market)
     }
 
+    /// Returns what is highest for the newest of the entries that have one key. A node's entry supersedes
+    /// those of a companion and of its ancestors, which have lower identifiers.
+    pub fn get_precedence(&self) -> (bool, ObjectId) {
+        (self.table.is_table_node(), self.table)
+    }
+
     /// Returns the root of the table into which [`encode_retained_trades`] inserts the trade.
     pub fn get_root_node(&self) -> ObjectId {
         TradeKey(self.key).get_table(self.table).get_root_node()
@@ -219,6 +225,33 @@ impl RetainedTrade {
 }
 
 impl Portfolio {
+    /// Makes the lots of each trade adjacent, and gives them the order of its retained legs, as an
+    /// amendment assumes. `is_leg` says whether a lot has the terms of a key's leg, from index 1 on.
+    pub fn order_legs(&mut self, is_leg: impl Fn([u8; TRADE_KEY_BYTES], u8, &Lot) -> bool) {
+        let portfolio = get_portfolio_object(&self.name);
+        for lots in [&mut self.closed_lots, &mut self.lots] {
+            if lots.iter().all(|lot| lot.leg_count == 1) {
+                continue;
+            }
+            // The index of each trade's first lot, and a bit for each of its legs that has a lot.
+            let mut trades = HashMap::<Name, (usize, u32)>::new();
+            let compute_rank = |(index, lot): (usize, Lot)| {
+                let Some(trade_id) = lot.trade_id.clone().filter(|_| lot.leg_count > 1) else {
+                    return ((index, 0), lot);
+                };
+                let key = TradeKey::new(portfolio, &trade_id).0;
+                let (first, mask) = trades.entry(trade_id).or_insert((index, 0));
+                let is_match = |&leg: &u8| *mask >> leg & 1 == 0 && is_leg(key, leg, &lot);
+                let leg = (1..lot.leg_count).find(is_match).unwrap_or(0);
+                *mask |= 1 << leg;
+                ((*first, leg), lot)
+            };
+            let mut ranked = Vec::from_iter(lots.drain(..).enumerate().map(compute_rank));
+            ranked.sort_by_key(|&(rank, _)| rank);
+            lots.extend(ranked.into_iter().map(|(_, lot)| lot));
+        }
+    }
+
     /// Returns the entries that an import must add to the portfolio's table. Netting keeps imported
     /// lots whose identifiers no table has, so a portfolio with many of them would be full.
     pub fn extract_retained_trades(&mut self) -> Vec<RetainedTrade> {
@@ -265,10 +298,9 @@ pub fn decode_retained_trades(
 pub fn encode_retained_trades(
     mut trades: Vec<RetainedTrade>,
 ) -> Result<Vec<(ObjectId, Object)>, MarginError> {
-    trades.sort_unstable_by_key(|&RetainedTrade { table, key, leg_index, .. }| {
-        // Insertions in the order of the keys would leave every page half empty. A node's entry
-        // supersedes those of a companion and of its ancestors, which have lower identifiers.
-        ([key[6], key[7]], key, Reverse((table.is_table_node(), table)), leg_index)
+    // Insertions in the order of the keys would leave every page half empty.
+    trades.sort_unstable_by_key(|trade @ &RetainedTrade { key, leg_index, .. }| {
+        ([key[6], key[7]], key, Reverse(trade.get_precedence()), leg_index)
     });
     trades.dedup_by(|trade, newer| {
         trade.key == newer.key && (trade.table != newer.table || trade.leg_index == newer.leg_index)

@@ -7,12 +7,18 @@ use selex_margin_csv::Omissions;
 pub enum Omission {
     IdempotencyKeys,
     Reservations,
+    AdditionalKeys,
 }
 
 impl Omission {
     fn list_from(omissions: Omissions) -> impl Iterator<Item = Self> {
-        let keys = omissions.idempotency_keys.then_some(Self::IdempotencyKeys);
-        keys.into_iter().chain(omissions.reservations.then_some(Self::Reservations))
+        let Omissions { idempotency_keys, reservations, additional_keys } = omissions;
+        let flags = [
+            (idempotency_keys, Self::IdempotencyKeys),
+            (reservations, Self::Reservations),
+            (additional_keys, Self::AdditionalKeys),
+        ];
+        flags.into_iter().filter_map(|(is_omitted, omission)| is_omitted.then_some(omission))
     }
 
     fn get_name(self) -> String {
@@ -25,7 +31,11 @@ impl Omission {
                 "the cluster's idempotency keys, so a repeated call takes effect again"
             }
             Self::Reservations => {
-                "the cluster's reservations, so the margin of open orders can be withdrawn"
+                "the cluster's reservations, so the margin of open orders can be withdrawn, and a repeated \
+                 order reserves again"
+            }
+            Self::AdditionalKeys => {
+                "each client's keys beyond its first, so they are refused until `selex client add-key`"
             }
         }
     }

@@ -108,7 +108,7 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     let files = read_csv_files(&first.get_path("output"));
     assert!(
         files["positions.csv"]
-            .contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\",booked,,12.50,\n"),
+            .contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\",booked,,12.50,,5\n"),
         "{files:?}"
     );
     assert!(files["clients.csv"].contains("\n103,'=1+1,"), "{files:?}");

@@ -5,6 +5,7 @@ mod rows;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -12,7 +13,8 @@ use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     ContractTerms, Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView,
     Portfolio, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, decode_retained_trades,
-    find_incomplete_table, get_instrument_slot, is_portfolio_object, is_trade_table,
+    find_incomplete_table, get_instrument_slot, has_filled_orders, is_portfolio_object,
+    is_trade_table,
 };
 use selex_types::{
     ClientTable, DatasetContent, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp,
@@ -21,8 +23,8 @@ use selex_types::{
 use crate::omissions::may_have_idempotency_keys;
 use crate::schema::{
     CLIENTS, CLOSED_LOTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION,
-    MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES,
-    TRADES, TableRoot, get_lot_kind_name,
+    MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, REMOVED_INSTRUMENT,
+    SCENARIOS, SORT_INDEX, TRADE_STATES, TRADES, TableRoot, get_lot_kind_name,
 };
 use crate::{CsvError, ErrorReport, Omissions};
 
@@ -97,7 +99,7 @@ impl<'a> Exporter<'a> {
         let columns = [&PORTFOLIOS.list_columns(5)[..], &MARGIN_COLUMNS].concat();
         let mut columns = add_currency_column(columns, &formatter.market);
         columns.extend(&PORTFOLIOS.list_columns(8)[6..]);
-        let lot_columns = POSITIONS.list_columns(9);
+        let lot_columns = POSITIONS.list_columns(10);
         Ok(Self {
             directory: directory.into(),
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
@@ -167,7 +169,7 @@ impl<'a> Exporter<'a> {
             trades.finish()?,
         ]);
         for (file_name, (columns, rows)) in [
-            (PRICES.file_name, format_prices(market)),
+            (PRICES.file_name, format_prices(market, &self.formatter.view)),
             (SCENARIOS.file_name, format_scenarios(market)),
             (CLIENTS.file_name, format_clients(&self.clients)),
         ] {
@@ -190,10 +192,13 @@ impl<'a> Exporter<'a> {
                 .get_open_settlement()
                 .map(|open| open.price_version),
             risk_arrays_digest: Self::find_risk_arrays(snapshot).map(|content| content.digest),
+            has_removed_instruments: self.formatter.has_removed_instruments.load(Ordering::Relaxed),
             incomplete_trade_tables: incomplete_tables,
             omitted: Omissions {
                 idempotency_keys: may_have_idempotency_keys(snapshot),
                 reservations: has_reservations,
+                additional_keys: (self.clients.values())
+                    .any(|record| !record.is_revoked && !record.additional_keys.is_empty()),
             },
             row_counts,
         };
@@ -224,6 +229,8 @@ struct ObjectFormatter<'a> {
     view: MarketView<'a>,
     /// The name in each slot as a cell.
     instrument_cells: Vec<NameCell>,
+    /// Whether a row names a removed instrument.
+    has_removed_instruments: AtomicBool,
 }
 
 impl<'a> ObjectFormatter<'a> {
@@ -241,7 +248,14 @@ impl<'a> ObjectFormatter<'a> {
         for (id, instrument) in view.iter_instruments().zip(&market.instruments) {
             instrument_cells[get_instrument_slot(id) as usize] = NameCell::new(&instrument.name);
         }
-        Ok(Self { snapshot, running_time, market, view, instrument_cells })
+        Ok(Self {
+            snapshot,
+            running_time,
+            market,
+            view,
+            instrument_cells,
+            has_removed_instruments: false.into(),
+        })
     }
 
     fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
@@ -282,14 +296,20 @@ impl<'a> ObjectFormatter<'a> {
         })
     }
 
-    fn get_instrument_cell(&self, instrument: u32) -> &NameCell {
-        &self.instrument_cells[get_instrument_slot(instrument) as usize]
+    #[inline]
+    fn add_instrument(&self, instrument: u32, row: &mut Rows) {
+        if self.view.is_removed(instrument) {
+            self.has_removed_instruments.store(true, Ordering::Relaxed);
+            row.add_bytes(REMOVED_INSTRUMENT.as_bytes());
+        } else {
+            row.add_cell(&self.instrument_cells[get_instrument_slot(instrument) as usize]);
+        }
     }
 
     /// Appends the `lots` of the portfolio `name` to `positions`.
     fn format_lots(&self, name: &NameCell, lots: &[Lot], mut positions: Rows) -> Rows {
-        for lot in lots {
-            positions.add_cell(name).add_cell(self.get_instrument_cell(lot.instrument));
+        for (sort_index, lot) in lots.iter().enumerate() {
+            self.add_instrument(lot.instrument, positions.add_cell(name));
             positions.add_integer(lot.quantity).add_decimal(lot.price);
             positions.add_name(lot.trade_id.as_ref());
             positions.add_bytes(get_lot_kind_name(lot.kind).as_bytes());
@@ -306,7 +326,7 @@ impl<'a> ObjectFormatter<'a> {
                 1 => positions.add_bytes(b""),
                 count => positions.add_integer(count),
             };
-            positions.end_row();
+            positions.add_integer(sort_index).end_row();
         }
         positions
     }
@@ -314,21 +334,19 @@ impl<'a> ObjectFormatter<'a> {
     fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
         let mut trades = Rows::default();
         let now = self.running_time;
-        let legs = decode_retained_trades(table, object, now)?;
-        // The repeat of a trade in a removed instrument is an error, so its identifier is not needed.
-        let listed = (legs.chunk_by(|left, right| left.key == right.key))
-            .filter(|legs| !legs.iter().any(|leg| self.view.is_removed(leg.instrument)));
-        for trade in listed.flatten() {
+        for trade in decode_retained_trades(table, object, now)? {
             let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
             trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));
-            trades.add_cell(self.get_instrument_cell(trade.instrument));
+            self.add_instrument(trade.instrument, &mut trades);
             trades.add_integer(trade.quantity).add_decimal(trade.price);
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
             trades.add_integer(trade.leg_index);
             trades.add_integer(trade.expiry.duration_since(now).as_secs() + 1).end_row();
         }
         let incomplete_table = find_incomplete_table(table, object, now).map(TableRoot);
-        Ok(ObjectRows { trades, incomplete_table, ..ObjectRows::default() })
+        let has_reservations =
+            has_filled_orders(table, object, self.snapshot.position().time, now)?;
+        Ok(ObjectRows { trades, incomplete_table, has_reservations, ..ObjectRows::default() })
     }
 }
 
@@ -344,10 +362,13 @@ fn add_currency<'a>(row: &'a mut Rows, market: &MarketData) -> &'a mut Rows {
     row
 }
 
-fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
+fn format_prices(market: &MarketData, view: &MarketView) -> (Vec<&'static str>, Rows) {
     let mut rows = Rows::default();
     let has_terms = market.instruments.iter().any(|it| it.terms != ContractTerms::default());
-    for instrument in &market.instruments {
+    // Netted lots are in the order of these identifiers.
+    let mut instruments = Vec::from_iter(view.iter_instruments().zip(&market.instruments));
+    instruments.sort_unstable_by_key(|&(id, _)| id);
+    for (sort_index, (id, instrument)) in instruments.into_iter().enumerate() {
         let risk_class = &market.risk_classes[usize::from(instrument.risk_class)];
         rows.add_name(Some(&instrument.name)).add_decimal(instrument.price);
         rows.add_name(Some(&risk_class.name));
@@ -358,21 +379,29 @@ fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
             rows.add_bytes(if is_option { b"option" } else { b"linear" });
             rows.add_bytes(expiry.map(String::from).unwrap_or_default().as_bytes());
             rows.add_bytes(is_expired.to_string().as_bytes());
+            let count = view.count_settlements_since_expiry(id).map(|count| count.to_string());
+            rows.add_bytes(count.unwrap_or_default().as_bytes());
         }
-        rows.end_row();
+        rows.add_integer(sort_index).end_row();
     }
     let mut columns = add_currency_column(PRICES.list_columns(5), market);
-    columns.extend(["type", "expiry", "is_expired"].into_iter().filter(|_| has_terms));
+    columns.extend(
+        ["type", "expiry", "is_expired", "settlements_since_expiry"]
+            .into_iter()
+            .filter(|_| has_terms),
+    );
+    columns.push(SORT_INDEX.name);
     (columns, rows)
 }
 
 fn format_scenarios(market: &MarketData) -> (Vec<&'static str>, Rows) {
     let mut rows = Rows::default();
-    for class in &market.risk_classes {
+    for (sort_index, class) in market.risk_classes.iter().enumerate() {
         let row = rows.add_name(Some(&class.name));
         class.shocks.iter().fold(row, |row, &shock| row.add_bytes(format!("{shock}bp").as_bytes()));
         let band = class.price_band_bp.map(|band| format!("{band}bp")).unwrap_or_default();
-        rows.add_name(class.offset_group.as_ref()).add_bytes(band.as_bytes()).end_row();
+        rows.add_name(class.offset_group.as_ref()).add_bytes(band.as_bytes());
+        rows.add_integer(sort_index).end_row();
     }
     (SCENARIOS.list_columns(SCENARIOS.columns.len()), rows)
 }

@@ -12,9 +12,11 @@ use selex_margin::{
 };
 use selex_types::{Object, ObjectId};
 
+use super::cleared::{ClearedSide, list_unmatched_sides};
 use super::sort::Group;
 use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
+use super::trades::LaterLegs;
 use crate::ErrorReport;
 use crate::report::Cause;
 use crate::schema::{MANIFEST_FILE_NAME, PORTFOLIOS, POSITIONS, TRADES, TableRoot};
@@ -68,6 +70,7 @@ impl<'a> Encoder<'a> {
         &self,
         mut portfolio: Portfolio,
         [lots, closed_lots]: [Group; 2],
+        later_legs: &LaterLegs,
     ) -> Option<(ObjectId, Object, Vec<RetainedTrade>)> {
         let name = portfolio.name.clone();
         let reject = |file_name, cause: Cause, message: &dyn Display| {
@@ -80,8 +83,12 @@ impl<'a> Encoder<'a> {
             reject(POSITIONS.file_name, "size".into(), &message);
             return None;
         }
-        portfolio.lots = lots.decode_rows(std::convert::identity);
-        portfolio.closed_lots = closed_lots.decode_rows(std::convert::identity);
+        [portfolio.lots, portfolio.closed_lots] = [lots, closed_lots].map(|group| {
+            let mut rows: Vec<(u32, Lot)> = group.decode_rows(std::convert::identity);
+            rows.sort_by_key(|&(sort_index, _)| sort_index);
+            rows.into_iter().map(|(_, lot)| lot).collect()
+        });
+        portfolio.order_legs(|key, leg_index, lot| later_legs.is_leg(key, leg_index, lot));
         self.check_repeated_lots(&portfolio);
         let trades = portfolio.extract_retained_trades();
         let result = self.value_portfolio(&mut portfolio);
@@ -93,6 +100,19 @@ impl<'a> Encoder<'a> {
         let totals = PortfolioTotals::new(portfolio, margin);
         self.totals.lock().expect("no holder panics").add_portfolio(totals);
         Some((get_portfolio_object(&name), object, trades))
+    }
+
+    /// Refuses the cleared trades of `sides` that would leave a net position. `names` are the portfolios'.
+    pub fn check_cleared_trades(&self, sides: Group, names: &[Name]) {
+        for ClearedSide { portfolio_index, trade_id, .. } in list_unmatched_sides(sides) {
+            let message = format_args!(
+                "portfolio {}: the counterparty of the cleared trade {trade_id} has no cleared lot with \
+                 that trade_id, instrument and price and the opposite quantity; if the other side is \
+                 outside the book, its lot_kind is booked",
+                names[portfolio_index as usize]
+            );
+            self.add_error(POSITIONS.file_name, "cleared", message);
+        }
     }
 
     /// Refuses rows that may be copies. A cluster can hold such lots, so an export is checked by its

@@ -47,8 +47,17 @@ impl NameIndex {
         value.map(|value| values.push(value))
     }
 
+    /// Defines a name that has no row.
+    pub fn insert_alias(&mut self, name: &str, index: u32) {
+        self.indexes.insert(name.as_bytes().into(), Some(index));
+    }
+
     /// Reorders `values`, and keeps their names pointing to them.
-    pub fn sort_values<T>(&mut self, values: Vec<T>, get_key: impl Fn(&T) -> u64) -> Vec<T> {
+    pub fn sort_values<T, Key: Ord>(
+        &mut self,
+        values: Vec<T>,
+        get_key: impl Fn(&T) -> Key,
+    ) -> Vec<T> {
         let mut values: Vec<_> = values.into_iter().enumerate().collect();
         values.sort_by_key(|(_, value)| get_key(value));
         let mut new_indexes = vec![0; values.len()];

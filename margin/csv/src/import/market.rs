@@ -2,9 +2,10 @@
 
 use jiff::civil::Date;
 use jiff::tz::Offset;
+use selex_margin::limits::RETAINED_SETTLEMENT_COUNT;
 use selex_margin::{
     ContractTerms, Currency, Decimal, Instrument, MarketData, Name, SPOT_TYPE, find_linear_type,
-    open_imported_settlement,
+    open_imported_settlement, restore_expiry_states,
 };
 use selex_types::Object;
 
@@ -13,7 +14,7 @@ use super::expiry::parse_expiry;
 use super::index::NameIndex;
 use super::scenarios::Scenarios;
 use super::source::Source;
-use crate::schema::PRICES;
+use crate::schema::{PRICES, REMOVED_INSTRUMENT};
 use crate::table::{Cell, Number, Table};
 
 pub(super) struct Market {
@@ -22,6 +23,31 @@ pub(super) struct Market {
     /// What a position may only repeat of each instrument.
     pub contracts: Vec<Contract>,
     pub unit: MoneyUnit,
+    /// The index of each expired instrument that has a count of the settlements since.
+    settlement_counts: Vec<(u32, u8)>,
+    /// Without the one that stands for all removed ones.
+    pub listed_count: usize,
+}
+
+struct InstrumentRow {
+    instrument: Instrument,
+    contract: Contract,
+    settlement_count: Option<u8>,
+    sort_index: u32,
+}
+
+impl InstrumentRow {
+    /// Returns the one instrument that an export's trades have in place of each removed one.
+    fn create_removed() -> Self {
+        let name = Name::Text(REMOVED_INSTRUMENT.into());
+        let terms = ContractTerms { is_expired: true, ..ContractTerms::default() };
+        Self {
+            instrument: Instrument { terms, ..Instrument::new(name, Decimal::ZERO, 0) },
+            contract: Contract::default(),
+            settlement_count: Some(RETAINED_SETTLEMENT_COUNT as u8),
+            sort_index: u32::MAX,
+        }
+    }
 }
 
 /// The unit of all prices and amounts of a book.
@@ -59,7 +85,7 @@ impl MoneyUnit {
 
 impl Market {
     /// All files with prices or amounts must be open, since any of them may state the currency.
-    pub fn read(source: &mut Source, table: Option<Table<14>>) -> Self {
+    pub fn read(source: &mut Source, table: Option<Table<16>>) -> Self {
         let scenarios = Scenarios::read(source);
         let (price_version, price_time) = source
             .manifest
@@ -81,9 +107,11 @@ impl Market {
                 lacks_multiplier |= multiplier.is_empty();
                 lacks_floor |= floor.is_empty();
                 let parsed = parse_instrument(&name, cells, unit, &scenarios, earliest).filter(
-                    |(_, (it, _))| {
+                    |(_, row)| {
                         is_currency_valid
-                            && name_cell.check_result(it.validate(currency.as_ref())).is_some()
+                            && name_cell
+                                .check_result(row.instrument.validate(currency.as_ref()))
+                                .is_some()
                     },
                 );
                 let (price, row) = parsed.unzip();
@@ -101,30 +129,47 @@ impl Market {
             source.add_warning(PRICES.file_name, "price_floor", message);
         }
         // An instrument whose number is its index takes less space.
-        let get_key = |(instrument, _): &(Instrument, _)| match instrument.name {
-            Name::Number(number) => number,
-            Name::Text(_) => u64::MAX,
+        let get_key = |row: &InstrumentRow| match row.instrument.name {
+            Name::Number(number) => (row.sort_index, number),
+            Name::Text(_) => (row.sort_index, u64::MAX),
         };
+        let mut rows = index.sort_values(rows, get_key);
+        let listed_count = rows.len();
+        // The market data needs one slot, also after the removal of all instruments.
+        if source
+            .manifest
+            .as_ref()
+            .is_some_and(|it| it.has_removed_instruments || row_count == Some(0))
+        {
+            index.insert_alias(REMOVED_INSTRUMENT, listed_count as u32);
+            rows.push(InstrumentRow::create_removed());
+        }
+        let counts =
+            (0..).zip(&rows).filter_map(|(index, row)| Some((index, row.settlement_count?)));
+        let settlement_counts = counts.collect();
         let (instruments, contracts): (Vec<_>, _) =
-            index.sort_values(rows, get_key).into_iter().unzip();
-        scenarios.report_omissions(&instruments, source);
+            rows.into_iter().map(|row| (row.instrument, row.contract)).unzip();
+        scenarios.report_omissions(&instruments[..listed_count], source);
         let risk_classes = scenarios.risk_classes;
         let data = MarketData { price_version, price_time, currency, risk_classes, instruments };
-        Self { data, instruments: index, contracts, unit }
+        Self { data, instruments: index, contracts, unit, settlement_counts, listed_count }
     }
 
     /// Returns the object with the valid instruments. It returns `None` only if `source` has an error.
     pub fn encode_object(&self, source: &mut Source) -> Option<Object> {
-        if self.data.instruments.is_empty() && !source.errors.is_empty() {
+        if self.listed_count == 0 && !source.errors.is_empty() {
             return None;
         }
         let bytes = self.data.encode_with_any_shocks().map_err(|error| error.to_string());
         let object = bytes.and_then(|it| Object::from_bytes(it).map_err(|error| error.to_string()));
         let price_version = source.manifest.as_ref().and_then(|it| it.settlement_price_version);
         let object = object.and_then(|object| {
-            price_version
-                .into_iter()
-                .try_fold(object, open_imported_settlement)
+            let object = match &self.settlement_counts[..] {
+                [] => Ok(object),
+                counts => restore_expiry_states(object, counts),
+            };
+            object
+                .and_then(|it| price_version.into_iter().try_fold(it, open_imported_settlement))
                 .map_err(|error| error.to_string())
         });
         let path = source.directory.join(PRICES.file_name);
@@ -141,11 +186,22 @@ pub(super) fn assume_currency(source: &mut Source) -> Option<Option<Currency>> {
 /// Also returns the price as written.
 fn parse_instrument(
     name: &Name,
-    [_, price, risk_class, multiplier, floor, expiry, is_expired, contract @ ..]: [Cell; 14],
+    [
+        _,
+        price,
+        risk_class,
+        multiplier,
+        floor,
+        expiry,
+        is_expired,
+        settlement_count,
+        sort_index,
+        contract @ ..,
+    ]: [Cell; 16],
     unit: MoneyUnit,
     scenarios: &Scenarios,
     earliest_expiry: Date,
-) -> Option<(Number, (Instrument, Contract))> {
+) -> Option<(Number, InstrumentRow)> {
     let ([_, kind, ..], terms) = (contract, StatedTerms::parse(contract));
     let is_expired = is_expired.parse_flag();
     let earliest = if is_expired == Some(true) { Date::MIN } else { earliest_expiry };
@@ -169,7 +225,16 @@ fn parse_instrument(
     if let Some((_, floor)) = floor? {
         instrument.price_floor = floor;
     }
-    Some((written_price, (instrument, contract)))
+    let parse_count = |cell: Cell| match cell.parse_integer::<u8>()? {
+        _ if !instrument.terms.is_expired => cell.reject("the instrument has not expired"),
+        count if u32::from(count) < RETAINED_SETTLEMENT_COUNT => Some(count),
+        _ => cell.reject_with("it must be below ", RETAINED_SETTLEMENT_COUNT),
+    };
+    let (settlement_count, sort_index) =
+        (settlement_count.parse_optional(parse_count), sort_index.parse_sort_index()?);
+    let row =
+        InstrumentRow { instrument, contract, settlement_count: settlement_count?, sort_index };
+    Some((written_price, row))
 }
 
 /// Whether a row needs no multiplier: that of a stock or a spot price, or one in the format of

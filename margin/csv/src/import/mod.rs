@@ -2,6 +2,7 @@
 //! [`Import::write_objects`] then checks and encodes each portfolio as a whole.
 
 mod arrays;
+mod cleared;
 mod clients;
 mod contract;
 mod encoder;
@@ -40,9 +41,11 @@ use selex_types::{
 use sort::{RunBuilder, SortedRows};
 use source::Source;
 pub use totals::ControlTotals;
+use trades::LaterLegs;
 
 use crate::schema::{
-    CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, RISK_ARRAYS, RISK_ARRAYS_DATASET_FILE_NAME, TRADES,
+    CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, RISK_ARRAYS, RISK_ARRAYS_DATASET_FILE_NAME,
+    SORT_INDEX, TRADES,
 };
 use crate::table::Cell;
 use crate::{CsvError, ImportOptions};
@@ -65,6 +68,7 @@ pub struct Import {
     positions: SortedRows,
     closed_lots: SortedRows,
     trades: SortedRows,
+    later_legs: LaterLegs,
     temporary_directory: PathBuf,
     totals: ControlTotals,
 }
@@ -100,6 +104,8 @@ impl Import {
             let message = "without a price, a lot starts at the market price, with no profit";
             source.add_warning(POSITIONS.file_name, "price", message);
         }
+        let is_ordered = positions.as_ref().is_some_and(|it| it.layout.has_column(SORT_INDEX.name));
+        let later_legs = LaterLegs::default();
         let closed_lots = source.open_optional_table(&CLOSED_LOTS);
         let mut sort_lots = |table| {
             let add_lot = |cells: [Cell; _], run: &mut _| parser.add_lot(cells, run);
@@ -115,7 +121,13 @@ impl Import {
         let closed_lots = closed_lots.map(sort_lots).transpose()?.unwrap_or_default();
         let trades = source.open_optional_table(&TRADES).map(|table| {
             let add_trade = |cells: [Cell; _], run: &mut _| {
-                trades::add_trade(cells, &market, view.as_ref(), run)
+                trades::add_trade(
+                    cells,
+                    &market,
+                    view.as_ref(),
+                    (!is_ordered).then_some(&later_legs),
+                    run,
+                )
             };
             SortedRows::sort_table(
                 table,
@@ -129,7 +141,7 @@ impl Import {
         let import = Self {
             clients,
             unused_files: source.list_unused_files(),
-            totals: ControlTotals::new(&market.data, positions.row_count),
+            totals: ControlTotals::new(&market, positions.row_count),
             trades: trades.transpose()?.unwrap_or_default(),
             source,
             market: market_object,
@@ -138,6 +150,7 @@ impl Import {
             portfolios,
             positions,
             closed_lots,
+            later_legs,
             temporary_directory: temporary_directory.into(),
         };
         if import.source.errors.is_empty() {
@@ -164,7 +177,7 @@ impl Import {
 
     /// Returns the service's settings. Their costs assume that a portfolio's lots differ in their instruments.
     pub fn create_settings(&self) -> Settings {
-        let instrument_count = (self.totals.instrument_count as u32).min(MAX_INSTRUMENT_COUNT);
+        let instrument_count = (self.totals.instrument_count as u32).clamp(1, MAX_INSTRUMENT_COUNT);
         let lot_count = self.positions.row_count as f64 / self.portfolio_count().max(1) as f64;
         let arrays = self.get_risk_arrays().and_then(|(_, bytes)| RiskArrays::new(bytes).ok());
         let scenario_count = arrays.map_or(0, |arrays| arrays.get_scenario_count());
@@ -212,6 +225,7 @@ impl Import {
             mut positions,
             mut closed_lots,
             trades,
+            later_legs,
             temporary_directory,
             mut totals,
             ..
@@ -226,6 +240,9 @@ impl Import {
         let view = view.with_risk_arrays(dataset).map_err(CsvError::for_object(MARKET_OBJECT))?;
         add_object(MARKET_OBJECT, market)?;
         write_owner_indexes(&portfolios, &add_object)?;
+        // A row with an error may be the other side of a cleared trade.
+        let has_all_rows = errors.is_empty();
+        let names = Vec::from_iter(portfolios.iter().map(|portfolio| portfolio.name.clone()));
         let encoder = Encoder::new(&source, &view, errors, totals);
         let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
         let portfolios = portfolios.into_iter().zip(0..).map(|(portfolio, index)| {
@@ -238,7 +255,9 @@ impl Import {
         threads.install(|| {
             portfolios.par_bridge().try_for_each(|merged: std::io::Result<_>| {
                 let (portfolio, lots) = merged.map_err(to_error)?;
-                let Some((id, object, retained)) = encoder.encode_portfolio(portfolio, lots) else {
+                let Some((id, object, retained)) =
+                    encoder.encode_portfolio(portfolio, lots, &later_legs)
+                else {
                     return Ok(());
                 };
                 if !retained.is_empty() {
@@ -250,8 +269,16 @@ impl Import {
                 add_object(id, &object)
             })
         })?;
-        let mut trades = trades.into_inner().expect("no holder panics");
-        let tables = std::iter::from_fn(|| Some(trades.merge_groups(trades.peek_key()?, u64::MAX)));
+        threads.install(|| {
+            positions.into_groups().take_while(|_| has_all_rows).par_bridge().try_for_each(
+                |merged| {
+                    merged
+                        .map(|sides| encoder.check_cleared_trades(sides, &names))
+                        .map_err(to_error)
+                },
+            )
+        })?;
+        let tables = trades.into_inner().expect("no holder panics").into_groups();
         threads.install(|| {
             tables.par_bridge().try_for_each(|merged| {
                 let nodes = encoder.encode_trades(merged.map_err(to_error)?);

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use selex_margin::{Decimal, Instrument, Lot, LotKind, MarketView, get_portfolio_object};
 use selex_types::ObjectId;
 
+use super::cleared::add_cleared_side;
 use super::contract::StatedTerms;
 use super::market::{Market, parse_multiplier};
 use super::portfolios::Portfolios;
@@ -62,10 +63,19 @@ impl<'a> PositionParser<'a> {
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
-    pub fn add_lot(&self, cells: [Cell; 19], run: &mut RunBuilder) -> Option<Number> {
+    pub fn add_lot(&self, cells: [Cell; 20], run: &mut RunBuilder) -> Option<Number> {
         let [portfolio, instrument, quantity, price_cell, trade_id, details @ ..] = cells;
-        let [lot_kind, counterparty, credit, leg_count, side, multiplier, expiry, contract @ ..] =
-            details;
+        let [
+            lot_kind,
+            counterparty,
+            credit,
+            leg_count,
+            sort_index,
+            side,
+            multiplier,
+            expiry,
+            contract @ ..,
+        ] = details;
         let portfolio = self.portfolios.index.find_index(portfolio);
         let written_quantity = quantity.parse_integer::<i64>();
         if written_quantity == Some(0) {
@@ -118,7 +128,14 @@ impl<'a> PositionParser<'a> {
             credit
                 .check_row_result(lot.set_pending_credit(credit.to_decimal(number)?, self.view?))?;
         }
-        run.add_row(portfolio?.into(), &lot);
+        let portfolio = portfolio?;
+        if let LotKind::Cleared(other) = lot.kind
+            && !self.is_export
+        {
+            let own = get_portfolio_object(&self.portfolios.portfolios[portfolio as usize].name);
+            add_cleared_side(portfolio, [own, other], &lot, run);
+        }
+        run.add_row(portfolio.into(), &(sort_index.parse_sort_index()?, lot));
         Some(Number { mantissa: written_quantity?.into(), scale: 0 })
     }
 

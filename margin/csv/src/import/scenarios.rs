@@ -25,23 +25,32 @@ impl Scenarios {
         let (mut risk_classes, is_export) = (Vec::new(), source.is_export());
         let has_implicit_unit = source.manifest.as_ref().is_some_and(|it| it.format_version <= 2);
         let row_count = table.map(|mut table| {
-            table.read_rows(&mut source.errors, |[name_cell, shocks @ .., offset_group, band]| {
-                let offset_group = offset_group.parse_optional(Cell::parse_name);
-                let price_band_bp = band.parse_optional(parse_price_band);
-                let (shocks, name) =
-                    (parse_shocks(shocks, has_implicit_unit), name_cell.parse_name()?);
-                let class = shocks.and_then(|shocks| {
-                    if risk_classes.len() == RISK_CLASS_COUNT {
-                        return name_cell.reject_with("the limit on classes is ", RISK_CLASS_COUNT);
-                    }
-                    let (offset_group, price_band_bp) = (offset_group?, price_band_bp?);
-                    Some(RiskClass { name: name.clone(), shocks, offset_group, price_band_bp })
-                });
-                index.insert_value(name_cell, &name, class, &mut risk_classes)?;
-                Some(Number::default())
-            })
+            table.read_rows(
+                &mut source.errors,
+                |[name_cell, shocks @ .., offset_group, band, sort_index]| {
+                    let offset_group = offset_group.parse_optional(Cell::parse_name);
+                    let price_band_bp = band.parse_optional(parse_price_band);
+                    let (shocks, name) =
+                        (parse_shocks(shocks, has_implicit_unit), name_cell.parse_name()?);
+                    let class = shocks.and_then(|shocks| {
+                        if risk_classes.len() == RISK_CLASS_COUNT {
+                            return name_cell
+                                .reject_with("the limit on classes is ", RISK_CLASS_COUNT);
+                        }
+                        let (offset_group, price_band_bp) = (offset_group?, price_band_bp?);
+                        Some((
+                            sort_index.parse_sort_index()?,
+                            RiskClass { name: name.clone(), shocks, offset_group, price_band_bp },
+                        ))
+                    });
+                    index.insert_value(name_cell, &name, class, &mut risk_classes)?;
+                    Some(Number::default())
+                },
+            )
         });
         index.finish_file(source, row_count);
+        let sorted = index.sort_values(risk_classes, |&(sort_index, _)| sort_index);
+        let risk_classes = Vec::from_iter(sorted.into_iter().map(|(_, class)| class));
         let is_complete = row_count == Some(risk_classes.len() as u64);
         if is_complete && !is_export {
             check_offset_groups(&risk_classes, source);

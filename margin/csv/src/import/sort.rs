@@ -134,9 +134,12 @@ impl SortedRows {
         Ok(merged)
     }
 
-    /// Returns the lowest key that has not been merged.
-    pub fn peek_key(&self) -> Option<u64> {
-        self.next_groups.peek().map(|&Reverse((key, _))| key)
+    /// Iterates over the rows of each key that has not been merged.
+    pub fn into_groups(mut self) -> impl Iterator<Item = io::Result<Group>> {
+        std::iter::from_fn(move || {
+            let &Reverse((key, _)) = self.next_groups.peek()?;
+            Some(self.merge_groups(key, u64::MAX))
+        })
     }
 
     fn advance_run(&mut self, run: usize) -> io::Result<()> {

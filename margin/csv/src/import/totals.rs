@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use selex_margin::{Decimal, Margin, MarketData, Name, Portfolio};
+use selex_margin::{Decimal, Margin, Name, Portfolio};
 
+use super::market::Market;
 use crate::ErrorReport;
 use crate::table::Number;
 
@@ -85,9 +86,9 @@ impl PortfolioTotals {
 }
 
 impl ControlTotals {
-    pub(super) fn new(market: &MarketData, position_row_count: u64) -> Self {
-        let currency = market.currency.as_ref().map(|currency| currency.code.clone());
-        let instrument_count = market.instruments.len();
+    pub(super) fn new(market: &Market, position_row_count: u64) -> Self {
+        let currency = market.data.currency.as_ref().map(|currency| currency.code.clone());
+        let instrument_count = market.listed_count;
         Self { currency, instrument_count, position_row_count, ..Self::default() }
     }
 

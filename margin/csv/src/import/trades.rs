@@ -1,9 +1,11 @@
 //! Reads an export's retained trades, whose identifiers must not be booked again.
 
+use std::sync::RwLock;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use selex_margin::limits::TRADE_RETENTION;
-use selex_margin::{MarketView, RetainedTrade, TRADE_KEY_BYTES};
+use selex_margin::{Lot, MarketView, RetainedTrade, TRADE_KEY_BYTES};
 use selex_types::{ObjectId, Timestamp};
 
 use super::market::Market;
@@ -11,11 +13,33 @@ use super::sort::RunBuilder;
 use crate::schema::TRADE_STATES;
 use crate::table::{Cell, Number};
 
+/// The retained legs after each trade's first, by key and index. They restore the order of a trade's
+/// lots in an export that has no `sort_index`.
+#[derive(Default)]
+pub(super) struct LaterLegs(RwLock<HashMap<([u8; TRADE_KEY_BYTES], u8), RetainedTrade>>);
+
+impl LaterLegs {
+    fn insert_leg(&self, leg: &RetainedTrade) {
+        let mut legs = self.0.write().expect("no holder panics");
+        let newest = legs.entry((leg.key, leg.leg_index)).or_insert_with(|| leg.clone());
+        if newest.get_precedence() < leg.get_precedence() {
+            *newest = leg.clone();
+        }
+    }
+
+    pub fn is_leg(&self, key: [u8; TRADE_KEY_BYTES], leg_index: u8, lot: &Lot) -> bool {
+        self.0.read().expect("no holder panics").get(&(key, leg_index)).is_some_and(|leg| {
+            (leg.instrument, leg.quantity, leg.price) == (lot.instrument, lot.quantity, lot.price)
+        })
+    }
+}
+
 /// Adds the row's trade to `run`, under its table. `view` is absent if no instrument is valid.
 pub(super) fn add_trade(
     [key, instrument, quantity, price, state, leg_index, retention]: [Cell; 7],
     market: &Market,
     view: Option<&MarketView>,
+    later_legs: Option<&LaterLegs>,
     run: &mut RunBuilder,
 ) -> Option<Number> {
     let mut bytes = [0; size_of::<ObjectId>() + TRADE_KEY_BYTES];
@@ -42,6 +66,7 @@ pub(super) fn add_trade(
         leg_index: leg_index.parse_optional(Cell::parse_integer)?.unwrap_or(0),
     };
     key.check_row_result(trade.validate(view?))?;
+    later_legs.filter(|_| trade.leg_index > 0).inspect(|legs| legs.insert_leg(&trade));
     run.add_row(trade.get_root_node().0, &trade);
     Some(Number::default())
 }

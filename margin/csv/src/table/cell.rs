@@ -257,6 +257,12 @@ impl<'a> Cell<'a> {
         self.reject_with("a book has one currency, and this one's is ", currency)
     }
 
+    /// Parses a cell of a `sort_index` column. A row without a value follows the others.
+    #[inline]
+    pub fn parse_sort_index(self) -> Option<u32> {
+        Some(self.parse_optional(Self::parse_integer)?.unwrap_or(u32::MAX))
+    }
+
     /// An empty cell is false.
     pub fn parse_flag(self) -> Option<bool> {
         match &self.bytes().to_ascii_lowercase()[..] {

@@ -17,7 +17,7 @@ use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
 pub use settlement::Settlement;
 pub(crate) use settlement::{SavedValues, encode_saved_values};
-pub use slots::get_instrument_slot;
+pub use slots::{get_instrument_slot, restore_expiry_states};
 pub(crate) use terms::LINEAR_TYPES;
 pub use terms::{ContractTerms, ExpiryDate, SPOT_TYPE, find_linear_type, is_option_type};
 pub use view::MarketView;

@@ -3,8 +3,12 @@
 //! Lots, trades and reservations name an instrument by its slot and the slot's generation. They may
 //! outlast the instrument, and the generation then tells them from those of the slot's next one.
 
+use selex_service::Object;
+use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
+
 use super::layout::{GENERATION_OFFSET, STATE_OFFSET};
 use super::{Details, MarketView, Quote, StoredMarket};
+use crate::MarginError;
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
 
 const SLOT_BITS: u32 = 24;
@@ -39,6 +43,11 @@ impl MarketView<'_> {
             && self.get_details(instrument).is_some_and(|it| !it.describes(instrument))
     }
 
+    /// Returns how many confirmed settlements count toward the removal of `instrument`, if it has expired.
+    pub fn count_settlements_since_expiry(&self, instrument: u32) -> Option<u8> {
+        self.get_details(instrument)?.0[STATE_OFFSET].checked_sub(1)
+    }
+
     /// Iterates over the instruments that are not removed, as lots name them.
     pub fn iter_instruments(&self) -> impl Iterator<Item = u32> {
         (0..self.header.instrument_count).filter_map(|slot| {
@@ -48,6 +57,23 @@ impl MarketView<'_> {
             }
         })
     }
+}
+
+/// Returns the imported `market`, in which each of the expired instruments of `settlement_counts` has
+/// that count. One with [`RETAINED_SETTLEMENT_COUNT`] or more is removed.
+pub fn restore_expiry_states(
+    market: Object,
+    settlement_counts: &[(u32, u8)],
+) -> Result<Object, MarginError> {
+    let mut sections = MarketView::new(&market)?.load_sections()?;
+    let numbered_count = sections.quotes.len() - sections.details.len();
+    for &(instrument, count) in settlement_counts {
+        let is_removed = u32::from(count) >= RETAINED_SETTLEMENT_COUNT;
+        sections.details[instrument as usize - numbered_count].0[STATE_OFFSET] =
+            if is_removed { REMOVED_STATE } else { count + 1 };
+    }
+    let bytes = sections.encode(MAX_SHARED_OBJECT_BYTES)?;
+    Ok(Object::from_bytes(bytes.into()).expect("encode checks the size"))
 }
 
 impl StoredMarket {

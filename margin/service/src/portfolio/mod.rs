@@ -19,12 +19,12 @@ pub(crate) use summary::Summary;
 pub(crate) use view::PortfolioView;
 
 use self::record::Record;
-use self::settlement::SettlementRecord;
+use self::settlement::{SettlementRecord, create_closing_lots};
 use crate::error::check_range;
 use crate::exposure::Exposure;
 use crate::limits::{
     MAX_CONTRACT_AMOUNT, MAX_IMPORTED_RECORD_COUNT, MAX_LEG_COUNT, MAX_NAME_BYTES,
-    MAX_PORTFOLIO_ID, MAX_QUANTITY, MAX_RECORD_COUNT,
+    MAX_PORTFOLIO_ID, MAX_PRICE_SCALE, MAX_QUANTITY, MAX_RECORD_COUNT,
 };
 use crate::risk::{Balance, Funds};
 use crate::unit::VALUE_PER_AMOUNT;
@@ -140,6 +140,14 @@ impl Lot {
         check_quantity(self.quantity)?;
         check_range("leg_count", self.leg_count.into(), 1..=MAX_LEG_COUNT)?;
         self.trade_id.iter().try_for_each(|id| id.check_length("trade_id", MAX_NAME_BYTES))?;
+        // The lots of a removed instrument sum to no position, and its multiplier is unknown.
+        if market.is_removed(self.instrument) {
+            let price = self.price.normalize();
+            check_range("the decimals of price", price.get_scale(), 0..=MAX_PRICE_SCALE)?;
+            let limit = i128::from(i64::MAX);
+            return check_range("the digits of price", price.get_mantissa(), -limit..=limit)
+                .map(|()| 0);
+        }
         let value = market.convert_price(self.instrument, self.price)?;
         Ok(i128::from(self.quantity) * i128::from(value))
     }
@@ -249,7 +257,8 @@ impl Portfolio {
     }
 
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
-    /// `settled_profit` marks them at the prices that were in force when the rules changed.
+    /// `settled_profit` marks them at the prices that were in force when the rules changed. Further lots
+    /// close the positions in expired instruments.
     pub fn decode(id: ObjectId, object: &Object, market: &MarketView) -> Result<Self, MarginError> {
         let access = Access { object: id, mode: AccessMode::Read };
         let mut object = ObjectView::new(access, object.clone());
@@ -259,12 +268,14 @@ impl Portfolio {
         lots.extend(view.iter_lots_with_pending_credits());
         let migrated = lots.iter_mut().take(view.count_migrated_lots(market));
         migrated.filter(|lot| lot.trade_id.is_some()).for_each(|lot| lot.kind = LotKind::Migrated);
-        // They sum to no position, and `settled_profit` takes over their profit.
-        lots.retain(|lot| !market.is_removed(lot.instrument));
         let cost = sum_costs(&lots, market)?;
+        // Portfolios close these at different times, which would show as a net position.
+        let closing_lots = create_closing_lots(view.list_expired_positions(market, &[]), market);
+        if view.get_record_count() + closing_lots.len() <= MAX_RECORD_COUNT {
+            lots.extend(closing_lots);
+        }
         let mut closed_lots: Vec<_> =
             view.iter_closed_lots().map(|lot| Lot { credit: None, ..lot }).collect();
-        closed_lots.retain(|lot| !market.is_removed(lot.instrument));
         let Summary { name, owner, funds, settlement, .. } = view.summary;
         if sum_credits(&lots) == funds.pending_credit {
             lots.iter_mut().for_each(|lot| _ = lot.credit.take_if(|it| *it == LotCredit::ZERO));

@@ -62,6 +62,12 @@ impl SettlementRecord {
     }
 }
 
+/// Returns the lots that reverse `positions` at the market's prices.
+pub(super) fn create_closing_lots(positions: Vec<(u32, i64)>, market: &MarketView) -> Vec<Lot> {
+    let reversed = positions.into_iter().map(|(instrument, quantity)| (instrument, -quantity));
+    create_netted_lots(reversed, market)
+}
+
 impl PortfolioView<'_> {
     /// Returns the net positions in expired instruments after `new_lots`.
     pub fn list_expired_positions(&self, market: &MarketView, new_lots: &[Lot]) -> Vec<(u32, i64)> {
@@ -90,10 +96,7 @@ impl PortfolioView<'_> {
         for &(instrument, quantity) in &positions {
             funds.cost_basis -= multiply(quantity, market.get_quote(instrument).value);
         }
-        create_netted_lots(
-            positions.into_iter().map(|(instrument, quantity)| (instrument, -quantity)),
-            market,
-        )
+        create_closing_lots(positions, market)
     }
 
     /// Fails if a position has lost its final price. That takes a false `confirm` in each retained settlement.

@@ -31,7 +31,7 @@ pub(crate) struct PortfolioView<'a> {
 }
 
 impl Portfolio {
-    /// Returns whether object `id` reserves margin for an order at the given times.
+    /// Returns whether object `id` has an order, open or filled, that has not expired at the given times.
     pub fn has_reservations(
         id: ObjectId,
         object: &Object,
@@ -42,9 +42,10 @@ impl Portfolio {
         let access = Access { object: id, mode: AccessMode::Read };
         let mut object = ObjectView::new(access, object.clone());
         let funds = PortfolioView::open(&mut object, market)?.summary.funds;
-        Ok(funds.reservations.iter().any(|reservation| {
-            reservation.quantity != 0 && !reservation.is_expired(block_time, running_time)
-        }))
+        Ok(funds
+            .reservations
+            .iter()
+            .any(|reservation| !reservation.is_expired(block_time, running_time)))
     }
 }
 

@@ -1,10 +1,12 @@
 //! A cluster that imports an export answers as its source does.
 
+mod clearing_days;
+#[path = "../common/mod.rs"]
 mod common;
 #[allow(dead_code)]
-#[path = "../../service/tests/service/fixture.rs"]
+#[path = "../../../service/tests/service/fixture.rs"]
 mod fixture;
-#[path = "../../service/tests/service/requests.rs"]
+#[path = "../../../service/tests/service/requests.rs"]
 mod requests;
 
 use std::time::Duration;
@@ -15,13 +17,17 @@ use selex_margin::{MARKET_OBJECT, create_firm_template};
 use selex_margin_csv::Exporter;
 use selex_service::TableLoss;
 use selex_types::{
-    ClientRecord, ControlState, ExecutionMode, Height, Membership, ObjectEntry, Parameters,
-    Revision, SecretKey, Sequence, Session, SessionId, Snapshot, Timestamp,
+    AdditionalKey, ClientRecord, ControlState, ExecutionMode, Height, Membership, ObjectEntry,
+    Parameters, Revision, SecretKey, Sequence, Session, SessionId, Snapshot, Timestamp,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 fn export_files(source: &Fixture) -> TempDir {
+    export_with_keys(source, Vec::new())
+}
+
+fn export_with_keys(source: &Fixture, additional_keys: Vec<AdditionalKey>) -> TempDir {
     let parameters = Parameters::new(ExecutionMode::Selective, 1, Default::default());
     let membership = Membership { epoch: 0, first_height: Height(0), members: Vec::new() };
     let mut control = ControlState::new(parameters, membership);
@@ -31,7 +37,7 @@ fn export_files(source: &Fixture) -> TempDir {
     }
     let profile =
         create_firm_template(FIRM.client).into_profile(SecretKey::generate().public_key());
-    let mut firm = ClientRecord::new(profile);
+    let mut firm = ClientRecord { additional_keys, ..ClientRecord::new(profile) };
     firm.sessions.get_or_insert_with(SessionId(1), Session::default).last_used = source.time;
     let snapshot = Snapshot::create_genesis(control, Sequence(0), [(FIRM.client, firm)], []);
     let objects = source.objects.iter().filter(|(id, _)| Exporter::needs_object(**id));
@@ -44,17 +50,33 @@ fn export_files(source: &Fixture) -> TempDir {
 }
 
 fn copy_through_files(source: &Fixture) -> Fixture {
+    import_copy(source, &export_files(source))
+}
+
+fn import_copy(source: &Fixture, files: &TempDir) -> Fixture {
     let mut copy = source.clone();
-    copy.objects = common::import_directory(export_files(source).path()).unwrap().objects;
+    copy.objects = common::import_directory(files.path()).unwrap().objects;
     copy.running_time = Timestamp(0);
     copy
 }
 
 /// Returns the outcome without the fields that are new in an imported cluster.
 fn run_step(fixture: &mut Fixture, settlement_id: &mut u64, seed: u64) -> Result<Value, String> {
+    run_request(
+        fixture,
+        generate_request(seed, Revision::CURRENT, *settlement_id),
+        settlement_id,
+        seed,
+    )
+}
+
+fn run_request(
+    fixture: &mut Fixture,
+    Request { caller, name, mut fields }: Request,
+    settlement_id: &mut u64,
+    seed: u64,
+) -> Result<Value, String> {
     fixture.advance_time(Duration::from_secs(if seed.is_multiple_of(97) { 25 * 3_600 } else { 1 }));
-    let Request { caller, name, mut fields } =
-        generate_request(seed, Revision::CURRENT, *settlement_id);
     // The error for the next identifier names the open one, which an import renumbers.
     if name == "start_settlement" && fixture.view_market().get_open_settlement().is_some() {
         fields = json!({});

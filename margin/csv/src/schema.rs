@@ -73,11 +73,12 @@ const UNDERLYING: Column = Column::new_text("underlying", &[]).with_truncation_d
 const ISIN: Column = Column::new_text("isin", &[]).with_truncation_detected();
 const EXCHANGE: Column = Column::new_text("exchange", &[]).with_truncation_detected();
 
-/// What an export computes for each portfolio.
+/// What an export computes for each portfolio. The first two do not depend on the margin model, so a
+/// new book must agree with them.
 pub(crate) const MARGIN_COLUMNS: [&str; 4] =
     ["unrealized_profit", "equity", "requirement", "excess"];
 
-pub(crate) static PORTFOLIOS: Schema<8> = Schema {
+pub(crate) static PORTFOLIOS: Schema<10> = Schema {
     file_name: "portfolios.csv",
     columns: [
         PORTFOLIO,
@@ -88,10 +89,12 @@ pub(crate) static PORTFOLIOS: Schema<8> = Schema {
         CURRENCY,
         Column::new_number("unreported_amount", &[]),
         Column::new_number("reported_amount", &[]),
+        Column::new_number(MARGIN_COLUMNS[0], &[]).with_truncation_detected(),
+        Column::new_number(MARGIN_COLUMNS[1], &[]).with_truncation_detected(),
     ],
     required_count: 3,
     total_column: Some(2),
-    ignored_columns: &MARGIN_COLUMNS,
+    ignored_columns: &[MARGIN_COLUMNS[2], MARGIN_COLUMNS[3]],
 };
 
 pub(crate) static POSITIONS: Schema<20> = LOTS;

@@ -93,3 +93,20 @@ fn plausible_lot_prices_follow_the_price_floor_and_a_wide_band() {
         assert_error(import_price(invalid_price), "pass --confirm-lot-prices");
     }
 }
+
+#[test]
+fn stated_profit_and_equity_must_agree_with_the_lots() {
+    let import_amounts = |amounts: &str| {
+        let portfolios =
+            format!("portfolio,owner,collateral,unrealized_profit,equity\n7,100,5000,{amounts}\n");
+        let positions = b"portfolio,instrument,quantity,price\n7,0,30,110\n";
+        import_files(&[("portfolios.csv", portfolios.as_bytes()), ("positions.csv", positions)])
+    };
+    import_amounts("-300,4700").unwrap();
+    import_amounts(",4699").unwrap();
+    assert_error(
+        import_amounts("-900,"),
+        "unrealized_profit is -900, but its collateral and its lots",
+    );
+    assert_error(import_amounts("-300,4100"), "equity is 4100");
+}

@@ -13,13 +13,15 @@ use selex_margin::{
 use selex_types::{Object, ObjectId};
 
 use super::cleared::{ClearedSide, list_unmatched_sides};
+use super::portfolios::StatedAmounts;
+use super::positions::convert_to_float;
 use super::sort::Group;
 use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
 use super::trades::LaterLegs;
 use crate::ErrorReport;
 use crate::report::Cause;
-use crate::schema::{MANIFEST_FILE_NAME, PORTFOLIOS, POSITIONS, TRADES, TableRoot};
+use crate::schema::{MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, TRADES, TableRoot};
 
 pub(super) const MAX_PORTFOLIO_ROW_COUNT: u64 = MAX_RECORD_COUNT as u64;
 
@@ -68,7 +70,7 @@ impl<'a> Encoder<'a> {
     /// Also returns the entries to add to its trade table. Returns `None` after recording an error.
     pub fn encode_portfolio(
         &self,
-        mut portfolio: Portfolio,
+        (mut portfolio, stated_amounts): (Portfolio, StatedAmounts),
         [lots, closed_lots]: [Group; 2],
         later_legs: &LaterLegs,
     ) -> Option<(ObjectId, Object, Vec<RetainedTrade>)> {
@@ -97,9 +99,29 @@ impl<'a> Encoder<'a> {
             reject(PORTFOLIOS.file_name, cause, &error)
         };
         let (object, margin) = result.map_err(reject_value).ok()?;
+        margin.iter().for_each(|margin| self.check_amounts(&portfolio, margin, stated_amounts));
         let totals = PortfolioTotals::new(portfolio, margin);
         self.totals.lock().expect("no holder panics").add_portfolio(totals);
         Some((get_portfolio_object(&name), object, trades))
+    }
+
+    /// Another system may round each lot's profit to the minor unit.
+    fn check_amounts(&self, portfolio: &Portfolio, margin: &Margin, stated_amounts: StatedAmounts) {
+        let amounts = stated_amounts.into_iter().zip([margin.unrealized_profit, margin.equity]);
+        for ((stated, computed), column) in amounts.zip(MARGIN_COLUMNS) {
+            let Some(stated) = stated else { continue };
+            let minor_units = convert_to_float(stated) * 10f64.powi(computed.get_scale().into());
+            if (minor_units - computed.get_mantissa() as f64).abs()
+                > 1.0 + portfolio.lots.len() as f64
+            {
+                let message = format_args!(
+                    "portfolio {}: {column} is {stated}, but its collateral and its lots' prices give \
+                     {computed}; correct them, or to ignore the column, start its name with #",
+                    portfolio.name
+                );
+                self.add_error(PORTFOLIOS.file_name, column, message);
+            }
+        }
     }
 
     /// Refuses the cleared trades of `sides` that would leave a net position. `names` are the portfolios'.

@@ -25,7 +25,7 @@ pub use arrays::ConvertedArrays;
 pub use clients::ImportedClient;
 use encoder::{Encoder, MAX_PORTFOLIO_ROW_COUNT};
 use market::Market;
-use portfolios::Portfolios;
+use portfolios::{Portfolios, StatedAmounts};
 use positions::PositionParser;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -65,6 +65,7 @@ pub struct Import {
     risk_arrays: Option<(DatasetVersion, Vec<u8>)>,
     currency: Option<[u8; 3]>,
     portfolios: Vec<Portfolio>,
+    stated_amounts: Vec<StatedAmounts>,
     positions: SortedRows,
     closed_lots: SortedRows,
     trades: SortedRows,
@@ -137,7 +138,7 @@ impl Import {
                 &mut report_progress,
             )
         });
-        let Portfolios { portfolios, clients, .. } = portfolios;
+        let Portfolios { portfolios, stated_amounts, clients, .. } = portfolios;
         let import = Self {
             clients,
             unused_files: source.list_unused_files(),
@@ -148,6 +149,7 @@ impl Import {
             risk_arrays,
             currency: market.data.currency.as_ref().map(|it| it.encode_code()),
             portfolios,
+            stated_amounts,
             positions,
             closed_lots,
             later_legs,
@@ -222,6 +224,7 @@ impl Import {
             market,
             risk_arrays,
             portfolios,
+            stated_amounts,
             mut positions,
             mut closed_lots,
             trades,
@@ -240,16 +243,19 @@ impl Import {
         let view = view.with_risk_arrays(dataset).map_err(CsvError::for_object(MARKET_OBJECT))?;
         add_object(MARKET_OBJECT, market)?;
         write_owner_indexes(&portfolios, &add_object)?;
-        // A row with an error may be the other side of a cleared trade.
+        // A row with an error may be the other side of a cleared trade, or explain a stated amount.
         let has_all_rows = errors.is_empty();
+        let stated_amounts =
+            stated_amounts.into_iter().map(|it| if has_all_rows { it } else { [None; 2] });
         let names = Vec::from_iter(portfolios.iter().map(|portfolio| portfolio.name.clone()));
         let encoder = Encoder::new(&source, &view, errors, totals);
         let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
-        let portfolios = portfolios.into_iter().zip(0..).map(|(portfolio, index)| {
-            let merge_lots =
-                |rows: &mut SortedRows| rows.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT);
-            Ok((portfolio, [merge_lots(&mut positions)?, merge_lots(&mut closed_lots)?]))
-        });
+        let portfolios =
+            portfolios.into_iter().zip(stated_amounts).zip(0..).map(|(portfolio, index)| {
+                let merge_lots =
+                    |rows: &mut SortedRows| rows.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT);
+                Ok((portfolio, [merge_lots(&mut positions)?, merge_lots(&mut closed_lots)?]))
+            });
         let threads = ThreadPoolBuilder::new().num_threads(ENCODING_THREAD_COUNT).build();
         let (threads, trades) = (threads.map_err(CsvError::from)?, Mutex::new(trades));
         threads.install(|| {

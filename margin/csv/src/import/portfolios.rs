@@ -13,15 +13,19 @@ use super::source::Source;
 use crate::schema::PORTFOLIOS;
 use crate::table::{Cell, Table};
 
+/// The `unrealized_profit` and the `equity` in a new book's row of a portfolio.
+pub(super) type StatedAmounts = [Option<Decimal>; 2];
+
 pub(super) struct Portfolios {
     pub portfolios: Vec<Portfolio>,
+    pub stated_amounts: Vec<StatedAmounts>,
     pub index: NameIndex,
     pub objects: HashSet<ObjectId>,
     pub clients: BTreeMap<ClientId, ImportedClient>,
 }
 
 impl Portfolios {
-    pub fn read(source: &mut Source, table: Option<Table<8>>, market: &Market) -> Self {
+    pub fn read(source: &mut Source, table: Option<Table<10>>, market: &Market) -> Self {
         let (unit, is_export) = (market.unit, source.is_export());
         let mut registry = Registry::read_clients(source);
         let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
@@ -37,7 +41,12 @@ impl Portfolios {
                     currency,
                     unreported,
                     reported,
+                    stated_amounts @ ..,
                 ] = cells;
+                let [profit, equity] = stated_amounts.map(|cell| match is_export {
+                    true => Some(None),
+                    false => cell.parse_optional(|cell| Some(unit.parse_money(cell)?.1)),
+                });
                 let owner = registry.register_owner(owner);
                 let collateral = parse_amount(collateral, market.data.currency.as_ref(), unit);
                 let [settled_profit, pending_credit, unreported, reported] =
@@ -49,13 +58,17 @@ impl Portfolios {
                     let portfolio =
                         Portfolio::new(name.clone(), ClientId(owner? as u32), collateral?.1);
                     let (settled_profit, pending_credit) = (settled_profit?, pending_credit?);
-                    Some(Portfolio {
-                        settled_profit,
-                        pending_credit,
-                        unreported_amount: unreported?,
-                        reported_amount: reported?,
-                        ..portfolio
-                    })
+                    let stated_amounts = [profit?, equity?];
+                    Some((
+                        Portfolio {
+                            settled_profit,
+                            pending_credit,
+                            unreported_amount: unreported?,
+                            reported_amount: reported?,
+                            ..portfolio
+                        },
+                        stated_amounts,
+                    ))
                 });
                 index.insert_value(name_cell, &name, portfolio, &mut portfolios)?;
                 if !objects.insert(get_portfolio_object(&name)) {
@@ -66,11 +79,12 @@ impl Portfolios {
         });
         index.finish_file(source, row_count);
         registry.report_unregistered_owners(source);
+        let (mut portfolios, stated_amounts): (Vec<_>, _) = portfolios.into_iter().unzip();
         let (ids, clients) = registry.assign_identifiers();
         for Portfolio { owner, .. } in &mut portfolios {
             *owner = ids[owner.0 as usize];
         }
-        Self { portfolios, index, objects, clients }
+        Self { portfolios, stated_amounts, index, objects, clients }
     }
 }
 

@@ -202,6 +202,6 @@ impl<'a> PositionParser<'a> {
 }
 
 #[inline]
-fn convert_to_float(value: Decimal) -> f64 {
+pub(super) fn convert_to_float(value: Decimal) -> f64 {
     value.get_mantissa() as f64 / 10f64.powi(value.get_scale().into())
 }

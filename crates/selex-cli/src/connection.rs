@@ -122,10 +122,18 @@ impl AdministratorArguments {
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
         let config = self.cluster.get_directory().load_cluster_for_client()?;
-        // It stores each new membership for the next command, while the runtime lasts.
+        let cluster = RemoteCluster::connect(&config, &self.load_key()?.key);
+        // The client learns each new membership while the runtime lasts, and stores it for the next command.
         let client = Client::open(self.cluster.get_directory().path(), ClientOptions::default())?;
-        tokio::spawn(async move { (std::future::pending::<()>().await, client) });
-        Ok(RemoteCluster::connect(&config, &self.load_key()?.key).with_timeout(self.get_timeout()))
+        let follower = cluster.clone();
+        tokio::spawn(async move {
+            let mut membership = client.watch_membership();
+            loop {
+                follower.adopt_membership(&membership.borrow_and_update());
+                let Ok(()) = membership.changed().await else { return };
+            }
+        });
+        Ok(cluster.with_timeout(self.get_timeout()))
     }
 
     /// Returns a client whose connections may send an administrator's queries.

@@ -4,7 +4,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs an asynchronous command on the calling thread.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(end_command(command))
 }
 
 /// Runs a command whose tasks use one thread per core, up to `max_thread_count`.
@@ -14,7 +17,7 @@ pub(crate) fn block_on_threads(
 ) -> anyhow::Result<()> {
     let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).enable_all().build()?.block_on(command)
+    builder.worker_threads(thread_count).enable_all().build()?.block_on(end_command(command))
 }
 
 /// Runs a command that may block the calling thread, with other threads for its tasks. On SIGINT or
@@ -22,7 +25,7 @@ pub(crate) fn block_on_threads(
 pub fn block_on_until_signal<T>(
     command: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
-    tokio::runtime::Runtime::new()?.block_on(async {
+    tokio::runtime::Runtime::new()?.block_on(end_command(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -30,7 +33,14 @@ pub fn block_on_until_signal<T>(
             _ = interrupt.recv() => Ok(None),
             _ = terminate.recv() => Ok(None),
         }
-    })
+    }))
+}
+
+/// Runs `command`, and then lets the replicas learn that it no longer reads any checkpoint.
+async fn end_command<T>(command: impl Future<Output = T>) -> T {
+    let output = command.await;
+    selex_operations::wait_for_lease_releases().await;
+    output
 }
 
 /// Makes SIGINT and SIGTERM call `clean_up` on another thread, and then end the process with status 1.

@@ -64,6 +64,11 @@ impl RemoteCluster {
         content: DatasetContent,
         mut report_progress: impl FnMut(),
     ) -> Result<()> {
+        if path.metadata().is_ok_and(|metadata| metadata.len() > content.byte_count) {
+            let file = std::fs::File::options().write(true).open(&path);
+            let result = file.and_then(|file| file.set_len(content.byte_count));
+            result.map_err(OperationError::from_io("truncate", &path))?;
+        }
         let file = Arc::new(DatasetFile::new(path, content));
         let (replicas, mut progress_at) = (self.get_quorums().all(), Instant::now());
         for round in 0.. {

@@ -13,6 +13,10 @@ pub enum OperationError {
     #[error("the replicas refuse this key; use the key of a client that is an administrator")]
     Unauthorized,
     #[error(
+        "this build cannot read the replicas' checkpoints; install their release of selex: {0}"
+    )]
+    UnreadableCheckpoint(selex_types::DecodeError),
+    #[error(
         "no certified checkpoint through request {min_sequence} was obtained in {timeout:?}: \
          {cause}; check that the cluster is running and that its cluster.toml is current"
     )]
@@ -38,8 +42,9 @@ pub enum OperationError {
     )]
     ObjectLost { key: ObjectVersion },
     #[error(
-        "the backup lacks the objects {}, which were lost; use an earlier backup with the \
-         archive, which rebuilds them, or pass --omit-lost-objects",
+        "the backup lacks the objects {}, which no replica delivered. If the source cluster has \
+         them, take a new backup. Otherwise use an earlier backup with the archive, which rebuilds \
+         them, or pass --omit-lost-objects",
         format_objects(objects)
     )]
     IncompleteBackup { objects: Vec<ObjectId> },

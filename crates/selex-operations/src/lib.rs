@@ -34,7 +34,7 @@ pub use changes::{CHANGES_DIRECTORY_NAME, Changes};
 pub use clients::{LaterCommands, RestoredClients};
 pub use error::{OperationError, format_objects};
 pub use monitoring::ProgressMonitor;
-pub use remote::{CheckpointReader, RemoteCluster};
+pub use remote::{CheckpointReader, RemoteCluster, wait_for_lease_releases};
 pub use replay::{RecoveredState, ReplayOptions};
 pub use restore::{
     LostObjectPolicy, OmittedObject, RestoredCluster, list_lost_objects, restore_cluster,

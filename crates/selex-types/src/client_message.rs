@@ -92,6 +92,11 @@ pub enum ServerMessage {
     },
 }
 
+impl ServerMessage {
+    /// The first byte of an encoded [`Self::QueryResponse`].
+    pub const QUERY_RESPONSE_TAG: u8 = 2;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     /// The request took effect once, at `sequence`.

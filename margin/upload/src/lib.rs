@@ -118,7 +118,6 @@ async fn fetch_market(cluster: &RemoteCluster, min_sequence: Sequence) -> Result
     let reader = CheckpointReader::open(cluster, min_sequence).await.map_err(describe_error)?;
     let entry = reader.checkpoint().snapshot.find_object(MARKET_OBJECT);
     let objects = reader.read_objects(entry.into_iter()).try_collect::<Vec<_>>().await;
-    reader.release();
     let (_, object) = objects
         .map_err(describe_error)?
         .pop()

@@ -97,10 +97,10 @@ async fn update_continuously(
 }
 
 fn is_permanent(error: &anyhow::Error) -> bool {
-    use OperationError::{LossAfterBackup, NotUpdatable, Unauthorized};
+    use OperationError::{LossAfterBackup, NotUpdatable, Unauthorized, UnreadableCheckpoint};
     matches!(
         error.downcast_ref(),
-        Some(Unauthorized | LossAfterBackup { .. } | NotUpdatable { .. })
+        Some(Unauthorized | UnreadableCheckpoint(_) | LossAfterBackup { .. } | NotUpdatable { .. })
     )
 }
 

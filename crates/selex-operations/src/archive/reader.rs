@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use selex_config::ClusterConfig;
 use selex_types::{
     CheckpointHeader, ClusterId, Demotion, Digest, Failure, HistoryPosition, HistoryRecord,
-    Parameters, Rules, Sequence, TrustError,
+    Membership, Parameters, Rules, Sequence, TrustError,
 };
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
@@ -113,6 +113,12 @@ impl Archive {
     /// The last request in the archive.
     pub fn last_sequence(&self) -> Sequence {
         self.files.last().map_or(self.base_sequence, |&(last, _)| last)
+    }
+
+    /// Returns the members that the last file names, without verifying it.
+    pub fn read_last_membership(&self) -> Result<Membership> {
+        let (_, path) = self.files.last().expect("an archive has a file");
+        Ok(HistoryReader::open(path)?.header.checkpoint.manifest.control.membership)
     }
 
     /// Verifies every certificate, record and dataset, and that each file continues the one before it.

@@ -57,6 +57,12 @@ impl BucketFile {
         backup.join(DIRECTORY_NAME).join(&self.name)
     }
 
+    /// Returns the file's path and the length up to its last block, unless the bucket has no file.
+    pub fn find_file(&self, backup: &Path) -> Option<(PathBuf, u64)> {
+        let last = self.blocks.last()?;
+        Some((self.get_path(backup), last.offset.saturating_add(last.length.into())))
+    }
+
     pub fn has_valid_name(&self) -> bool {
         self.name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
     }
@@ -263,8 +269,8 @@ impl BucketWriter {
     /// Makes the appended objects durable, and returns the bucket's new state.
     pub fn finish(&mut self, lost_objects: Vec<ObjectId>) -> Result<BucketFile> {
         if !self.records.is_empty() {
-            if self.state.blocks.len() >= MAX_BLOCK_COUNT {
-                self.state.blocks.clear();
+            let is_merge = self.state.blocks.len() >= MAX_BLOCK_COUNT;
+            if is_merge {
                 let objects = std::mem::take(&mut self.index.objects).into_iter();
                 let create_record =
                     |(id, pages): (_, Vec<_>)| (id, pages.into_iter().map(Some).collect());
@@ -275,6 +281,9 @@ impl BucketWriter {
             let file = self.file.as_mut().expect("a block was appended");
             let result = file.flush().and_then(|()| file.get_ref().sync_data());
             result.map_err(OperationError::from_io("write", &self.index.path))?;
+            if is_merge {
+                self.state.blocks.clear();
+            }
             self.state.blocks.push(block);
         }
         let name = if self.state.blocks.is_empty() { "" } else { &self.state.name };

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod sequential;
+mod stamps;
 mod writer;
 
 use std::collections::BTreeSet;

@@ -14,11 +14,12 @@ use selex_dataset::{CHUNK_BYTES, run_blocking};
 use selex_filesystem::{create_directories, lock_directory, sync_directory};
 use selex_replica::StagingDirectory;
 use selex_types::{
-    BucketId, CheckpointHeader, Digest, ObjectId, PartitionInfo, PatchPage, Sequence, Snapshot,
-    StableCheckpoint, compute_object_digest, encode, get_bucket_partitions,
+    BucketId, CheckpointHeader, Digest, ObjectId, ObjectVersion, PartitionInfo, PatchPage,
+    Sequence, Snapshot, StableCheckpoint, compute_object_digest, encode, get_bucket_partitions,
 };
 
 use super::bucket::{self, BucketFile, BucketWriter};
+use super::stamps::FileStamps;
 use super::{Backup, CHECKPOINT_FILE_NAME, CHECKPOINT_FORMATS, list_datasets};
 use crate::datasets::{self, get_dataset_path};
 use crate::error::{OperationError, Result};
@@ -54,7 +55,7 @@ pub async fn create_backup(
     report_progress: impl Fn(u64, u64),
 ) -> Result<CreatedBackup> {
     let mut writer = BackupWriter::create(cluster, directory)?;
-    let (backup, unavailable) = writer.fetch_changes(min_sequence, false, report_progress).await?;
+    let (backup, unavailable) = writer.fetch_changes(min_sequence, report_progress).await?;
     let Some(cause) = unavailable.map(Box::new) else {
         return writer.commit_checkpoint(&backup.checkpoint).map(|()| backup);
     };
@@ -76,6 +77,8 @@ pub struct BackupWriter {
     committed: Option<(StableCheckpoint, Vec<BucketFile>)>,
     /// Each bucket's latest durable state, on which the next attempt builds even if this one fails.
     buckets: Vec<BucketState>,
+    /// An update reads and repairs every other file.
+    stamps: FileStamps,
 }
 
 #[derive(Clone, Default)]
@@ -89,15 +92,20 @@ struct UpdatedBucket {
     file: BucketFile,
     /// The first row that was left for a later checkpoint.
     next_row: Option<usize>,
-    /// The error of an object whose loss is unconfirmed.
-    unavailable: Option<OperationError>,
+    unavailable: Unavailable,
+}
+
+/// The versions that 2f + 1 replicas lack, but whose loss is unconfirmed.
+#[derive(Default)]
+struct Unavailable {
+    versions: Vec<ObjectVersion>,
+    first_error: Option<OperationError>,
 }
 
 /// What the concurrent updates of the buckets share.
 #[derive(Default)]
 struct Update {
     directory: PathBuf,
-    verifies_objects: bool,
     fetched_count: AtomicU64,
     written_bytes: AtomicU64,
     repaired_count: AtomicU64,
@@ -127,6 +135,10 @@ impl BackupWriter {
             staging: None,
             _lock: Some(lock),
             buckets: (0..).zip(&bucket_files).map(create_state).collect(),
+            stamps: FileStamps::from_commit(
+                &directory.join(CHECKPOINT_FILE_NAME),
+                iter_files(directory, &checkpoint, &bucket_files),
+            ),
             committed: Some((checkpoint, bucket_files)),
         })
     }
@@ -134,10 +146,9 @@ impl BackupWriter {
     fn create(cluster: &RemoteCluster, directory: &Path) -> Result<Self> {
         let staging = StagingDirectory::create(directory)?;
         let directory = staging.directory().path().to_owned();
-        let path = directory.join(bucket::DIRECTORY_NAME);
-        create_directories(&path).map_err(OperationError::from_io("create", &path))?;
         let (cluster, staging) = (cluster.clone(), Some(staging));
-        Ok(Self { cluster, directory, staging, _lock: None, committed: None, buckets: Vec::new() })
+        let (buckets, stamps) = Default::default();
+        Ok(Self { cluster, directory, staging, _lock: None, committed: None, buckets, stamps })
     }
 
     /// Fails with [`OperationError::Unauthorized`] if the replicas refuse the key.
@@ -146,8 +157,8 @@ impl BackupWriter {
     }
 
     /// Atomically advances the backup to a recent checkpoint that covers `min_sequence`. A new backup's
-    /// directory appears only then. With `verifies_objects`, it also reads all stored objects and
-    /// fetches the damaged ones again. `report_progress` receives the buckets done and their total, in
+    /// directory appears only then. It reads the files that another program has changed, or with
+    /// `verifies_objects` all, and fetches damaged and missing data again. `report_progress` receives the buckets done and their total, in
     /// which each MiB of a dataset counts as one.
     ///
     /// It blocks on the file system, so call it directly in `block_on` of a multi-threaded runtime.
@@ -157,8 +168,10 @@ impl BackupWriter {
         verifies_objects: bool,
         report_progress: impl Fn(u64, u64),
     ) -> Result<CreatedBackup> {
-        let (backup, unavailable) =
-            self.fetch_changes(min_sequence, verifies_objects, report_progress).await?;
+        if verifies_objects {
+            self.stamps = FileStamps::default();
+        }
+        let (backup, unavailable) = self.fetch_changes(min_sequence, report_progress).await?;
         unavailable.map_or(Ok(()), Err)?;
         if let Some((_, files)) = &self.committed {
             let known = BTreeSet::from_iter(files.iter().flat_map(|file| &file.lost_objects));
@@ -175,53 +188,65 @@ impl BackupWriter {
     ///
     /// The replicas keep only a limited number of superseded versions for a lease. So a long pass over
     /// the buckets moves to newer checkpoints as it goes, and the next pass fetches what has changed
-    /// since. Once passes no longer get shorter, the last one keeps its checkpoint.
+    /// since. Once passes no longer get shorter, the last one keeps its checkpoint. If the replicas
+    /// have deleted one of its versions all the same, another pass fetches the version that superseded it.
     async fn fetch_changes(
         &mut self,
         min_sequence: Sequence,
-        verifies_objects: bool,
         report_progress: impl Fn(u64, u64),
     ) -> Result<(CreatedBackup, Option<OperationError>)> {
+        // Without the backup's own directory, its volume may be unmounted.
+        self.directory.metadata().map_err(OperationError::from_io("open", &self.directory))?;
+        let path = self.directory.join(bucket::DIRECTORY_NAME);
+        create_directories(&path).map_err(OperationError::from_io("create", &path))?;
         let previous = self.committed.as_ref().map(|(checkpoint, _)| checkpoint.clone());
         let mut reader = self.open_reader(min_sequence, previous.as_ref()).await?;
         let bucket_count = reader.checkpoint().snapshot.bucket_count();
         self.buckets.resize(bucket_count.into(), BucketState::default());
-        let mut update =
-            Update { directory: self.directory.clone(), verifies_objects, ..Update::default() };
+        let update = Update { directory: self.directory.clone(), ..Update::default() };
         let mut may_move = true;
         let mut previous_pass_time = Duration::MAX;
         let first_unavailable = loop {
             let started_at = Instant::now();
             let mut buckets = (0..bucket_count).map(|index| (BucketId(index), 0)).collect();
-            let first_unavailable = self
+            let unavailable = self
                 .update_buckets(&reader, &update, &mut buckets, may_move, &report_progress)
                 .await?;
             if buckets.is_empty() {
-                break first_unavailable;
+                match self.find_superseding_reader(&reader, &unavailable.versions).await {
+                    Some(next) => reader = next,
+                    None => break unavailable.first_error,
+                }
+                continue;
             }
             while !buckets.is_empty() {
-                reader = self.replace_reader(reader).await?;
+                reader = self.open_reader(Sequence(0), Some(reader.checkpoint())).await?;
                 self.update_buckets(&reader, &update, &mut buckets, may_move, &report_progress)
                     .await?;
             }
-            reader = self.replace_reader(reader).await?;
+            reader = self.open_reader(Sequence(0), Some(reader.checkpoint())).await?;
             may_move = started_at.elapsed() <= previous_pass_time / 2;
-            (previous_pass_time, update.verifies_objects) = (started_at.elapsed(), false);
+            previous_pass_time = started_at.elapsed();
         };
         let checkpoint = reader.checkpoint().clone();
-        let stored = previous.filter(|_| !verifies_objects).as_ref().map(list_datasets);
-        let contents = &list_datasets(&checkpoint) - &stored.unwrap_or_default();
+        let mut contents = list_datasets(&checkpoint);
+        contents
+            .retain(|&content| !self.stamps.is_intact(&get_dataset_path(&self.directory, content)));
+        let stored = previous.as_ref().map(list_datasets).unwrap_or_default();
         let chunk_counts = contents.iter().map(|it| it.byte_count.div_ceil(CHUNK_BYTES as u64));
         let mut done_count = u64::from(bucket_count);
         let total_count = done_count + chunk_counts.sum::<u64>();
         for content in contents {
+            let earlier_count = done_count;
             let count_step = || {
                 done_count += 1;
                 report_progress(done_count, total_count);
             };
             self.cluster.download_dataset(&self.directory, content, count_step).await?;
+            self.stamps.record_file(get_dataset_path(&self.directory, content));
+            let is_repaired = stored.contains(&content) && done_count > earlier_count;
+            update.repaired_count.fetch_add(is_repaired.into(), Ordering::Relaxed);
         }
-        reader.lease.release();
         let backup = CreatedBackup {
             lost_objects: self.buckets.iter().flat_map(|it| it.file.lost_objects.clone()).collect(),
             fetched_count: update.fetched_count.into_inner(),
@@ -234,7 +259,7 @@ impl BackupWriter {
 
     /// Leases a checkpoint that covers `min_sequence` and `base`.
     async fn open_reader(
-        &self,
+        &mut self,
         min_sequence: Sequence,
         base: Option<&StableCheckpoint>,
     ) -> Result<CheckpointReader> {
@@ -244,18 +269,21 @@ impl BackupWriter {
         CheckpointReader::open_with_base(&self.cluster, min_sequence, base).await
     }
 
-    /// Returns a reader of a later checkpoint, unless the cluster has ordered nothing since.
-    async fn replace_reader(&self, reader: CheckpointReader) -> Result<CheckpointReader> {
-        let next = self.open_reader(Sequence(0), Some(reader.checkpoint())).await?;
-        // A connection has only one lease of each height.
-        if next.checkpoint().certificate.height != reader.checkpoint().certificate.height {
-            reader.lease.release();
-        }
-        Ok(next)
+    /// Returns a reader of a checkpoint that has superseded one of `versions`, if the cluster offers one.
+    async fn find_superseding_reader(
+        &mut self,
+        reader: &CheckpointReader,
+        versions: &[ObjectVersion],
+    ) -> Option<CheckpointReader> {
+        versions.first()?;
+        let next = self.open_reader(Sequence(0), Some(reader.checkpoint())).await.ok()?;
+        let find_version =
+            |object| next.checkpoint().snapshot.find_object(object).map(|it| it.version);
+        versions.iter().any(|key| find_version(key.object) > Some(key.version)).then_some(next)
     }
 
     /// Brings `buckets` to the checkpoint of `reader`, each from its row on. With `may_move`, it leaves
-    /// the rest in `buckets` once the lease is expiring. Returns the error of an object whose loss is unconfirmed.
+    /// the rest in `buckets` once the lease is expiring.
     async fn update_buckets(
         &mut self,
         reader: &CheckpointReader,
@@ -263,36 +291,45 @@ impl BackupWriter {
         buckets: &mut BTreeMap<BucketId, usize>,
         may_move: bool,
         report_progress: impl Fn(u64, u64),
-    ) -> Result<Option<OperationError>> {
+    ) -> Result<Unavailable> {
         let snapshot = &reader.checkpoint().snapshot;
         let has_time = &|| !(may_move && reader.lease.is_expiring());
+        let needs_verification = Vec::from_iter(self.buckets.iter().map(|state| {
+            let file = state.file.find_file(&self.directory);
+            file.is_some_and(|(path, _)| !self.stamps.is_intact(&path))
+        }));
         buckets.retain(|&bucket, _| {
             let state = &self.buckets[bucket.index()];
-            update.verifies_objects
+            needs_verification[bucket.index()]
                 || state.tables != Some(get_tables(snapshot, bucket))
                 || !state.file.lost_objects.is_empty()
         });
         let files = Vec::from_iter(self.buckets.iter().map(|state| state.file.clone()));
         let update_bucket = |(bucket, first_row): (BucketId, usize)| {
-            let file = files[bucket.index()].clone();
+            let file = (files[bucket.index()].clone(), needs_verification[bucket.index()]);
             let result = update.update_bucket(reader, bucket, file, first_row, has_time);
             result.map_ok(move |result| (bucket, first_row, result))
         };
         let mut results = stream::iter(buckets.clone().into_iter().take_while(|_| has_time()))
             .map(update_bucket)
             .buffer_unordered(CONCURRENT_BUCKET_COUNT);
-        let mut first_unavailable = None;
+        let mut all_unavailable = Unavailable::default();
         while let Some(result) = results.next().await {
             let (bucket, first_row, UpdatedBucket { file, next_row, unavailable }) = result?;
             let is_whole = first_row == 0 && next_row.is_none();
             let tables = is_whole.then(|| get_tables(snapshot, bucket));
+            // The file still lists a damaged object outside the rows that were fetched.
+            if is_whole || !needs_verification[bucket.index()] {
+                self.stamps.record_file(file.get_path(&self.directory));
+            }
             self.buckets[bucket.index()] = BucketState { file, tables };
-            first_unavailable = first_unavailable.or(unavailable);
+            all_unavailable.versions.extend(unavailable.versions);
+            all_unavailable.first_error = all_unavailable.first_error.or(unavailable.first_error);
             buckets.remove(&bucket);
             buckets.extend(next_row.map(|row| (bucket, row)));
             report_progress((files.len() - buckets.len()) as u64, files.len() as u64);
         }
-        Ok(first_unavailable)
+        Ok(all_unavailable)
     }
 
     fn commit_checkpoint(&mut self, checkpoint: &StableCheckpoint) -> Result<()> {
@@ -301,6 +338,12 @@ impl BackupWriter {
         sync(&self.directory.join(bucket::DIRECTORY_NAME))?;
         let header = CheckpointHeader::from_checkpoint(checkpoint);
         let files = Vec::from_iter(self.buckets.iter().map(|state| state.file.clone()));
+        let mut paths = iter_files(&self.directory, checkpoint, &files).map(|(path, _)| path);
+        if let Some(path) = paths.find(|path| !self.stamps.is_intact(path)) {
+            let cause = "another program has changed or deleted it during the update";
+            return Err(OperationError::invalid_file(&path, cause));
+        }
+        drop(paths);
         let path = self.directory.join(CHECKPOINT_FILE_NAME);
         let temporary_path = path.with_extension("partial");
         let mut file = ValueWriter::create(&temporary_path, CHECKPOINT_FORMATS[0])?;
@@ -309,7 +352,7 @@ impl BackupWriter {
         file.finish()?;
         fs::rename(temporary_path, &path).map_err(OperationError::from_io("replace", &path))?;
         sync(&self.directory)?;
-        self.committed = Some((checkpoint.clone(), files));
+        self.committed = Some((checkpoint.clone(), files.clone()));
         let mut config = create_cluster_config(&header, self.cluster.id());
         config.restored_from.clone_from(&self.cluster.restored_from);
         selex_config::ClusterDirectory::new(&self.directory).save_cluster(&config)?;
@@ -317,12 +360,15 @@ impl BackupWriter {
         if let Some(staging) = self.staging.take() {
             self.directory = staging.publish()?.path().into();
             self._lock = Some(lock_backup(&self.directory)?);
+            let files = iter_files(&self.directory, checkpoint, &files);
+            self.stamps =
+                FileStamps::from_commit(&self.directory.join(CHECKPOINT_FILE_NAME), files);
         }
         Ok(())
     }
 
     /// Removes merged and abandoned files, and former datasets, unless a reader may need them.
-    fn remove_unused_files(&self) -> Result<()> {
+    fn remove_unused_files(&mut self) -> Result<()> {
         let path = self.directory.join(bucket::DIRECTORY_NAME);
         let lock = File::open(&path).map_err(OperationError::from_io("open", &path))?;
         if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
@@ -333,6 +379,7 @@ impl BackupWriter {
         let mut used: HashSet<_> = files.map(|file| file.get_path(&self.directory)).collect();
         let contents = self.committed.iter().flat_map(|(checkpoint, _)| list_datasets(checkpoint));
         used.extend(contents.map(|content| get_dataset_path(&self.directory, content)));
+        self.stamps.retain_files(|path| used.contains(path));
         let directories = [path, self.directory.join(datasets::DIRECTORY_NAME)];
         for directory in directories.iter().filter(|directory| directory.exists()) {
             for path in list_entries(directory)?.into_iter().filter(|path| !used.contains(path)) {
@@ -345,15 +392,16 @@ impl BackupWriter {
 
 impl Update {
     /// Fetches the changed objects from `first_row` on: one, and then more while `has_time` holds.
+    /// With `verifies_objects`, it reads the stored objects of `file`, and also fetches the damaged ones.
     async fn update_bucket(
         &self,
         reader: &CheckpointReader,
         bucket: BucketId,
-        file: BucketFile,
+        (file, verifies_objects): (BucketFile, bool),
         first_row: usize,
         has_time: impl Fn() -> bool,
     ) -> Result<UpdatedBucket> {
-        let (directory, verifies_objects) = (self.directory.clone(), self.verifies_objects);
+        let directory = self.directory.clone();
         let snapshot = reader.checkpoint().snapshot.clone();
         let (mut writer, mut requests) = run_blocking(move || {
             let writer = BucketWriter::open(&directory, bucket, file, verifies_objects)?;
@@ -367,7 +415,7 @@ impl Update {
             Result::<_>::Ok((writer, requests))
         })
         .await?;
-        let (mut lost_objects, mut first_unavailable) = (Vec::new(), None);
+        let (mut lost_objects, mut unavailable) = (Vec::new(), Unavailable::default());
         let first = requests.pop_front();
         let later = std::iter::from_fn(|| requests.pop_front_if(|_| has_time()));
         let timely = first.into_iter().chain(later).map(|(_, request)| request);
@@ -381,7 +429,8 @@ impl Update {
                     Err(OperationError::ObjectLost { key }) => lost_objects.push(key.object),
                     Err(error @ OperationError::ObjectUnavailable { key, is_denied: true, .. }) => {
                         lost_objects.push(key.object);
-                        first_unavailable.get_or_insert(error);
+                        unavailable.versions.push(key);
+                        unavailable.first_error.get_or_insert(error);
                     }
                     Err(error) => return Err(error),
                 }
@@ -401,8 +450,20 @@ impl Update {
         self.written_bytes.fetch_add(writer.written_bytes, Ordering::Relaxed);
         self.repaired_count.fetch_add(writer.has_found_damage.into(), Ordering::Relaxed);
         let next_row = requests.front().map(|&(row, _)| row);
-        Ok(UpdatedBucket { file: file?, next_row, unavailable: first_unavailable })
+        Ok(UpdatedBucket { file: file?, next_row, unavailable })
     }
+}
+
+/// Iterates over the files to which a checkpoint file refers, each with its length.
+fn iter_files(
+    directory: &Path,
+    checkpoint: &StableCheckpoint,
+    bucket_files: &[BucketFile],
+) -> impl Iterator<Item = (PathBuf, u64)> {
+    let datasets = list_datasets(checkpoint).into_iter();
+    let datasets =
+        datasets.map(|content| (get_dataset_path(directory, content), content.byte_count));
+    bucket_files.iter().filter_map(|file| file.find_file(directory)).chain(datasets)
 }
 
 fn get_tables(snapshot: &Snapshot, bucket: BucketId) -> [PartitionInfo; 2] {

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use selex_config::{ClusterConfig, SourceCluster};
 use selex_transport::{Endpoint, Purpose};
 use selex_types::timing::OPERATION_TIMEOUT;
 use selex_types::{
-    CheckpointHeader, ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums,
-    ReplicaId, SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
+    CheckpointHeader, ClientMessage, ClusterId, DecodeError, Height, Member, Membership, Query,
+    QueryResponse, Quorums, ReplicaId, SecretKey, ServerMessage, SyncRequest, SyncResponse, decode,
+    decode_prefix, encode,
 };
 
 use super::channel::{Channel, RESPONSE_TIMEOUT};
@@ -26,12 +27,16 @@ pub struct RemoteCluster {
     pub(crate) restored_from: Vec<SourceCluster>,
     pub(crate) endpoint: Endpoint,
     pub(crate) timeout: Duration,
+    /// One element for each lease that exists.
+    pub(super) leased_heights: Arc<Mutex<Vec<Height>>>,
     coordinators: Arc<RwLock<Coordinators>>,
 }
 
+type Response = Result<QueryResponse, DecodeError>;
+
 struct Coordinators {
     membership: Membership,
-    channels: Vec<Arc<Channel<QueryResponse>>>,
+    channels: Vec<Arc<Channel<Response>>>,
 }
 
 /// What the replicas offered as their stable checkpoints.
@@ -55,7 +60,14 @@ impl RemoteCluster {
         let channels = membership.members.iter().map(|member| dial_member(&endpoint, member));
         let coordinators = Coordinators { channels: channels.collect(), membership };
         let coordinators = Arc::new(RwLock::new(coordinators));
-        Self { id, restored_from: Vec::new(), endpoint, timeout: OPERATION_TIMEOUT, coordinators }
+        Self {
+            id,
+            restored_from: Vec::new(),
+            endpoint,
+            timeout: OPERATION_TIMEOUT,
+            leased_heights: Arc::default(),
+            coordinators,
+        }
     }
 
     /// Sets how long to try for a checkpoint, and for each object while no bytes arrive. The default is 30 s.
@@ -72,7 +84,7 @@ impl RemoteCluster {
     }
 
     /// Trusts and dials `membership` from now on, if it is newer.
-    pub(crate) fn adopt_membership(&self, membership: &Membership) {
+    pub fn adopt_membership(&self, membership: &Membership) {
         let current = &mut *self.coordinators.write();
         if membership.epoch <= current.membership.epoch {
             return;
@@ -92,7 +104,11 @@ impl RemoteCluster {
         replica: ReplicaId,
         query: Query,
     ) -> Option<QueryResponse> {
-        let response = self.send_transfer_query(replica, query);
+        self.fetch_response(replica, query).await?.ok()
+    }
+
+    async fn fetch_response(&self, replica: ReplicaId, query: Query) -> Option<Response> {
+        let response = self.await_response(replica, query);
         tokio::time::timeout(self.timeout.max(RESPONSE_TIMEOUT), response).await.ok()?
     }
 
@@ -107,6 +123,10 @@ impl RemoteCluster {
         replica: ReplicaId,
         query: Query,
     ) -> Option<QueryResponse> {
+        self.await_response(replica, query).await?.ok()
+    }
+
+    async fn await_response(&self, replica: ReplicaId, query: Query) -> Option<Response> {
         let channel = self.coordinators.read().channels.get(replica.index())?.clone();
         channel.send_request(|query_id| encode(&ClientMessage::Query { query_id, query })).await
     }
@@ -135,20 +155,29 @@ impl RemoteCluster {
         query: Query,
     ) -> Result<(Vec<CheckpointHeader>, usize)> {
         let quorums = self.get_quorums();
-        let send_query = |replica| self.send_query(replica, query.clone());
+        let send_query = |replica| self.fetch_response(replica, query.clone());
         let mut responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
-        let (mut offers, mut refusal_count) = (Vec::new(), 0);
+        let (mut offers, mut refusal_count, mut errors) = (Vec::new(), 0, Vec::new());
         while offers.len() < quorums.strong()
             && let Some(response) = responses.next().await
         {
             match response {
-                Some(QueryResponse::Sync(SyncResponse::Checkpoint { certificate, manifest })) => {
+                Some(Ok(QueryResponse::Sync(SyncResponse::Checkpoint {
+                    certificate,
+                    manifest,
+                }))) => {
                     offers.push(Some(CheckpointHeader { certificate, manifest: *manifest }));
                 }
-                Some(QueryResponse::HistoryCheckpoint(header)) => offers.push(header.map(|h| *h)),
-                Some(QueryResponse::Unauthorized) => refusal_count += 1,
+                Some(Ok(QueryResponse::HistoryCheckpoint(header))) => {
+                    offers.push(header.map(|h| *h))
+                }
+                Some(Ok(QueryResponse::Unauthorized)) => refusal_count += 1,
+                Some(Err(error)) => errors.push(error),
                 _ => {}
             }
+        }
+        if errors.len() >= quorums.weak() {
+            return Err(OperationError::UnreadableCheckpoint(errors.swap_remove(0)));
         }
         if refusal_count >= quorums.strong() {
             return Err(OperationError::Unauthorized);
@@ -170,10 +199,11 @@ impl RemoteCluster {
     }
 }
 
-fn dial_member(endpoint: &Endpoint, member: &Member) -> Arc<Channel<QueryResponse>> {
-    let parse_response = |frame: &[u8]| match decode(frame).ok()? {
-        ServerMessage::QueryResponse { query_id, response } => Some((query_id, response)),
-        _ => None,
+fn dial_member(endpoint: &Endpoint, member: &Member) -> Arc<Channel<Response>> {
+    // The response is decoded separately, since that of a later release may be unreadable.
+    let parse_response = |mut frame: &[u8]| {
+        let (tag, query_id): (u8, u64) = decode_prefix(&mut frame).ok()?;
+        (tag == ServerMessage::QUERY_RESPONSE_TAG).then(|| (query_id, decode(frame)))
     };
     let peer = (member.client_address.as_str(), member.key);
     Arc::new(Channel::dial(endpoint, peer, Purpose::Client, parse_response))

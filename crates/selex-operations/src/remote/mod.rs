@@ -13,6 +13,7 @@ use std::time::Duration;
 
 pub use cluster::RemoteCluster;
 pub(crate) use history::{HistoryDownloader, NextCheckpoints, RecordSink};
+pub use lease::wait_for_lease_releases;
 pub use reader::CheckpointReader;
 
 /// The least time without bytes of a partition or an object before another replica is asked too.

@@ -108,11 +108,6 @@ impl CheckpointReader {
         Ok(Self { checkpoint, fetcher, window_bytes, lease, _worker_trackers: trackers })
     }
 
-    /// Ends the lease in the background, so that the replicas need not wait for it to expire.
-    pub fn release(self) {
-        self.lease.release();
-    }
-
     pub fn checkpoint(&self) -> &StableCheckpoint {
         &self.checkpoint
     }

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use selex_operations::{Backup, BackupWriter, CreatedBackup, OperationError, create_backup};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Height, Object, ObjectId, Sequence};
+use selex_types::{Height, Object, ObjectId, ObjectVersion, Sequence};
 use tempfile::tempdir;
 
 use crate::backup::{assert_backup_state, list_object_files};
@@ -174,6 +174,92 @@ async fn verifying_update_repairs_pages_index_blocks_and_missing_files() {
     flip_bit(&paths[1], paths[1].metadata().unwrap().len() as usize - 1);
     fs::remove_file(&paths[2]).unwrap();
     assert_eq!(update_backup(&cluster, directory.path(), true).await.unwrap().repaired_count, 3);
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn every_update_repairs_the_files_that_another_program_has_changed() {
+    let changes: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap(),
+        // An earlier copy, which has its own modification time.
+        |path| {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.set_len(10).and_then(|()| file.set_modified(UNIX_EPOCH)).unwrap();
+        },
+    ];
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let open_writer = || BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    let mut writer = open_writer();
+    for (change_file, is_restarted) in changes.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let backup = writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+        assert_eq!(backup.repaired_count, 0);
+        // File times have the resolution of the kernel's tick.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        change_file(&list_object_files(directory.path())[0]);
+        if is_restarted {
+            drop(writer);
+            writer = open_writer();
+        }
+        let backup = writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+        assert!(backup.repaired_count > 0);
+        assert_latest_state(&cluster, directory.path());
+    }
+}
+
+#[tokio::test]
+async fn update_fails_if_a_file_is_deleted_while_it_runs() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    change_objects(&cluster, 1, 0);
+    let paths = list_object_files(directory.path());
+    let delete_files = |_, _| paths.iter().for_each(|path| _ = fs::remove_file(path));
+    let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    let error = writer.update_backup(Sequence(0), false, delete_files).await.unwrap_err();
+    assert!(error.to_string().contains("during the update"), "{error}");
+    writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn update_that_adds_only_an_empty_object_merges_the_index_blocks() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();
+    // The large object keeps the garbage too small for a copy of the file.
+    change_objects(&cluster, 1, 0);
+    let placement = cluster.lock_state().ledger.control.create_placement();
+    let is_neighbor =
+        |id: &ObjectId| placement.get_bucket(*id) == placement.get_bucket(ObjectId(1000));
+    for id in (2000..).map(ObjectId).filter(is_neighbor).take(20) {
+        cluster.lock_state().ledger.insert_version(id, Sequence(0), Object::default());
+        cluster.execute_requests(0);
+        writer.update_backup(Sequence(0), false, |_, _| {}).await.unwrap();
+    }
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
+async fn version_that_is_superseded_and_deleted_during_a_backup_is_no_loss() {
+    let (link, directory) = (SlowLink::create_unlimited(), tempdir().unwrap());
+    let cluster = MockCluster::start_with_link(Behavior::Correct, Some(link.clone())).await;
+    change_objects(&cluster, OBJECT_COUNT, 0);
+    // Without this replica's answer, no loss is confirmed.
+    cluster.lock_state().behaviors[0] = Behavior::Stalling;
+    link.lock().unwrap().bytes_per_second = 2e6;
+    let supersede_versions = async {
+        while cluster.lock_state().fetch_count.get() == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        change_objects(&cluster, OBJECT_COUNT, 1);
+        let is_kept = |key: &ObjectVersion| key.object.0 < 1000 || key.version == Sequence(1);
+        cluster.lock_state().ledger.versions.retain(|key, _| is_kept(key));
+        link.lock().unwrap().bytes_per_second = f64::INFINITY;
+    };
+    let remote = cluster.connect().with_timeout(Duration::from_secs(3));
+    let backup = create_backup(&remote, Sequence(0), directory.path(), |_, _| {});
+    assert_eq!(tokio::join!(backup, supersede_versions).0.unwrap().lost_objects, []);
     assert_latest_state(&cluster, directory.path());
 }
 

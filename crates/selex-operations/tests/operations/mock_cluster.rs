@@ -32,6 +32,8 @@ pub enum Behavior {
     Forging,
     /// Sends one byte of a table, or one large false record, after each [`SLOW_RESPONSE_DELAY`].
     Slow,
+    /// Offers a checkpoint with a state version that this build lacks.
+    LaterRelease,
 }
 
 pub const FAULTY_BEHAVIORS: [Behavior; 5] = [
@@ -58,6 +60,7 @@ pub struct MockState {
     /// The leases of earlier checkpoints are expiring.
     pub min_lasting_height: Height,
     pub fetch_count: Cell<usize>,
+    pub release_count: Cell<usize>,
     min_leased_height: Cell<Height>,
     link: Option<Arc<Mutex<SlowLink>>>,
 }
@@ -84,6 +87,7 @@ impl MockCluster {
             are_offers_outdated: false,
             min_lasting_height: Height(0),
             fetch_count: Cell::new(0),
+            release_count: Cell::new(0),
             min_leased_height: Cell::new(Height(u64::MAX)),
             link,
         };
@@ -181,8 +185,19 @@ impl MockCluster {
                         true => state.answer_query(index, query),
                         false => Some(QueryResponse::Unauthorized),
                     };
-                    response.map(|response| {
-                        encode(&ServerMessage::QueryResponse { query_id, response })
+                    response.map(|response| match response {
+                        QueryResponse::Sync(SyncResponse::Checkpoint { ref manifest, .. })
+                            if state.behaviors[index] == Behavior::LaterRelease =>
+                        {
+                            let manifest_bytes = get_encoded_length(manifest);
+                            let mut frame =
+                                encode(&ServerMessage::QueryResponse { query_id, response })
+                                    .to_vec();
+                            let version_offset = frame.len() - manifest_bytes;
+                            frame[version_offset] = u8::MAX;
+                            frame.into()
+                        }
+                        response => encode(&ServerMessage::QueryResponse { query_id, response }),
                     })
                 }
             };
@@ -253,7 +268,10 @@ impl MockState {
             Query::LeaseObjects(height) if height < self.min_lasting_height => {
                 QueryResponse::LeaseExpiring
             }
-            Query::ReleaseObjects(_) => QueryResponse::LeaseObjects { is_granted: false },
+            Query::ReleaseObjects(_) => {
+                self.release_count.update(|count| count + 1);
+                QueryResponse::LeaseObjects { is_granted: false }
+            }
             Query::LeaseObjects(_) => {
                 QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }
             }

@@ -84,6 +84,8 @@ async fn run_settlement(
     id: u32,
     mut report: Report,
 ) -> anyhow::Result<()> {
+    // A settlement that this command could not complete would stay open.
+    cluster.fetch_checkpoint(Sequence(0)).await?;
     // A delayed `start_settlement` without an identifier could start the next settlement instead.
     let start =
         sweep.call_operation(Operation::StartSettlement { settlement_id: Some(id) }).await?;

@@ -2,6 +2,7 @@
 
 mod administration;
 mod backup;
+mod backup_updates;
 mod bad_input;
 mod clocks;
 #[path = "../common/mod.rs"]

@@ -63,7 +63,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let read_later = |(archive, sequence)| LaterCommands::read(archive, sequence);
     let later = archive.as_ref().zip(until_sequence).map(read_later).unwrap_or_default();
     let source = key_source.clone().unwrap_or_else(|| ClusterDirectory::new(backup_path));
-    rollback.check_source_is_stopped(&source)?;
+    rollback.check_source_is_stopped(&source, &backup, archive.as_ref())?;
     let end = match (&archive, until_sequence.zip(later.errors.first())) {
         (None, _) => HistoryEnd::Backup(&backup),
         (Some(archive), None) => HistoryEnd::Archive(archive),

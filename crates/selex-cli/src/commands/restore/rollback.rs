@@ -3,13 +3,15 @@
 //! No backup or archive can prove that its cluster accepted nothing after its end, and a source
 //! cluster that still runs goes on accepting requests.
 
+use std::collections::BTreeSet;
+
 use anyhow::{bail, ensure};
-use selex_client::{Client, ClientOptions};
+use futures::future::join_all;
 use selex_config::ClusterDirectory;
 use selex_operations::{Archive, Backup, OperationError};
-use selex_types::{Sequence, Timestamp};
+use selex_transport::{Endpoint, Purpose, TransportError};
+use selex_types::{Member, Sequence, Timestamp};
 
-use crate::connection::{DEFAULT_TIMEOUT, measure_query_timeout};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -104,27 +106,65 @@ impl RollbackArguments {
         )
     }
 
-    /// Queries the members that the cluster files in `source` name.
-    pub fn check_source_is_stopped(&self, source: &ClusterDirectory) -> anyhow::Result<()> {
+    /// Connects to the members that the cluster files in `source`, `backup` and the end of `archive` name.
+    pub fn check_source_is_stopped(
+        &self,
+        source: &ClusterDirectory,
+        backup: &Backup,
+        archive: Option<&Archive>,
+    ) -> anyhow::Result<()> {
         if self.allow_running_source {
             return Ok(());
         }
         let config = source.load_cluster_for_client()?;
+        let mut memberships =
+            vec![config.membership, backup.checkpoint().snapshot.control().membership.clone()];
+        // The replay reports a damaged file.
+        memberships.extend(archive.and_then(|archive| archive.read_last_membership().ok()));
         block_on(async {
-            let client =
-                Client::with_options(config.id, config.membership, ClientOptions::default());
-            let timeout = measure_query_timeout(&client, DEFAULT_TIMEOUT).await;
-            let reports = client.get_cluster_status(timeout).await.replicas;
-            let running = reports.iter().filter(|report| report.status.is_some());
-            let replicas: Vec<_> = running.map(|report| report.replica.to_string()).collect();
+            let endpoint = &Endpoint::new(config.id, None);
+            let members = memberships.iter().flat_map(|it| it.members.iter().enumerate());
+            let probes = members.map(|(replica, member)| async move {
+                is_running(endpoint, member).await.then_some(replica)
+            });
+            let running = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
             ensure!(
-                replicas.is_empty(),
+                running.is_empty(),
                 "the source cluster still runs (replicas that answer: {}), so the two clusters would \
                  diverge. Stop its clients, let the archive catch up, and stop its replicas. For a \
                  copy that no client will use, pass --allow-running-source",
-                replicas.join(", ")
+                Vec::from_iter(running.iter().map(usize::to_string)).join(", ")
             );
             Ok(())
         })
+    }
+}
+
+/// Returns whether a process proves the key of `member`. One of another release then refuses the wire version.
+async fn is_running(endpoint: &Endpoint, member: &Member) -> bool {
+    let result = endpoint.connect(&member.client_address, member.key, Purpose::Client).await;
+    matches!(result, Ok(_) | Err(TransportError::Refused(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_transport::{Listener, WireProtocol};
+    use selex_types::{ClusterId, SecretKey, VersionRange};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn member_of_an_earlier_release_counts_as_running_and_another_key_does_not() {
+        let (cluster, key) = (ClusterId([1; 16]), SecretKey::generate());
+        let earlier_release = Endpoint::new(cluster, Some(&key))
+            .with_protocols(|_| WireProtocol::new(VersionRange { min: 5, max: 5 }, &[]));
+        let mut listener = Listener::bind(&earlier_release, "127.0.0.1:0").await.unwrap();
+        let (peer_address, client_address) = (String::new(), listener.local_address().to_string());
+        tokio::spawn(async move { listener.accept().await });
+        let member = Member { key: key.public_key(), peer_address, client_address };
+        let endpoint = Endpoint::new(cluster, None);
+        assert!(is_running(&endpoint, &member).await);
+        let other = Member { key: SecretKey::generate().public_key(), ..member };
+        assert!(!is_running(&endpoint, &other).await);
     }
 }

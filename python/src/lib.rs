@@ -70,11 +70,9 @@ impl Connection {
         key_file: PathBuf,
         program: Option<PathBuf>,
     ) -> PyResult<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("selex")
-            .enable_all()
-            .build()?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("selex").enable_all();
+        let runtime = selex_client::build_runtime(&mut builder)?;
         let _context = runtime.enter();
         let client =
             Client::open(&cluster_directory, ClientOptions::default()).map_err(convert_error)?;

@@ -27,13 +27,13 @@ pub struct Connection {
 /// Returns a runtime with one thread, which runs on `cores` unless that is empty.
 pub(crate) fn create_runtime(cores: &[usize]) -> std::io::Result<Runtime> {
     let cores = cores.to_vec();
-    tokio::runtime::Builder::new_multi_thread()
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
         .worker_threads(1)
         .thread_name("generator")
         .on_thread_start(move || pin_thread(&cores))
-        .on_thread_park(delay_next_wake)
-        .enable_all()
-        .build()
+        .on_thread_park(delay_next_wake);
+    selex_client::build_runtime(builder.enable_all())
 }
 
 /// Makes a busy thread handle the packets of a whole batch window per wake-up, which costs more than a

@@ -1,13 +1,12 @@
 //! Runs asynchronous commands.
 
+use selex_client::build_runtime;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Runs an asynchronous command on the calling thread.
+/// Runs a short asynchronous command on the calling thread. It starts without another thread.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(end_command(command))
+    Builder::new_current_thread().enable_all().build()?.block_on(end_command(command))
 }
 
 /// Runs a command whose tasks use one thread per core, up to `max_thread_count`.
@@ -16,8 +15,8 @@ pub(crate) fn block_on_threads(
     command: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count);
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).enable_all().build()?.block_on(end_command(command))
+    let mut builder = Builder::new_multi_thread();
+    build_runtime(builder.worker_threads(thread_count).enable_all())?.block_on(end_command(command))
 }
 
 /// Runs a command that may block the calling thread, with other threads for its tasks. On SIGINT or
@@ -25,7 +24,7 @@ pub(crate) fn block_on_threads(
 pub fn block_on_until_signal<T>(
     command: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
-    tokio::runtime::Runtime::new()?.block_on(end_command(async {
+    build_runtime(Builder::new_multi_thread().enable_all())?.block_on(end_command(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -46,7 +45,7 @@ async fn end_command<T>(command: impl Future<Output = T>) -> T {
 /// Makes SIGINT and SIGTERM call `clean_up` on another thread, and then end the process with status 1.
 /// It is for blocking commands, which cannot be dropped.
 pub(crate) fn exit_on_signal(clean_up: fn()) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let _context = runtime.enter();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;

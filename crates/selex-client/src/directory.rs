@@ -23,7 +23,10 @@ impl Client {
                 let (directory, membership) =
                     (directory.clone(), changes.borrow_and_update().clone());
                 let save = move || Self::store_membership(&directory, cluster.id, &membership);
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+                // In the caller's runtime, `spawn_blocking` may panic for lack of a thread. That
+                // must end only this attempt.
+                let attempt = tokio::spawn(async { tokio::task::spawn_blocking(save).await? });
+                if let Err(error) = attempt.await.unwrap_or_else(|panic| Err(panic.into())) {
                     tracing::warn!(%error, "the new membership is in use, but was not stored");
                 }
             }

@@ -48,6 +48,7 @@ pub use feed::{ChangeFeed, WatchError};
 pub use identity::{CallGuard, Identity, PreparedRequest};
 pub use key_probe::KeyProbe;
 pub use proofs::{NoQuorum, ProofFetchError};
+pub use selex_transport::build_runtime;
 pub use status::{ClusterStatus, Health, PartialOutage, ReplicaReport, ReplicaState};
 pub use stops::{Stop, StopRefusal};
 pub use tracker::{Statistics, Tracker};

@@ -17,9 +17,8 @@ use crate::hashing::{
     CHUNK_BYTES, are_digests_of, compute_root, count_chunks, get_chunk_range, hash_chunk,
     hash_whole_chunk,
 };
+use crate::space::{SpaceReservation, check_free_space};
 
-/// A transfer leaves this much of a disk free, for the checkpoints that let a replica delete data.
-const MIN_FREE_BYTES: u64 = 256 << 20;
 const CHUNK_COUNT_PER_SYNC: usize = 16;
 
 type Result<T> = std::result::Result<T, DatasetError>;
@@ -28,6 +27,8 @@ pub struct DatasetFile {
     path: PathBuf,
     content: DatasetContent,
     chunks: Mutex<Chunks>,
+    /// The space for the missing chunks, from [`Self::begin_transfer`] on.
+    reservation: SpaceReservation,
 }
 
 struct Chunks {
@@ -41,7 +42,8 @@ impl DatasetFile {
     /// Does not access `path`. Every chunk counts as missing until [`Self::verify_file`].
     pub fn new(path: PathBuf, content: DatasetContent) -> Self {
         let actual = vec![None; count_chunks(content.byte_count)];
-        Self { path, content, chunks: Mutex::new(Chunks { expected: None, actual }) }
+        let chunks = Mutex::new(Chunks { expected: None, actual });
+        Self { path, content, chunks, reservation: SpaceReservation::default() }
     }
 
     /// Hashes a user's file. `report_progress` receives the bytes done and their total.
@@ -64,7 +66,7 @@ impl DatasetFile {
         let content = DatasetContent { digest: compute_root(&digests), byte_count };
         let actual = digests.iter().copied().map(Some).collect();
         let chunks = Mutex::new(Chunks { expected: Some(digests.into()), actual });
-        Ok(Self { path: path.into(), content, chunks })
+        Ok(Self { path: path.into(), content, chunks, reservation: SpaceReservation::default() })
     }
 
     pub fn path(&self) -> &Path {
@@ -129,7 +131,7 @@ impl DatasetFile {
         self.chunks.lock().expected.clone()
     }
 
-    /// Verifies `chunk_digests` and the free space. Returns the indexes of the chunks to write.
+    /// Verifies `chunk_digests`, and reserves the disk space. Returns the indexes of the chunks to write.
     pub fn begin_transfer(&self, chunk_digests: Arc<[Digest]>) -> Result<Vec<u32>> {
         if !are_digests_of(self.content, &chunk_digests) {
             return Err(DatasetError::WrongBytes);
@@ -148,15 +150,7 @@ impl DatasetFile {
         if !directory.exists() {
             lock_directory(directory)?;
         }
-        let statistics = rustix::fs::statvfs(directory)?;
-        let (free_bytes, needed_bytes) =
-            (statistics.f_bavail * statistics.f_frsize, byte_count + MIN_FREE_BYTES);
-        if free_bytes < needed_bytes {
-            return Err(io::Error::other(format!(
-                "the disk has {free_bytes} free bytes, and the transfer needs {needed_bytes}"
-            )));
-        }
-        Ok(())
+        self.reservation.reserve_bytes(directory, byte_count)
     }
 
     pub fn list_missing_chunks(&self) -> Vec<u32> {
@@ -187,12 +181,15 @@ impl DatasetFile {
         options.write(true).create(true).truncate(false).mode(0o600);
         let result = options.open(&self.path).and_then(|file| {
             selex_filesystem::inherit_owner(&file, &self.path)?;
+            check_free_space(&self.path, CHUNK_BYTES as u64)?;
             file.write_all_at(chunk, (index * CHUNK_BYTES) as u64)?;
             // A burst of dirty pages would delay the syncs of the logs on the same disk.
             if (index + 1).is_multiple_of(CHUNK_COUNT_PER_SYNC) { file.sync_data() } else { Ok(()) }
         });
         result.map_err(DatasetError::from_io("write", &self.path))?;
-        self.chunks.lock().actual[index] = Some(digest);
+        if self.chunks.lock().actual[index].replace(digest) != Some(digest) {
+            self.reservation.release_bytes(CHUNK_BYTES as u64);
+        }
         Ok(())
     }
 
@@ -277,6 +274,24 @@ mod tests {
             let loaded = source.load_bytes().unwrap().unwrap();
             assert!(loaded == bytes && loaded.as_ptr().addr() % DATASET_ALIGNMENT == 0);
         }
+    }
+
+    #[test]
+    fn transfer_does_not_begin_in_the_space_that_another_one_needs() {
+        let directory = tempfile::tempdir().unwrap();
+        let statistics = rustix::fs::statvfs(directory.path()).unwrap();
+        let byte_count = statistics.f_bavail * statistics.f_frsize / 3 * 2;
+        let digests: Arc<[Digest]> = vec![Digest::ZERO; count_chunks(byte_count)].into();
+        let content = DatasetContent { digest: compute_root(&digests), byte_count };
+        let [first, second] =
+            ["first", "second"].map(|name| DatasetFile::new(directory.path().join(name), content));
+        for _ in 0..2 {
+            first.begin_transfer(digests.clone()).unwrap();
+            let error = second.begin_transfer(digests.clone()).map(drop).unwrap_err();
+            assert!(error.to_string().contains("free bytes"), "{error}");
+        }
+        drop(first);
+        second.begin_transfer(digests).unwrap();
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod connection;
 mod file;
 mod hashing;
+mod space;
 
 use std::io;
 use std::path::{Path, PathBuf};

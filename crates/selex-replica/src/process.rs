@@ -10,6 +10,7 @@ use rustix::process::{self, Resource, Signal};
 use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, WorkerSettings};
 use selex_faults::FaultSwitch;
 use selex_service::ServiceFactory;
+use selex_transport::build_runtime;
 use selex_types::{SecretKey, WorkerAddress};
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
@@ -118,7 +119,7 @@ pub(crate) fn run_on_threads(
             crate::coalescing::delay_next_wake();
         });
     }
-    let runtime = builder.enable_all().build().context("cannot start the runtime")?;
+    let runtime = build_runtime(builder.enable_all()).context("cannot start the runtime")?;
     let result = match thread_count {
         // Waking a spawned task from the same thread needs no system call.
         1 => runtime.block_on(async { tokio::spawn(main).await? }),
@@ -145,12 +146,9 @@ pub(crate) fn spawn_event_loop(
     core_name: &str,
     before_wait: fn(),
 ) -> anyhow::Result<Handle> {
-    let runtime = Builder::new_current_thread()
-        .thread_name(threads::JOB)
-        .on_thread_start(threads::pin_thread)
-        .on_thread_park(before_wait)
-        .enable_all()
-        .build()?;
+    let mut builder = Builder::new_current_thread();
+    builder.thread_name(threads::JOB).on_thread_start(threads::pin_thread);
+    let runtime = build_runtime(builder.on_thread_park(before_wait).enable_all())?;
     let (handle, core_name) = (runtime.handle().clone(), core_name.to_owned());
     let run_tasks = move || {
         threads::pin_thread_as(&core_name);

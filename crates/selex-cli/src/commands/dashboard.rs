@@ -7,7 +7,7 @@ use selex_client::{Client, ClientOptions};
 use selex_gateway::Dashboard;
 
 use crate::connection::ClusterArgument;
-use crate::runtime::block_on;
+use crate::runtime::block_on_threads;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(Arguments { cluster, listen, event_file }: Arguments) -> anyhow::Result<()> {
-    block_on(async {
+    block_on_threads(1, async {
         let client = Client::open(cluster.get_directory().path(), ClientOptions::default())?;
         let default_path = cluster.get_directory().path().join("dashboard-events.json");
         let server = Dashboard::bind(client, listen, event_file.or(Some(default_path))).await?;

@@ -50,8 +50,9 @@ pub(super) fn start_background_runtime() -> std::io::Result<Handle> {
         }
     };
     let mut builder = Builder::new_current_thread();
-    let runtime =
-        builder.thread_name(crate::threads::JOB).on_thread_start(lower_priority).build()?;
+    let runtime = selex_transport::build_runtime(
+        builder.thread_name(crate::threads::JOB).on_thread_start(lower_priority),
+    )?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 

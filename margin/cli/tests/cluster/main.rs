@@ -32,6 +32,7 @@ mod rollback;
 mod scrub;
 mod status;
 mod sweep;
+mod thread_limit;
 mod upgrade;
 mod watch;
 mod workers;

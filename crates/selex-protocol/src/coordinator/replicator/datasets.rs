@@ -10,8 +10,9 @@ use selex_types::{
     Signed, WorkerCommand, WorkerId,
 };
 
+use super::retention::Retention;
 use crate::coordinator::history::History;
-use crate::coordinator::{Context, Outbox};
+use crate::coordinator::{Context, Outbox, TrackedState};
 
 struct FormerVersion {
     /// No later request reads it.
@@ -35,17 +36,25 @@ pub(crate) struct DatasetKeeper {
 impl DatasetKeeper {
     /// Call it after each applied block. Returns whether the table has changed.
     pub fn record_state(&mut self, context: &Context) -> bool {
-        let stable_sequence = context.state.base.position().sequence;
+        let TrackedState { base, position, control, .. } = &context.state;
+        let stable_sequence = base.position().sequence;
         if stable_sequence > self.sequence {
             self.unknown_through = stable_sequence;
         }
-        self.sequence = context.state.position.sequence;
-        let table = &context.state.control.rules.datasets;
+        // The first block after a start or a state sync may read a version that it also replaces.
+        let has_changed = stable_sequence >= self.sequence
+            && self.record_table(&base.control().rules.datasets, stable_sequence);
+        self.record_table(&control.rules.datasets, position.sequence) || has_changed
+    }
+
+    fn record_table(&mut self, table: &DatasetTable, sequence: Sequence) -> bool {
+        self.sequence = sequence;
         if *table == self.table {
             return false;
         }
         for version in self.table.iter_versions() {
-            let was_active = self.table.iter_active_versions().any(|active| active == version);
+            let was_active = self.table.iter_active_versions().any(|active| active == version)
+                || table.former_versions.iter().any(|&(former, _)| former == version);
             let former = FormerVersion { removed_at: self.sequence, was_active };
             self.former_versions.insert(version, former);
         }
@@ -54,12 +63,12 @@ impl DatasetKeeper {
         true
     }
 
-    /// Sends changed assignments. No backup needs a request up to `pruned_sequence`.
+    /// Sends changed assignments.
     pub fn assign_versions(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        pruned_sequence: Sequence,
+        retention: &Retention,
         history: &History,
     ) {
         self.record_state(context);
@@ -68,7 +77,8 @@ impl DatasetKeeper {
             let former = FormerVersion { removed_at, was_active: true };
             self.former_versions.entry(version).or_insert(former);
         }
-        let released_sequence = history.get_last_releasable_sequence().min(pruned_sequence);
+        let released_sequence =
+            history.get_last_releasable_sequence().min(retention.get_pruned_sequence());
         self.former_versions.retain(|_, former| former.removed_at > released_sequence);
         let mut assignment = DatasetAssignment::default();
         assignment.loaded.extend(self.table.iter_versions());
@@ -82,7 +92,10 @@ impl DatasetKeeper {
         }
         let retained = history.list_retained_datasets(&self.table).into_iter();
         assignment.retained.extend(retained.filter(|it| !self.former_versions.contains_key(it)));
-        if self.unknown_through <= released_sequence && !history.is_attachment_unknown() {
+        if self.unknown_through <= released_sequence
+            && !history.is_attachment_unknown()
+            && !retention.may_have_earlier_lease()
+        {
             assignment.last_deletable_number = self.table.last_number;
         }
         for worker in context.workers.iter_ids().filter(|_| self.table.last_number > 0) {
@@ -183,5 +196,40 @@ impl DatasetKeeper {
         };
         let versions = self.iter_readable_versions(context).chain(unarchived);
         BTreeSet::from_iter(versions.filter(is_incomplete)).len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use selex_types::{DatasetContent, Digest, Snapshot};
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn versions_that_the_first_block_replaces_stay_readable() {
+        let versions = [1, 2, 3].map(|number| DatasetVersion {
+            number,
+            content: DatasetContent { digest: Digest::ZERO, byte_count: number.into() },
+        });
+        let mut context = create_context(1);
+        let mut control = context.state.control.clone();
+        let table = &mut control.rules.datasets;
+        table.stage_version("risk", versions[0].content).unwrap();
+        table.activate_version("risk", versions[0], Sequence(2)).unwrap();
+        table.stage_version("risk", versions[1].content).unwrap();
+        let stable = Snapshot::create_genesis(control, Sequence(3), [], []);
+        context.state = TrackedState::new(Arc::new(stable));
+
+        let table = &mut context.state.control.rules.datasets;
+        table.activate_version("risk", versions[1], Sequence(5)).unwrap();
+        table.remove_dataset("risk", Sequence(7)).unwrap();
+        table.stage_version("risk", versions[2].content).unwrap();
+        context.state.position.sequence = Sequence(8);
+        let mut keeper = DatasetKeeper::default();
+        keeper.record_state(&context);
+        assert_eq!(Vec::from_iter(keeper.iter_readable_versions(&context)), versions[..2]);
     }
 }

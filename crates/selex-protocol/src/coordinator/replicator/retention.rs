@@ -95,6 +95,11 @@ impl Retention {
         self.pruned.sequence
     }
 
+    /// Returns whether a reader may still use a lease that an earlier process has granted.
+    pub fn may_have_earlier_lease(&self) -> bool {
+        self.may_have_earlier_versions
+    }
+
     /// Records that the checkpoint at `height` needs no copy of `bucket` but that of `kept`. Returns the
     /// height through which the others may be deleted, unless a lease is older than the first such
     /// checkpoint. Later leases do not count, or a continuous backup would prevent every release.

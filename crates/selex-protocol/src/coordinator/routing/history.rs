@@ -15,9 +15,8 @@ impl TrackingHalf {
     pub(crate) fn advance_history(&mut self) {
         self.history.append_fingerprints(self.tracker.take_fingerprints());
         self.history.handle_tick(&mut self.outbox, self.context.now);
-        let pruned = self.replicator.get_pruned_sequence();
-        let datasets = &mut self.replicator.datasets;
-        datasets.assign_versions(&self.context, &mut self.outbox, pruned, &self.history);
+        let (datasets, retention) = (&mut self.replicator.datasets, &self.replicator.retention);
+        datasets.assign_versions(&self.context, &mut self.outbox, retention, &self.history);
         self.history.missing_datasets = datasets.list_missing_versions(&self.context);
     }
 

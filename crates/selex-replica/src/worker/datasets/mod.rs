@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use selex_service::Service;
-use selex_transport::{Connection, Endpoint};
+use selex_transport::{Connection, Endpoint, build_runtime};
 use selex_types::{DatasetAssignment, DatasetContent, DatasetVersion, ReplicaId, WorkerInfo};
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
@@ -86,10 +86,8 @@ impl DatasetStore {
                 found_versions.extend(entry?.file_name().to_str().and_then(parse_file_name));
             }
         }
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_name("dataset-files")
-            .build()?;
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = build_runtime(builder.enable_all().thread_name("dataset-files"))?;
         let (handle, (shutdown, signal)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::Builder::new()
             .name("datasets".into())

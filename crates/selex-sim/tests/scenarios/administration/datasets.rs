@@ -333,3 +333,28 @@ fn drained_workers_keep_executing_and_may_not_stop_until_their_successors_have_t
     replicas.iter().for_each(|replica| cluster.remove_worker(replica, worker));
     assert_readers_are_answered(&mut cluster);
 }
+
+#[test]
+fn version_of_a_leased_checkpoint_outlasts_a_restart_of_each_replica() {
+    let mut cluster = start_cluster(1);
+    replace_version(&mut cluster, 1);
+    cluster.run_for(5 * SECOND);
+    let height = cluster.get_status(ReplicaId(0)).stable_height;
+    let renew_leases = |cluster: &mut Cluster| {
+        for replica in cluster.get_replicas().iter() {
+            query_as_administrator(cluster, replica, Query::LeaseObjects(height));
+        }
+        cluster.run_for(5 * SECOND);
+    };
+    renew_leases(&mut cluster);
+    replace_version(&mut cluster, 2);
+    renew_leases(&mut cluster);
+    for replica in cluster.get_replicas().iter() {
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::None);
+        cluster.wait_until_healthy();
+        (0..4).for_each(|_| renew_leases(&mut cluster));
+    }
+    assert_eq!(cluster.list_stored_datasets(), [1, 2]);
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.list_stored_datasets(), [2]);
+}

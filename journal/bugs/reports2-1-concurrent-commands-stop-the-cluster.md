@@ -9,6 +9,7 @@
 
 **Fix:** All use one decision, after they have drained the replicas that they stop. A refused command ends its drains. See [the decision](../safe-to-stop.md).
 
-**Test:** `at_most_one_of_concurrent_commands_succeeds_and_the_others_leave_no_drain` and `replacement_counts_a_drained_replica` in margin/cli/tests/cluster/drains.rs.
+**Test:** `at_most_one_of_concurrent_commands_succeeds_and_the_others_leave_no_drain` and `replacement_and_forced_activation_count_a_drained_replica` in
+margin/cli/tests/cluster/drains.rs, and `command_releases_only_its_own_drain_and_a_cancellation_ends_all` in the simulator.
 
 **Cost:** Two more rounds of status queries per replacement. An interrupted one leaves the old replica drained. Status subtracts drained replicas from the tolerated faults.

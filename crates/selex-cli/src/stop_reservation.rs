@@ -9,20 +9,25 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use selex_client::{Client, ClusterStatus, Stop, StopRefusal};
 use selex_types::timing::POLL_INTERVAL;
-use selex_types::{Query, ReplicaSet, Sequence};
+use selex_types::{Query, ReplicaId, ReplicaSet, Sequence};
+
+/// An older coordinator gets a [`Query::Drain`] in place of a [`Query::ReserveStop`].
+const RESERVATION_WIRE_VERSION: u8 = 7;
 
 /// The drains that one command needs. They outlast it, unless it releases them.
 pub(crate) struct StopReservation<'a> {
     client: &'a Client,
     replicas: ReplicaSet,
-    /// Those of `replicas` that an earlier command has drained.
+    command_id: u64,
+    /// Those of `replicas` that an earlier command has drained, and that cannot tell commands apart.
     earlier_drains: ReplicaSet,
     query_timeout: Duration,
 }
 
 impl<'a> StopReservation<'a> {
     pub fn new(client: &'a Client, replicas: ReplicaSet, query_timeout: Duration) -> Self {
-        Self { client, replicas, earlier_drains: ReplicaSet::EMPTY, query_timeout }
+        let command_id = rand::random();
+        Self { client, replicas, command_id, earlier_drains: ReplicaSet::EMPTY, query_timeout }
     }
 
     /// Drains the replicas if the cluster tolerates their stop. A refusal leaves no new drain.
@@ -35,8 +40,11 @@ impl<'a> StopReservation<'a> {
     /// Fails if the stop is refused already, so that a concurrent command is not disturbed in vain.
     pub async fn prepare_drains(&mut self) -> Result<(), StopRefusal> {
         let status = self.client.get_cluster_status(self.query_timeout).await;
-        let is_draining = |replica: &selex_types::ReplicaId| {
-            status.replicas[replica.index()].status.as_ref().is_some_and(|own| own.is_draining)
+        let is_draining = |replica: &ReplicaId| {
+            let own = status.replicas[replica.index()].status.as_ref();
+            own.is_some_and(|own| {
+                own.is_draining && own.versions.coordinator.client.max < RESERVATION_WIRE_VERSION
+            })
         };
         self.earlier_drains = self.replicas.iter().filter(is_draining).collect();
         status.check_stop(Stop::Replicas(self.replicas))
@@ -108,9 +116,14 @@ impl<'a> StopReservation<'a> {
         self.send_queries(self.replicas.difference(self.earlier_drains), false).await;
     }
 
-    async fn send_queries(&self, replicas: ReplicaSet, is_draining: bool) {
-        let query = Query::Drain { worker: None, is_draining };
-        let send = |replica| self.client.query_replica(replica, query.clone(), self.query_timeout);
+    pub fn create_query(&self, is_reserved: bool) -> Query {
+        Query::ReserveStop { command_id: self.command_id, is_reserved }
+    }
+
+    async fn send_queries(&self, replicas: ReplicaSet, is_reserved: bool) {
+        let send = |replica| {
+            self.client.query_replica(replica, self.create_query(is_reserved), self.query_timeout)
+        };
         join_all(replicas.iter().map(send)).await;
     }
 }

@@ -200,6 +200,12 @@ pub enum Query {
     },
     /// Ends this connection's [`Self::LeaseObjects`] of this height.
     ReleaseObjects(Height),
+    /// Starts or ends one command's drain of the coordinator, and leaves those of other commands. The
+    /// end of a [`Self::Drain`] ends all. The response is the status.
+    ReserveStop {
+        command_id: u64,
+        is_reserved: bool,
+    },
 }
 
 /// The requests of an archive: those after `base` up to `last`.

@@ -91,6 +91,12 @@ pub struct Directory {
     pub suspected: ReplicaSet,
 }
 
+impl Directory {
+    pub fn find_worker(&self, address: WorkerAddress) -> Option<&WorkerInfo> {
+        self.workers.get(address.replica.index())?.iter().find(|info| info.id == address.worker)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WorkerCommand {
     /// The first command on a link, and sent again when anything in it changes.
@@ -358,6 +364,8 @@ pub enum WorkerEvent {
     ScrubAdvanced,
     /// All versions of datasets that the worker keeps. It is sent at each change.
     Datasets(Vec<crate::DatasetProgress>),
+    /// A [`WorkerCommand::Directory`] has changed the [`WorkerInfo::is_draining`] that the process keeps.
+    Draining(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

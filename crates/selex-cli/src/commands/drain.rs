@@ -68,7 +68,8 @@ struct Drain<'a> {
 
 impl Drain<'_> {
     async fn cancel_drain(&self) -> anyhow::Result<()> {
-        let status = self.send_query().await?;
+        let query = Query::Drain { worker: self.arguments.worker, is_draining: false };
+        let status = self.send_query(query).await?;
         let is_connected = |worker| status.versions.workers.iter().any(|(id, _)| *id == worker);
         if let Some(worker) = self.arguments.worker.filter(|&worker| !is_connected(worker)) {
             bail!(
@@ -85,7 +86,7 @@ impl Drain<'_> {
         let mut reservation =
             StopReservation::new(self.client, ReplicaSet::single(replica), self.query_timeout);
         reservation.prepare_drains().await.context(REFUSAL)?;
-        self.send_query().await?;
+        self.send_query(reservation.create_query(true)).await?;
         let mut timer = ProgressTimer::new("peers", self.arguments.administrator.get_timeout());
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -112,8 +113,9 @@ impl Drain<'_> {
         let replica = self.arguments.replica;
         let is_draining =
             |own: &ReplicaStatus| own.draining_workers.iter().any(|(id, _)| *id == worker);
+        let query = Query::Drain { worker: Some(worker), is_draining: true };
         ensure!(
-            is_draining(&self.send_query().await?),
+            is_draining(&self.send_query(query).await?),
             "worker {worker} is not connected to replica {replica}, or no other worker can take its \
              buckets; start it, or add one with `selex add-worker`"
         );
@@ -147,9 +149,8 @@ impl Drain<'_> {
         }
     }
 
-    async fn send_query(&self) -> anyhow::Result<ReplicaStatus> {
-        let Arguments { replica, worker, cancel, .. } = *self.arguments;
-        let query = Query::Drain { worker, is_draining: !cancel };
+    async fn send_query(&self, query: Query) -> anyhow::Result<ReplicaStatus> {
+        let replica = self.arguments.replica;
         match self.client.query_replica(replica, query, self.query_timeout).await? {
             QueryResponse::Status(status) => Ok(*status),
             _ => bail!("replica {replica} is not ready; see `selex status`"),

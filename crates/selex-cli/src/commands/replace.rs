@@ -71,7 +71,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             StopReservation::new(client, ReplicaSet::single(replica), status_timeout);
         let mut reserve_and_order = async |member: &Member, epoch, is_repeated| {
             match arguments.force {
-                true => reservation.start_drains().await,
+                true => {
+                    _ = reservation.prepare_drains().await;
+                    reservation.start_drains().await
+                }
                 false => reservation.acquire_tolerance().await.map_err(explain_refusal)?,
             }
             let command = create_command(&arguments, member, epoch);

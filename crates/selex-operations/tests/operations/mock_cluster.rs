@@ -320,6 +320,7 @@ impl MockState {
             | Query::Membership
             | Query::Clock
             | Query::Drain { .. }
+            | Query::ReserveStop { .. }
             | Query::Scrub => {
                 return None;
             }

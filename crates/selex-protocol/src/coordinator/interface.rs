@@ -191,6 +191,8 @@ pub enum AgreementCommand {
 pub enum DrainCause {
     /// An administrator's [`selex_types::Query::Drain`].
     Command,
+    /// A [`selex_types::Query::ReserveStop`] with this `command_id`.
+    Reservation(u64),
     /// The process has restarted, and its clients have yet to reconnect.
     Restart,
     /// The process has received SIGTERM.

@@ -54,6 +54,10 @@ impl TrackingHalf {
                 }
                 QueryResponse::Status(Box::new(self.get_status()))
             }
+            Query::ReserveStop { command_id, is_reserved } => {
+                self.set_draining(DrainCause::Reservation(command_id), is_reserved);
+                QueryResponse::Status(Box::new(self.get_status()))
+            }
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
                 self.history.serve_records(&mut self.outbox, requester, first)?

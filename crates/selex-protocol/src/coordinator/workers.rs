@@ -22,6 +22,9 @@ pub(crate) struct Workers {
     /// Empty until buckets are assigned, and while there are no workers.
     owners: Vec<WorkerId>,
     departed_counters: WorkerCounters,
+    /// Each start or end of a drain that the worker has not confirmed, with the versions of its build.
+    /// It overrides the worker's value on its next link. A worker of release 0.5 confirms none.
+    unconfirmed_drains: BTreeMap<WorkerId, (bool, Option<SupportedVersions>)>,
     /// When a worker that was not draining last left.
     pub successor_left_at: LocalTime,
     pub activities: ActivityHistograms,
@@ -76,10 +79,26 @@ impl Workers {
     /// Returns whether that changes anything. A drain starts only if there is a successor.
     pub fn set_draining(&mut self, worker: WorkerId, is_draining: bool) -> bool {
         let has_successor = self.iter_successors().any(|successor| successor != worker);
-        let worker = self.workers.get_mut(&worker).filter(|_| has_successor || !is_draining);
-        worker.is_some_and(|worker| {
-            std::mem::replace(&mut worker.info.is_draining, is_draining) != is_draining
-        })
+        let entry = self.workers.get_mut(&worker).filter(|_| has_successor || !is_draining);
+        let Some(entry) = entry.filter(|entry| entry.info.is_draining != is_draining) else {
+            return false;
+        };
+        entry.info.is_draining = is_draining;
+        self.unconfirmed_drains.insert(worker, (is_draining, entry.versions));
+        true
+    }
+
+    /// Records that the process of `worker` keeps the value `is_draining`.
+    pub fn confirm_drain(&mut self, worker: WorkerId, is_draining: bool) {
+        if self.unconfirmed_drains.get(&worker).is_some_and(|&(sent, _)| sent == is_draining) {
+            self.unconfirmed_drains.remove(&worker);
+        }
+    }
+
+    /// Returns whether `worker` has changed its build, and so restarted, since an unconfirmed drain.
+    pub fn has_drain_of_another_build(&self, worker: WorkerId) -> bool {
+        matches!(self.unconfirmed_drains.get(&worker),
+            Some(&(true, Some(versions))) if self.get_versions(worker) != Some(versions))
     }
 
     pub fn list_infos(&self) -> Vec<WorkerInfo> {
@@ -90,7 +109,11 @@ impl Workers {
         self.workers.values().map(|worker| u64::from(worker.info.thread_count)).sum()
     }
 
-    pub fn insert(&mut self, info: WorkerInfo) {
+    pub fn insert(&mut self, mut info: WorkerInfo) {
+        self.confirm_drain(info.id, info.is_draining);
+        if let Some(&(is_draining, _)) = self.unconfirmed_drains.get(&info.id) {
+            info.is_draining = is_draining;
+        }
         let counters = WorkerCounters::default();
         let worker =
             Worker { info, counters, is_reachable: true, versions: None, has_datasets: true };
@@ -169,5 +192,46 @@ impl Workers {
         let mut sum = self.departed_counters;
         self.workers.values().for_each(|worker| sum += worker.counters);
         sum
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    const WORKER: WorkerId = WorkerId(0);
+
+    /// Returns whether the worker drains on a new link, on which it has sent `is_draining`.
+    fn reconnect_worker(workers: &mut Workers, is_draining: bool) -> bool {
+        let info = WorkerInfo { is_draining, ..workers.get_info(WORKER).unwrap().clone() };
+        workers.remove(WORKER, LocalTime::default());
+        workers.insert(info);
+        workers.get_info(WORKER).unwrap().is_draining
+    }
+
+    #[test]
+    fn only_an_unconfirmed_change_overrides_the_drain_of_a_reconnecting_worker() {
+        let mut workers = create_context(2).workers;
+        for is_draining in [true, false] {
+            assert!(workers.set_draining(WORKER, is_draining));
+            assert_eq!(reconnect_worker(&mut workers, !is_draining), is_draining);
+        }
+        assert!(workers.set_draining(WORKER, true));
+        workers.confirm_drain(WORKER, true);
+        assert!(!reconnect_worker(&mut workers, false));
+    }
+
+    #[test]
+    fn unconfirmed_drain_ends_with_the_build_of_its_worker() {
+        let mut workers = create_context(2).workers;
+        let older = SupportedVersions { max_revision: 4, ..SupportedVersions::BUILD };
+        workers.set_versions(WORKER, older);
+        assert!(workers.set_draining(WORKER, true));
+        for (versions, expected) in [(older, false), (SupportedVersions::BUILD, true)] {
+            assert!(reconnect_worker(&mut workers, false));
+            workers.set_versions(WORKER, versions);
+            assert_eq!(workers.has_drain_of_another_build(WORKER), expected);
+        }
     }
 }

@@ -33,7 +33,7 @@ use selex_protocol::worker::WorkerConfig;
 use selex_service::{Service, ServiceFactory};
 use selex_store::ObjectStore;
 use selex_transport::{Endpoint, Listener};
-use selex_types::{Directory, SecretKey, WorkerAddress, WorkerInfo};
+use selex_types::{Directory, SecretKey, WorkerAddress, WorkerEvent, WorkerInfo};
 
 use crate::listening::select_listen_address;
 pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
@@ -150,13 +150,12 @@ impl WorkerDriver {
         Ok(())
     }
 
-    /// Keeps the drain for the next link, whose coordinator may have restarted.
-    fn adopt_drain(&mut self, directory: &Directory) {
-        let WorkerAddress { replica, worker } = self.config.address;
-        let mut infos = directory.workers.get(replica.index()).into_iter().flatten();
-        if let Some(own) = infos.find(|info| info.id == worker) {
-            self.info.is_draining = own.is_draining;
-        }
+    /// Keeps the drain for the next link, whose coordinator may have restarted. Returns the
+    /// confirmation of a change.
+    fn adopt_drain(&mut self, directory: &Directory) -> Option<WorkerEvent> {
+        let is_draining = directory.find_worker(self.config.address)?.is_draining;
+        (std::mem::replace(&mut self.info.is_draining, is_draining) != is_draining)
+            .then_some(WorkerEvent::Draining(is_draining))
     }
 
     pub fn get_info(&self) -> WorkerInfo {

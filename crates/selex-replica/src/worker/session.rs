@@ -150,9 +150,9 @@ impl<'a> Session<'a> {
                     }
                     WorkerCommand::Directory(directory) => {
                         self.driver.adopt_revision(directory.revision)?;
-                        self.driver.adopt_drain(directory);
-                        self.coordinator
-                            .send_events(vec![WorkerEvent::Versions(Default::default())]);
+                        let mut events = vec![WorkerEvent::Versions(Default::default())];
+                        events.extend(self.driver.adopt_drain(directory));
+                        self.coordinator.send_events(events);
                         self.inbound.set_directory(directory);
                         self.outbound.set_directory(directory);
                         self.driver.datasets.set_sources(&directory.workers);

@@ -41,6 +41,7 @@ pub(crate) struct WorkerProcess {
     id: ProcessId,
     worker: Worker,
     has_joined: bool,
+    is_draining: bool,
     pub(super) machine: Machine,
     /// The earliest scheduled [`WorkerStep::Timeout`], on the node's clock.
     timeout: Option<LocalTime>,
@@ -69,6 +70,7 @@ impl Cluster {
             id: self.create_process_id(),
             worker: Worker::new(config, Arc::new(DigestService), true),
             has_joined: false,
+            is_draining: false,
             machine: Machine::new(thread_count),
             timeout: None,
             fetch_keys: BTreeMap::new(),
@@ -210,6 +212,7 @@ impl Cluster {
             }
             WorkerStep::Input(input) => {
                 self.record_worker_input(node, worker, &input);
+                self.confirm_drain(node, worker, &input);
                 input
             }
             WorkerStep::Arrival(sender, message) => {
@@ -250,6 +253,19 @@ impl Cluster {
                 Input::Stored(result)
             }
         })
+    }
+
+    /// Stands for the driver's answer to a directory that starts or ends the worker's drain.
+    fn confirm_drain(&mut self, node: NodeId, worker: WorkerId, input: &Input) {
+        let address = WorkerAddress { replica: self.nodes[node].replica, worker };
+        if let Input::Command(WorkerCommand::Directory(directory)) = input
+            && let Some(own) = directory.find_worker(address)
+            && own.is_draining != self.get_worker(node, worker).is_draining
+        {
+            self.get_worker(node, worker).is_draining = own.is_draining;
+            let event = WorkerEvent::Draining(own.is_draining);
+            self.perform_worker_action(node, worker, Action::Report(event));
+        }
     }
 
     fn record_worker_input(&mut self, node: NodeId, worker: WorkerId, input: &Input) {

@@ -148,6 +148,24 @@ fn drained_worker_gets_buckets_only_once_its_successor_stays_away() {
 }
 
 #[test]
+fn command_releases_only_its_own_drain_and_a_cancellation_ends_all() {
+    let (mut cluster, replica) = (start_cluster(1), ReplicaId(1));
+    cluster.wait_until_healthy();
+    let reserve = |command_id, is_reserved| Query::ReserveStop { command_id, is_reserved };
+    for (query, expected) in [
+        (reserve(1, true), true),
+        (reserve(1, false), false),
+        (reserve(1, true), true),
+        (reserve(2, true), true),
+        (reserve(1, false), true),
+        (Query::Drain { worker: None, is_draining: false }, false),
+    ] {
+        query_as_administrator(&mut cluster, replica, query);
+        assert_eq!(cluster.get_status(replica).is_draining, expected);
+    }
+}
+
+#[test]
 fn only_worker_does_not_drain() {
     let mut cluster = start_cluster(1);
     drain(&mut cluster, ReplicaId(0), Some(WorkerId(0)));

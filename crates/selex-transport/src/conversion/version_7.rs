@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::since_wire_7::{decode_version_6, encode_version_6};
 use selex_types::{
-    ClientMessage, PeerMessage, ServerMessage, WorkerCommand, WorkerEvent, decode, encode,
+    ClientMessage, PeerMessage, Query, ServerMessage, WorkerCommand, WorkerEvent, decode, encode,
 };
 
 use super::{Conversion, FrameOrigin};
@@ -65,6 +65,15 @@ trait Message: BorshSerialize + BorshDeserialize {
 impl Message for ClientMessage {
     /// `Submit`, `Poll` and `GetTime`.
     const UNCHANGED_PREFIXES: &[&[u8]] = &[&[0], &[1], &[3]];
+
+    fn downgrade(mut self) -> Option<Self> {
+        if let Self::Query { query, .. } = &mut self
+            && let Query::ReserveStop { is_reserved, .. } = *query
+        {
+            *query = Query::Drain { worker: None, is_draining: is_reserved };
+        }
+        Some(self)
+    }
 }
 
 impl Message for ServerMessage {
@@ -81,7 +90,11 @@ impl Message for PeerFrame {
 
 impl Message for WorkerCommand {}
 
-impl Message for WorkerEvent {}
+impl Message for WorkerEvent {
+    fn downgrade(self) -> Option<Self> {
+        Some(self).filter(|event| !matches!(event, Self::Draining(_)))
+    }
+}
 
 impl<M: Message> Message for Vec<M> {
     fn downgrade(self) -> Option<Self> {

@@ -41,13 +41,15 @@ fn drain_of_a_worker_outlasts_its_link_and_ends_with_its_process() {
 }
 
 #[test]
-fn replacement_counts_a_drained_replica() {
+fn replacement_and_forced_activation_count_a_drained_replica() {
     let workspace = Workspace::with_cluster("--replicas 4");
-    let _cluster = workspace.start_cluster();
+    let mut cluster = workspace.start_cluster();
     workspace.wait_until_healthy();
     workspace.run_command("drain --replica 2");
     workspace.assert_error("replace --replica 1 --output new", "replicas [2] are draining");
     assert_eq!(workspace.get_status()["tolerated_fault_count"], 0);
+    cluster.kill(ReplicaId(0)).unwrap();
+    workspace.assert_error("logic set 1 --force", "replicas [2] are draining");
 }
 
 #[test]

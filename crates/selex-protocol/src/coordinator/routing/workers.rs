@@ -9,6 +9,9 @@ use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::{AgreementCommand, Context, DrainCause, Observation, TrackingHalf};
 
+/// Beyond this many, a reservation cannot be released alone.
+const MAX_DRAIN_CAUSE_COUNT: usize = 64;
+
 impl TrackingHalf {
     pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
         let worker = info.id;
@@ -40,10 +43,17 @@ impl TrackingHalf {
 
     /// Starts or ends the coordinator's drain for `cause`. It drains while any cause remains.
     pub(crate) fn set_draining(&mut self, cause: DrainCause, is_draining: bool) {
-        match is_draining {
-            true => self.drain_causes.insert(cause),
-            false => self.drain_causes.remove(&cause),
-        };
+        let causes = &mut self.drain_causes;
+        match (cause, is_draining) {
+            (DrainCause::Reservation(_), true) if causes.len() >= MAX_DRAIN_CAUSE_COUNT => {
+                causes.insert(DrainCause::Command);
+            }
+            (_, true) => _ = causes.insert(cause),
+            (DrainCause::Command, false) => {
+                causes.retain(|it| matches!(it, DrainCause::Restart | DrainCause::Termination))
+            }
+            (_, false) => _ = causes.remove(&cause),
+        }
         self.context.is_draining = !self.drain_causes.is_empty();
         self.outbox.send_to_agreement(AgreementCommand::SetDraining(self.context.is_draining));
     }
@@ -147,7 +157,15 @@ impl TrackingHalf {
             WorkerEvent::DiskSpace(space) => {
                 replicator.record_disk_space(context, outbox, worker, space)
             }
-            WorkerEvent::Versions(versions) => context.workers.set_versions(worker, versions),
+            WorkerEvent::Versions(versions) => {
+                context.workers.set_versions(worker, versions);
+                if context.workers.has_drain_of_another_build(worker) {
+                    self.set_worker_draining(worker, false);
+                }
+            }
+            WorkerEvent::Draining(is_draining) => {
+                context.workers.confirm_drain(worker, is_draining)
+            }
             WorkerEvent::Reachable(is_reachable) => {
                 context.workers.set_reachable(worker, is_reachable)
             }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use selex_client::{Stop, StopRefusal};
-use selex_types::timing::POLL_INTERVAL;
+use selex_types::timing::{OPERATION_TIMEOUT, POLL_INTERVAL};
 use selex_types::{ReplicaId, WorkerId};
 
 use super::add_worker::lock_settings;
@@ -54,9 +54,9 @@ pub fn run_command(Arguments { cluster, replica, worker }: Arguments) -> anyhow:
     })
 }
 
-/// Waits up to [`DEFAULT_TIMEOUT`] for a refusal that may end by itself.
+/// Waits up to [`OPERATION_TIMEOUT`] for a refusal that may end by itself, as after a coordinator's start.
 async fn wait_until_unneeded(connection: &Connection, stop: Stop) -> Result<(), StopRefusal> {
-    let deadline = Instant::now() + DEFAULT_TIMEOUT;
+    let deadline = Instant::now() + OPERATION_TIMEOUT;
     loop {
         match connection.fetch_status().await.check_stop(stop) {
             Err(refusal) if refusal != StopRefusal::NotDraining && Instant::now() < deadline => {

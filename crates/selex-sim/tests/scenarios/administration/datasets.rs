@@ -294,6 +294,17 @@ fn added_workers_get_no_task_before_they_have_the_version() {
 }
 
 #[test]
+fn shared_write_that_added_workers_cannot_execute_stops_no_request_or_checkpoint() {
+    let mut cluster = start_with_added_workers();
+    cluster.run_for(SECOND);
+    let write = create_reader(AccessMode::Write, selex_sim::SHARED_OBJECT);
+    let request = cluster.submit_operation(CLIENT, write);
+    let sequence = get_sequence(cluster.wait_for_answer(request));
+    assert_readers_are_answered(&mut cluster);
+    assert!(cluster.get_cluster_status().stable_sequence > Some(sequence));
+}
+
+#[test]
 fn tasks_move_to_the_first_worker_that_reports_the_version() {
     let mut cluster = start_with_added_workers();
     cluster.run_for(5 * SECOND);

@@ -24,7 +24,7 @@ The rejected options were not built, so their figures are calculations.
 My first plan took the first valid proof. But a faulty replica can send one without the epochs' checkpoints. That is valid for the firm, which knows the present members,
 and useless for a regulator with the first file. So the client merges the authentic checkpoints, and returns once it has every epoch, or proofs from f + 1 replicas.
 
-A key with fewer roles than its client must not read the replies to a stronger key, so the replica compares the record's roles with the key's.
+A key with fewer roles than its client must not read the replies to a stronger key, so the replica compares the record's roles with the key's. That did not suffice: see [disclosure.md](disclosure.md).
 
 ## The evidence
 

@@ -36,7 +36,6 @@ failed at 1.9 s, because both keys shared one process, whose congestion window i
 
 What remains:
 
-- A poll is answered from the firm's sessions if the replica has not seen the request. If f + 1 replicas do that, and the firm has evicted hundreds of sessions since the reader opened its own, the read has an unknown outcome.
 - The log names a reader that exceeds its share of the history by the complement.
 - All keys of a client share the rate limit of its change feed.
 

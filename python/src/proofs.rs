@@ -25,7 +25,7 @@ pub async fn fetch_proof(
         Err(error) => error,
     };
     let kind = match error {
-        ProofFetchError::Refused(_, ProofRefusal::OtherClient) | ProofFetchError::Unauthorized => {
+        ProofFetchError::Refused(_, ProofRefusal::OtherClient | ProofRefusal::Unredacted) | ProofFetchError::Unauthorized => {
             "unauthorized"
         }
         ProofFetchError::Refused(..) => "discarded",

@@ -147,7 +147,9 @@ impl ProofCollector {
                 is_confirmed.then_some(Err(ProofFetchError::Unauthorized))
             }
             Err(Failure::Refused(refusal)) => match refusal {
-                ProofRefusal::OtherClient | ProofRefusal::EarlierRelease => is_confirmed,
+                ProofRefusal::OtherClient
+                | ProofRefusal::Unredacted
+                | ProofRefusal::EarlierRelease => is_confirmed,
                 // Correct replicas release a record at different times.
                 ProofRefusal::Discarded => match_count >= quorums.strong(),
                 ProofRefusal::Uncertified(_) | ProofRefusal::Unavailable => false,

@@ -235,11 +235,7 @@ impl ClusterDirectory {
     }
 
     /// Returns the identifier in the key file of the client `name`, if this directory has one.
-    /// `id:N`, which is no valid name, is always the identifier N.
     pub fn find_client_id(&self, name: &str) -> Result<Option<selex_types::ClientId>, String> {
-        if let Some(id) = name.strip_prefix("id:") {
-            return Ok(id.parse().ok());
-        }
         let is_absent = |error: std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
         let has_file = check_client_name(name).is_ok()
             && !self.get_client_key_path(name).symlink_metadata().is_err_and(is_absent);

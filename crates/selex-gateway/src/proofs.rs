@@ -82,7 +82,9 @@ async fn fetch_proof(
         caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)?;
     result.map(|proof| proof.encode_file()).map_err(|error| {
         let code = match error {
-            ProofFetchError::Refused(_, ProofRefusal::OtherClient) => ErrorCode::Forbidden,
+            ProofFetchError::Refused(_, ProofRefusal::OtherClient | ProofRefusal::Unredacted) => {
+                ErrorCode::Forbidden
+            }
             ProofFetchError::Refused(..) => ErrorCode::Discarded,
             ProofFetchError::Unauthorized => ErrorCode::Unauthorized,
             ProofFetchError::Timeout { .. } => ErrorCode::Expired,

@@ -7,33 +7,22 @@
 use std::convert::identity;
 
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
-use selex_types::{Failure, IdempotencyKey, Outcome, RequestResult, decode, encode};
+use selex_types::{Failure, Fingerprint, IdempotencyKey, Outcome, RequestResult};
 
+use crate::disclosure::{authorize_result, has_roles};
 use crate::inputs::Inputs;
+use crate::key_evidence::{Evidence, Sender, compute_fingerprint, decode_value, encode_value};
 use crate::key_replay::replay_request;
 use crate::key_slots::{
     Slot, accepts_replies, find_reply_slot, get_index_slot, iter_unindexed_slots,
 };
 use crate::{
-    AccessMode, Context, Digest, Object, ObjectView, Plan, Revision, Sequence, Service, TableFull,
-    TableLoss, call_service,
+    AccessMode, Caller, ClientId, Context, Object, ObjectView, Plan, Revision, Sequence, Service,
+    TableFull, TableLoss, call_service,
 };
 
-/// The start of a payload's digest.
-pub(crate) type Fingerprint = [u8; 16];
-/// The part of it that a key index has for a result that is elsewhere. It only decides between a
-/// conflict and an unknown outcome, neither of which has an effect.
-type ShortFingerprint = [u8; 8];
 /// A request's result, and a view of each object that it writes.
 pub(crate) type Execution = (RequestResult, Vec<ObjectView>);
-
-/// The payload, the position and the result of a key's first use.
-pub(crate) struct Evidence {
-    /// A [`Fingerprint`] or a [`ShortFingerprint`].
-    pub fingerprint: Vec<u8>,
-    pub sequence: Sequence,
-    pub result: RequestResult,
-}
 
 /// Repeats the result that the request's key has in `inputs`. Otherwise it returns the result of
 /// `execute`, and its outputs with the evidence. `service_plan` is the plan without key tables.
@@ -96,8 +85,12 @@ impl<'a> KeyedRequest<'a> {
         inputs: Inputs<'a>,
     ) -> Option<Self> {
         let key = IdempotencyKey(context.idempotency_key?);
-        let fingerprint =
-            compute_operation_fingerprint(service, context, payload, context.revision);
+        let fingerprint = compute_operation_fingerprint(
+            service,
+            context.caller.client,
+            payload,
+            context.revision,
+        );
         Some(Self { service, context, payload, service_plan, inputs, key, fingerprint })
     }
 
@@ -128,13 +121,49 @@ impl<'a> KeyedRequest<'a> {
         let (now, mut lost_sequence) = (self.context.running_time, None);
         for slot in slots.filter(|slot| self.inputs.contains_table(slot.table)) {
             let table = self.create_view(slot);
-            if let Some(value) = slot.get_namespace().find_value(&table, slot.key, now) {
-                return Ok((slot, decode_evidence(&value)));
+            if let Some(evidence) = self.select_evidence(slot, &table) {
+                return Ok((slot, evidence));
             }
             let losses = TableLoss::iter_losses(&table).filter(|loss| now < loss.key_expiry);
             lost_sequence = lost_sequence.max(losses.map(|loss| loss.sequence).max());
         }
         Err(lost_sequence)
+    }
+
+    /// Iterates over the evidence for `slot` in `table`, newest first.
+    fn iter_evidence(&self, slot: Slot, table: &ObjectView) -> impl Iterator<Item = Evidence> {
+        let values = slot.get_namespace().iter_values(table, slot.key, self.context.running_time);
+        let value_count = if self.context.revision.authorizes_repeats() { usize::MAX } else { 1 };
+        values.take(value_count).flat_map(|value| decode_value(value).into_iter().rev())
+    }
+
+    /// Returns the newest evidence that binds this request, if possible of the same operation.
+    fn select_evidence(&self, slot: Slot, table: &ObjectView) -> Option<Evidence> {
+        let binding = self.iter_evidence(slot, table).filter(|it| self.is_bound_by(it));
+        binding.reduce(|newer, older| {
+            let is_same = |it: &Evidence| self.has_fingerprint(&it.fingerprint);
+            if !is_same(&newer) && is_same(&older) { older } else { newer }
+        })
+    }
+
+    /// Lists, oldest first, the evidence that a request which executes must preserve.
+    fn list_other_uses(&self, slot: Slot, table: &ObjectView) -> Vec<Evidence> {
+        if !self.context.revision.authorizes_repeats() {
+            return Vec::new();
+        }
+        let uses = self.iter_evidence(slot, table).filter(|it| !self.is_reserved_by(it));
+        let mut uses = Vec::from_iter(uses);
+        uses.reverse();
+        uses
+    }
+
+    /// A key without one of the caller's roles binds it only by an operation that must not take effect twice.
+    fn is_bound_by(&self, evidence: &Evidence) -> bool {
+        let caller = self.context.caller;
+        let Some(roles) = evidence.get_limited_roles() else { return true };
+        has_roles(self.service, Caller { roles, ..caller }, caller.roles)
+            || !matches!(evidence.result, Err(Failure::Service(_)))
+                && self.has_fingerprint(&evidence.fingerprint)
     }
 
     pub fn is_indexed(&self, index: Slot) -> bool {
@@ -145,8 +174,9 @@ impl<'a> KeyedRequest<'a> {
     pub fn has_fingerprint(&self, fingerprint: &[u8]) -> bool {
         let Self { service, context, payload, .. } = *self;
         self.fingerprint.starts_with(fingerprint)
+            || context.key_use.signed_fingerprint.is_some_and(|it| it.starts_with(fingerprint))
             || context.revision.iter_earlier().filter(|it| it.has_deadlines()).any(|revision| {
-                compute_operation_fingerprint(service, context, payload, revision)
+                compute_operation_fingerprint(service, context.caller.client, payload, revision)
                     .starts_with(fingerprint)
             })
     }
@@ -161,7 +191,7 @@ impl<'a> KeyedRequest<'a> {
     pub fn repeat_result(
         &self,
         slot: Slot,
-        Evidence { sequence, result, .. }: Evidence,
+        Evidence { sequence, result, sender, .. }: Evidence,
     ) -> Failure {
         // A reply in the index must not confirm a write whose object a restore has omitted.
         let has_loss = |slot: Slot| {
@@ -172,6 +202,22 @@ impl<'a> KeyedRequest<'a> {
             && self.find_reply_slot().is_some_and(has_loss)
         {
             return Failure::IdempotencyKeyUnresolved { sequence };
+        }
+        let Self { service, context, payload, .. } = *self;
+        let authorize =
+            |reply, roles| authorize_result(service, context.caller, payload, reply, roles);
+        let refusal = match &result {
+            _ if !context.revision.authorizes_repeats() => None,
+            Ok(reply) => (authorize(Some(reply), None).err())
+                .map(|_| Failure::IdempotencyKeyUnresolved { sequence }),
+            // The service cannot tell whose data an error has.
+            Err(Failure::Service(_)) => {
+                authorize(None, sender.map(|sender| sender.roles)).err().map(Failure::Service)
+            }
+            Err(_) => None,
+        };
+        if let Some(refusal) = refusal {
+            return refusal;
         }
         result.map_or_else(identity, |reply| Failure::Repeated { sequence, reply })
     }
@@ -193,19 +239,22 @@ impl<'a> KeyedRequest<'a> {
         if result.as_ref().is_err_and(|failure| self.leaves_key_unused(failure)) {
             return (result, outputs);
         }
-        let mut value = self.encode_evidence(&result);
+        let mut indexed_result = result.clone();
         if result.is_ok()
+            // A lookup ends at the scope's table, so the uses by keys with different roles must all be in the index.
+            && !self.context.key_use.has_fewer_roles
+            && self.list_other_uses(index, &self.create_view(index)).is_empty()
             && let Some(slot) = self.find_reply_slot()
             && let Some(scope_index) = self.inputs.find_output_index(slot.table)
             // Only the root takes replies. The depth of an object's table has no limit per client.
             && self.create_view(slot).ancestors.is_empty()
             && accepts_replies(&outputs[scope_index])
-            && self.insert_evidence(slot, &mut outputs[scope_index], &value).is_ok()
+            && self.insert_evidence(slot, &mut outputs[scope_index], &result).is_ok()
         {
             // A repeat finds the scope's entry first, unless a restore has omitted that table.
-            value = self.encode_evidence(&Err(Failure::IdempotencyKeyUnresolved { sequence }));
+            indexed_result = Err(Failure::IdempotencyKeyUnresolved { sequence });
         }
-        match self.insert_evidence(index, &mut outputs[output_index], &value) {
+        match self.insert_evidence(index, &mut outputs[output_index], &indexed_result) {
             Ok(()) => (result, outputs),
             Err(TableFull) => self.create_failure(Failure::IdempotencyKeyQuotaExceeded),
         }
@@ -225,39 +274,32 @@ impl<'a> KeyedRequest<'a> {
         }
     }
 
-    pub fn encode_evidence(&self, result: &RequestResult) -> bytes::Bytes {
-        let Context { sequence, revision, .. } = *self.context;
-        match revision.has_exact_keys()
-            && *result == Err(Failure::IdempotencyKeyUnresolved { sequence })
-        {
-            // Nearly every entry of a key index has this form, and most executors must fetch it.
-            true => encode(&(
-                self.fingerprint
-                    .first_chunk::<{ size_of::<ShortFingerprint>() }>()
-                    .expect("it is shorter"),
-                sequence,
-            )),
-            false => encode(&(self.fingerprint, sequence, result)),
-        }
-    }
-
+    /// Stores `result` in `table`, after the other uses of the key there.
     pub fn insert_evidence(
         &self,
         slot: Slot,
         table: &mut ObjectView,
-        value: &[u8],
+        result: &RequestResult,
     ) -> Result<(), TableFull> {
-        let now = self.context.running_time;
-        slot.get_namespace().insert_value(table, slot.key, value, now, IDEMPOTENCY_KEY_RETENTION)
+        let Context { sequence, revision, running_time: now, caller, key_use, .. } = *self.context;
+        let sender = Sender { roles: caller.roles, has_fewer_roles: key_use.has_fewer_roles };
+        let evidence = Evidence {
+            fingerprint: self.fingerprint.into(),
+            sequence,
+            result: result.clone(),
+            sender: revision.authorizes_repeats().then_some(sender),
+        };
+        let earlier = self.list_other_uses(slot, table);
+        let value = encode_value(&earlier, &evidence, revision).ok_or(TableFull)?;
+        slot.get_namespace().insert_value(table, slot.key, &value, now, IDEMPOTENCY_KEY_RETENTION)
     }
 
     /// Returns the written node of `index` with `result` as the key's evidence, unless it has a result.
     fn insert_new_key(&self, index: Slot, output_index: usize, result: &RequestResult) -> Object {
         let mut node = self.inputs.create_output(output_index);
-        let value = index.get_namespace().find_value(&node, index.key, self.context.running_time);
-        if value.is_none_or(|value| self.is_reserved_by(&decode_evidence(&value))) {
+        if self.select_evidence(index, &node).is_none_or(|it| self.is_reserved_by(&it)) {
             // If the node is full, the request's execution has refused the key too.
-            _ = self.insert_evidence(index, &mut node, &self.encode_evidence(result));
+            _ = self.insert_evidence(index, &mut node, result);
         }
         node.into_object()
     }
@@ -304,32 +346,16 @@ pub fn rebuild_key_index(
     Some((output_index, inserted.unwrap_or_else(get_unchanged_node)))
 }
 
-fn compute_operation_fingerprint(
+/// Returns the fingerprint by which an idempotency key of `client` retains `payload` under `revision`.
+pub fn compute_operation_fingerprint(
     service: &dyn Service,
-    context: &Context,
+    client: ClientId,
     payload: &[u8],
     revision: Revision,
 ) -> Fingerprint {
-    let client = context.caller.client;
     let canonicalize = || {
         call_service(|| Ok(service.canonicalize_for_revision(client, payload, revision))).ok()?
     };
     let canonical = (revision.has_canonical_payloads()).then(canonicalize).flatten();
     compute_fingerprint(canonical.as_deref().unwrap_or(payload))
-}
-
-pub(crate) fn decode_evidence(value: &[u8]) -> Evidence {
-    if value.len() == size_of::<(ShortFingerprint, Sequence)>() {
-        let (fingerprint, sequence): (ShortFingerprint, _) =
-            decode(value).expect("the length fits");
-        let result = Err(Failure::IdempotencyKeyUnresolved { sequence });
-        return Evidence { fingerprint: fingerprint.into(), sequence, result };
-    }
-    let (fingerprint, sequence, result): (Fingerprint, _, _) =
-        decode(value).expect("only this crate writes a key table");
-    Evidence { fingerprint: fingerprint.into(), sequence, result }
-}
-
-pub(crate) fn compute_fingerprint(payload: &[u8]) -> Fingerprint {
-    *Digest::of_bytes(payload).0.first_chunk().expect("a digest has 32 bytes")
 }

@@ -9,10 +9,11 @@ use std::iter::once;
 use std::ops::Range;
 
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Failure, IdempotencyKey};
+use selex_types::{Failure, IdempotencyKey, get_encoded_length};
 
 use crate::growing_table::merge_access;
-use crate::idempotency::{Evidence, Execution, KeyedRequest, compute_fingerprint, decode_evidence};
+use crate::idempotency::{Execution, KeyedRequest};
+use crate::key_evidence::{Evidence, compute_fingerprint, decode_evidence};
 use crate::key_slots::{
     Slot, find_scope, get_index_slot, get_scoped_slots, get_sharded_slot, retain_key_tables,
 };
@@ -181,10 +182,11 @@ pub(crate) fn replay_request(
     if result == Err(Failure::IdempotencyKeyQuotaExceeded) {
         return (result, outputs);
     }
-    let (table, value) = (&mut outputs[output_index], request.encode_evidence(&result));
+    let table = &mut outputs[output_index];
     if result.is_err()
         && table.id().is_shared()
-        && table.len() + value.len() > MAX_SHARED_FAILURE_BYTES
+        && table.len() + get_encoded_length(&(request.fingerprint, context.sequence, &result))
+            > MAX_SHARED_FAILURE_BYTES
     {
         if context.revision < Revision::R2 {
             return (result, outputs);
@@ -194,7 +196,7 @@ pub(crate) fn replay_request(
             return request.create_failure(Failure::IdempotencyKeyQuotaExceeded);
         }
     }
-    match request.insert_evidence(slot, table, &value) {
+    match request.insert_evidence(slot, table, &result) {
         Ok(()) => (result, outputs),
         Err(_) => request.create_failure(Failure::IdempotencyKeyQuotaExceeded),
     }

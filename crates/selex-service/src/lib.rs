@@ -4,10 +4,12 @@
 
 mod clients;
 mod compaction;
+mod disclosure;
 mod early_execution;
 mod growing_table;
 mod idempotency;
 mod inputs;
+mod key_evidence;
 mod key_replay;
 mod key_slots;
 mod retention_table;
@@ -19,21 +21,22 @@ use std::sync::Arc;
 
 pub use clients::{FindClient, resolve_clients};
 pub use compaction::plan_compaction;
+pub use disclosure::{ReadableObjects, may_read_objects, may_read_result};
 pub use early_execution::{EarlyExecution, predict_outputs};
 pub use growing_table::{find_last_node, resolve_tables};
-pub use idempotency::{insert_unresolved_key, rebuild_key_index};
+pub use idempotency::{compute_operation_fingerprint, insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, add_unindexed_key_tables, restrict_to_key_tables};
 pub use retention_table::{RetentionTable, TableFull, copy_new_entries};
 pub use run::{
     abort_request, call_service, describe_changes, find_loss_failure, plan_request,
     plan_request_for_revision, run_request,
 };
-use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
     Access, AccessMode, Caller, ClientId, Dataset, DatasetContent, DatasetVersion, Digest,
     LogicVersion, Object, ObjectId, Plan, Revision, Sequence, Timestamp,
 };
+use selex_types::{KeyUse, Task};
 pub use table_loss::TableLoss;
 pub use view::ObjectView;
 
@@ -120,6 +123,30 @@ pub trait Service: Send + Sync + 'static {
     /// plan, the answer is the same in every build.
     fn is_access_denial(&self, _caller: Caller, _error: &str) -> bool {
         false
+    }
+
+    /// Refuses to show `caller` the result that its client got for `payload`, perhaps with another key or with
+    /// other roles. That is `reply`, or else an error or the outcome of an engine's command. Proofs and the repeats
+    /// of idempotency keys ask it. Like a plan, this is the same in every build, and so is [`Self::authorize`]
+    /// while it is the default.
+    fn authorize_result(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+        reply: Option<&[u8]>,
+    ) -> Result<(), String> {
+        reply.map_or(Ok(()), |_| self.authorize(caller, payload))
+    }
+
+    /// Returns the roles that only restrict a client, so that a key without them may read no less. Like a
+    /// plan, they are the same in every build.
+    fn get_restriction_roles(&self) -> u32 {
+        0
+    }
+
+    /// Returns the objects that the proof of a request from before [`Revision::R5`] may reveal to `caller`.
+    fn get_readable_objects(&self, _caller: Caller) -> ReadableObjects {
+        ReadableObjects::None
     }
 
     /// Returns bytes that are equal for all payloads that mean the same request, if a request has
@@ -218,6 +245,8 @@ pub struct Context {
     pub logic_version: LogicVersion,
     /// The digest of the caller's idempotency key. The engine enforces it, not the service.
     pub idempotency_key: Option<Digest>,
+    /// For the engine too.
+    pub key_use: KeyUse,
 }
 
 impl Context {
@@ -232,6 +261,7 @@ impl Context {
             caller,
             logic_version: LogicVersion::INITIAL,
             idempotency_key: None,
+            key_use: KeyUse::default(),
         }
     }
 
@@ -245,8 +275,18 @@ impl Context {
             caller,
             logic_version,
             idempotency_key,
+            key_use,
             ..
         } = *task;
-        Self { sequence, time, running_time, revision, caller, logic_version, idempotency_key }
+        Self {
+            sequence,
+            time,
+            running_time,
+            revision,
+            caller,
+            logic_version,
+            idempotency_key,
+            key_use,
+        }
     }
 }

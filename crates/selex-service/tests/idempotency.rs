@@ -20,6 +20,10 @@ impl Service for AppendService {
         Ok(Plan { accesses: vec![self.access], cost_us: 1, max_reply_bytes: self.max_reply_bytes })
     }
 
+    fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {
+        if payload == b"secret" && caller.roles != 3 { Err("denied".into()) } else { Ok(()) }
+    }
+
     fn is_access_denial(&self, _: Caller, error: &str) -> bool {
         error == "denied"
     }
@@ -800,5 +804,78 @@ fn index_entry_of_a_successful_write_is_shorter_from_revision_4_and_answers_alik
         assert_eq!(server.call(key, b"a"), Err(Failure::IdempotencyKeyUnresolved { sequence }));
         server.service.access.object = ObjectId(2);
         assert_eq!(server.call(key, b"b"), Err(Failure::IdempotencyKeyConflict { sequence }));
+    }
+}
+
+impl Server {
+    /// Calls with a key that has `roles`, of a client that has the roles 3.
+    fn call_with_roles(&mut self, roles: u32, payload: &[u8]) -> RequestResult {
+        self.context.caller.roles = roles;
+        self.context.key_use.has_fewer_roles = roles != 3 && self.context.revision == Revision::R5;
+        self.call(create_key(1), payload)
+    }
+}
+
+#[test]
+fn repeat_shows_a_result_only_to_a_key_that_may_read_it_from_revision_5_on() {
+    for (revision, payload) in [Revision::R4, Revision::R5]
+        .into_iter()
+        .flat_map(|it| [(it, &b"secret"[..]), (it, b"fail")])
+    {
+        let mut server = Server::new(ObjectId(7), 8);
+        server.context.revision = revision;
+        server.call_with_roles(3, payload).ok();
+        let (own, other) = (server.call_with_roles(3, payload), server.call_with_roles(1, payload));
+        match (revision, &own) {
+            (Revision::R4, _) => assert_eq!(other, own),
+            (_, Err(Failure::Repeated { sequence, .. })) => {
+                assert_eq!(other, Err(Failure::IdempotencyKeyUnresolved { sequence: *sequence }))
+            }
+            _ => assert!(
+                matches!(other, Err(Failure::Service(cause)) if cause.contains("further roles"))
+            ),
+        }
+        assert_eq!(server.call_with_roles(3, payload), own);
+    }
+}
+
+#[test]
+fn key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_successful_operation() {
+    let get_sequence = |result| match result {
+        Err(Failure::Repeated { sequence, .. }) => Ok(sequence.0),
+        Err(Failure::IdempotencyKeyUnresolved { .. }) => Err("unresolved"),
+        Err(Failure::IdempotencyKeyConflict { .. }) => Err("conflict"),
+        result => panic!("{result:?}"),
+    };
+    // Two of the longer replies do not fit into one entry.
+    for (reply_bytes, first) in [(8, Ok(1)), (MAX_KEYED_REPLY_BYTES as u32, Err("unresolved"))] {
+        let mut server = Server::new(ObjectId(7), reply_bytes);
+        server.call_with_roles(1, b"a").unwrap();
+        assert_eq!(get_sequence(server.call_with_roles(3, b"a")), Ok(1));
+        assert_eq!(get_sequence(server.call_with_roles(1, b"b")), Err("conflict"));
+        server.call_with_roles(3, b"b").unwrap();
+        for roles in [1, 3] {
+            let results =
+                [b"a", b"b", b"c"].map(|it| get_sequence(server.call_with_roles(roles, it)));
+            assert_eq!(results, [first, Ok(4), Err("conflict")]);
+        }
+        assert_eq!(server.count_appended_bytes(), 2);
+    }
+    let mut server = Server::new(ObjectId(7), 8);
+    let results = [1, 1, 3, 3].map(|roles| server.call_with_roles(roles, b"fail"));
+    let expected = [1, 1, 3, 3].map(|it| Err(Failure::Service(format!("failed at {it}"))));
+    assert_eq!(results, expected);
+}
+
+#[test]
+fn reservation_of_a_key_with_fewer_roles_displaces_no_later_use() {
+    let mut server = Server::new(ObjectId(7), 8);
+    server.failure = Some(Failure::IdempotencyKeyReserved);
+    assert_eq!(server.call_with_roles(1, b"a"), Err(Failure::IdempotencyKeyReserved));
+    server.failure = None;
+    server.call_with_roles(3, b"b").unwrap();
+    server.call_with_roles(1, b"a").unwrap();
+    for (roles, payload) in [(3, b"b"), (1, b"a")] {
+        assert!(matches!(server.call_with_roles(roles, payload), Err(Failure::Repeated { .. })));
     }
 }

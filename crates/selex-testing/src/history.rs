@@ -29,6 +29,7 @@ pub fn create_chunk(base: HistoryPosition, old_count: u64, new_count: u64) -> Hi
             running_time: time,
             full_node: None,
             activated_revision: None,
+            salt: None,
         });
     }
     builder.finish(base).0.remove(0)

@@ -23,6 +23,7 @@ pub fn create_increment_task(
         running_time: Timestamp(0),
         revision: Revision::NEWEST,
         idempotency_key: None,
+        key_use: Default::default(),
         mode: Default::default(),
         rejection: None,
         payload: Default::default(),

@@ -129,7 +129,7 @@ impl ChunkBuilder {
         let start = chunk.records.len();
         append_encoded(&mut chunk.records, &(0u32, &record));
         let (prefix, encoding) = chunk.records[start..].split_at_mut(LENGTH_BYTES);
-        let (length, leaf) = (encoding.len(), compute_leaf(encoding));
+        let (length, leaf) = (encoding.len(), record.with_redacted(encoding, compute_leaf));
         prefix.copy_from_slice(&(length as u32).to_le_bytes());
         if chunk.records.len() > SYNC_CHUNK_BYTES && start > 0 {
             // The spare capacity usually takes the record that no longer fits.

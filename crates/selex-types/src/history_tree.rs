@@ -3,9 +3,12 @@
 //! The hash is a chain of *links*. A chunk that ends with a record of [`crate::Revision::R4`] or later is one
 //! link, with the root of a Merkle tree over its records. In any other chunk, each record is a link.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{LENGTH_BYTES, split_records};
+use crate::redaction::with_redacted_record;
 use crate::{Digest, HistoryChunk, HistoryPosition, HistoryRecord, Sequence, decode};
 
 /// The Merkle tree over one chunk. It does not depend on earlier chunks.
@@ -16,8 +19,9 @@ struct TreeRoot {
     digest: Digest,
 }
 
-pub(crate) fn compute_leaf(encoded_record: &[u8]) -> Digest {
-    Digest::compute_sha256(&[&[0], encoded_record])
+/// Takes two parts of a record's [redacted](crate::redaction) encoding.
+pub(crate) fn compute_leaf([first, second]: [&[u8]; 2]) -> Digest {
+    Digest::compute_sha256(&[&[0], first, second])
 }
 
 fn compute_parent(left: Digest, right: Digest) -> Digest {
@@ -27,7 +31,8 @@ fn compute_parent(left: Digest, right: Digest) -> Digest {
 /// Returns the tree over `records`, after it has passed each level below the root to `inspect_level`.
 /// A node without a sibling moves up unchanged.
 fn compute_tree(records: &[u8], inspect_level: impl FnMut(&[Digest])) -> Option<TreeRoot> {
-    reduce_leaves(split_records(records).map(compute_leaf).collect(), inspect_level)
+    let leaves = split_records(records).map(|record| with_redacted_record(record, compute_leaf));
+    reduce_leaves(leaves.collect(), inspect_level)
 }
 
 fn reduce_leaves(
@@ -94,7 +99,7 @@ impl HistoryChunk {
 }
 
 /// Leads from one record to a later position of the history. It has only digests of other records,
-/// which nobody can guess, since each record has its client's signature.
+/// which no other client can guess, since each record has its client's signature.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordProof {
     /// The position before the record's chunk.
@@ -106,8 +111,8 @@ pub struct RecordProof {
 }
 
 impl RecordProof {
-    /// Returns the record `sequence`, and its proof up to the end of `chunk`. Returns `None` if `chunk`
-    /// lacks the record or has no tree.
+    /// Returns the redacted record `sequence`, and its proof up to the end of `chunk`. Returns `None` if
+    /// `chunk` lacks the record or has no tree.
     pub fn create(chunk: &HistoryChunk, sequence: Sequence) -> Option<(HistoryRecord, Self)> {
         let mut records = chunk.iter_encoded().enumerate();
         let (mut index, (_, record)) = records.find(|(_, (other, _))| *other == sequence)?;
@@ -118,7 +123,18 @@ impl RecordProof {
         })?;
         let (base, record_count) = (chunk.range.base, tree.record_count);
         let proof = Self { base, record_count, siblings, later_trees: Vec::new() };
-        has_tree(&chunk.records).then_some((decode(record).ok()?, proof))
+        let record = with_redacted_record(record, |parts| decode(&parts.concat())).ok()?;
+        has_tree(&chunk.records).then_some((record, proof))
+    }
+
+    /// Iterates over the indexes in the chunk of the records that each sibling of the record `sequence` covers.
+    pub fn iter_sibling_ranges(&self, sequence: Sequence) -> impl Iterator<Item = Range<usize>> {
+        let index = (sequence.0 - self.base.sequence.0 - 1) as usize;
+        let record_count = self.record_count as usize;
+        let starts = (0..u32::BITS).map(move |level| (level, (index >> level ^ 1) << level));
+        let ranges =
+            starts.map(move |(level, start)| start..record_count.min(start + (1 << level)));
+        ranges.filter(|range| !range.is_empty())
     }
 
     /// Extends the proof to the end of `chunk`, which follows the chunks that it covers.
@@ -131,7 +147,7 @@ impl RecordProof {
     pub fn compute_end(&self, record: &HistoryRecord) -> Option<HistoryPosition> {
         let mut index = record.sequence.0.checked_sub(self.base.sequence.0)?.checked_sub(1)?;
         let (mut digest, mut siblings) =
-            (compute_leaf(&crate::encode(record)), self.siblings.iter());
+            (compute_leaf([&crate::encode(record), &[]]), self.siblings.iter());
         let mut node_count = Some(u64::from(self.record_count)).filter(|&count| index < count)?;
         while node_count > 1 {
             if index % 2 == 1 {

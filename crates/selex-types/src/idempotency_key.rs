@@ -18,6 +18,18 @@ const RESERVATION_MARKER: Range<usize> = 12..31;
 )]
 pub struct IdempotencyKey(pub Digest);
 
+/// The start of the digest of a payload's canonical form.
+pub type Fingerprint = [u8; 16];
+
+/// What the order knows about a request with an idempotency key, from [`crate::Revision::R5`] on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyUse {
+    /// The signing key lacks a role of its client, so it must not decide the outcome for a key with that role.
+    pub has_fewer_roles: bool,
+    /// That of the signed payload, if the order has resolved the clients that it names.
+    pub signed_fingerprint: Option<Fingerprint>,
+}
+
 impl IdempotencyKey {
     /// The length of [`Self::get_identity`].
     pub const IDENTITY_BYTES: usize = 12;

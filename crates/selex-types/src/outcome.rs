@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Caller, Digest, EncodedOutcome, EncodedValue, ObjectId, Plan, Request, Revision, Sequence,
-    SizeClass, SizeClasses, Timestamp,
+    Caller, Digest, EncodedOutcome, EncodedValue, ObjectId, Plan, RecordSalt, Request, Revision,
+    Sequence, SizeClass, SizeClasses, Timestamp,
 };
 
 /// Why an ordered request changed no object's bytes.
@@ -149,11 +149,13 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     /// The number of the revision in force, if a command has activated it. Otherwise the request's own
     /// revision applies. It is a number, so that a proof also verifies in a build without that revision.
     pub activated_revision: Option<u8>,
+    /// A record has one if it has `activated_revision`, except in a proof. It is stored before that number.
+    pub salt: Option<RecordSalt>,
 }
 
 /// A record's size classes end with this value plus [`HistoryRecord::activated_revision`], if there is
 /// one. No size has such a class, and release 0.5 retains it, so that release's clients verify the proofs.
-const REVISION_CLASS_BASE: u8 = 192;
+pub(crate) const REVISION_CLASS_BASE: u8 = 192;
 
 impl HistoryRecord {
     /// Returns the revision under which the request was executed. It fails if this build lacks it.
@@ -181,10 +183,14 @@ impl<R, O> HistoryRecord<R, O> {
         if revision.has_size_classes() {
             let revision_class =
                 self.activated_revision.map(|it| SizeClass(REVISION_CLASS_BASE + it));
-            let class_count = size_classes.len() + usize::from(revision_class.is_some());
+            let salt = self.salt.as_ref().map_or(&[][..], |salt| salt);
+            let class_count =
+                size_classes.len() + salt.len() + usize::from(revision_class.is_some());
             let class_count = u8::try_from(class_count).map_err(io::Error::other)?;
             (self.running_time, class_count).serialize(writer)?;
-            size_classes.chain(revision_class).try_for_each(|class| class.serialize(writer))?;
+            { size_classes }.try_for_each(|class| class.serialize(writer))?;
+            writer.write_all(salt)?;
+            revision_class.iter().try_for_each(|class| class.serialize(writer))?;
             self.full_node.serialize(writer)?;
         }
         Ok(())
@@ -225,9 +231,12 @@ impl BorshDeserialize for HistoryRecord {
             };
         let activated_revision =
             size_classes.0.last().and_then(|class| class.0.checked_sub(REVISION_CLASS_BASE));
-        if activated_revision.is_some() {
+        let salt = activated_revision.and_then(|_| {
             size_classes.0.pop();
-        }
+            let salt: RecordSalt = size_classes.0.last_chunk()?.map(|class| class.0);
+            size_classes.0.truncate(size_classes.0.len() - salt.len());
+            Some(salt)
+        });
         let outcome = Outcome { result, write_digests, size_classes };
         Ok(Self {
             sequence,
@@ -238,6 +247,7 @@ impl BorshDeserialize for HistoryRecord {
             running_time,
             full_node,
             activated_revision,
+            salt,
         })
     }
 }

@@ -105,6 +105,7 @@ impl VerifiedSummary<'_> {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ResultProof {
     pub cluster: ClusterId,
+    /// From [`crate::Revision::R5`] on, its one write digest is a salted digest of all its digests and sizes.
     pub record: HistoryRecord,
     pub path: RecordProof,
     pub checkpoint: CertifiedSummary,
@@ -207,7 +208,8 @@ fn follow_epochs<'a>(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum ProofRefusal {
     #[error(
-        "another client sent it, or a key with further roles; use that key or an administrator's"
+        "another client sent it, or this key's present roles do not let it read the result; use an \
+         administrator's key"
     )]
     OtherClient,
     #[error("the replicas no longer retain it; run `proof extract` on an archive that has it")]
@@ -220,6 +222,11 @@ pub enum ProofRefusal {
     Uncertified(Sequence),
     #[error("the replicas are busy, or are repairing their history")]
     Unavailable,
+    #[error(
+        "it was ordered before revision 5 was activated, and its proof would reveal objects that this key \
+         may not read; use an administrator's key"
+    )]
+    Unredacted,
 }
 
 /// A replica's answer to [`crate::Query::Proof`].

@@ -25,6 +25,13 @@ pub struct ReplicaStatus {
     pub versions: crate::VersionStatus,
     /// See [`crate::Rules::has_unresolved_earlier_calls`].
     pub has_unresolved_earlier_calls: bool,
+    /// No client's name is a number other than its identifier.
+    #[borsh(
+        serialize_with = "crate::since_wire_7::serialize",
+        deserialize_with = "crate::since_wire_7::deserialize"
+    )]
+    #[serde(skip)]
+    pub are_numbers_unambiguous: bool,
     pub datasets: Vec<crate::DatasetEntry>,
     /// For each version in `datasets`, the progress of the worker that has the least.
     pub dataset_progress: Vec<crate::DatasetProgress>,

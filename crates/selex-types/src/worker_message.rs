@@ -183,6 +183,11 @@ pub struct Task {
     pub caller: Caller,
     pub logic_version: LogicVersion,
     pub idempotency_key: Option<Digest>,
+    #[borsh(
+        serialize_with = "crate::since_wire_7::serialize",
+        deserialize_with = "crate::since_wire_7::deserialize"
+    )]
+    pub key_use: crate::KeyUse,
     pub mode: TaskMode,
     /// Once it is ready, the tasks of up to this many later requests start before it.
     pub yield_count: u32,

@@ -43,7 +43,7 @@ impl Application for Margin {
     const SERVICE: ServiceFactory = selex_margin::create_service;
     const GENERATOR: GeneratorFactory = model::create_generator;
     const ROLES: &[(&str, u32)] = &selex_margin::ROLES;
-    const RESTRICTION_ROLES: u32 = selex_margin::ROLE_REDUCE_ONLY | selex_margin::ROLE_SUSPENDED;
+    const RESTRICTION_ROLES: u32 = selex_margin::RESTRICTION_ROLES;
     const DEMO_WORKLOAD: &str = include_str!("demo.toml");
     const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
     const SAMPLE_CALL: &str = "get_market";

@@ -7,7 +7,7 @@ use crate::owner::convert_owner;
 use crate::revision::MarginRevision;
 use crate::{
     MarginError, Operation, ROLE_CLEARING_HOUSE, ROLE_FIRM, ROLE_PRICES, ROLE_REDUCE_ONLY,
-    ROLE_SUSPENDED, ROLE_TRADE_SOURCE,
+    ROLE_SUSPENDED, ROLE_TRADE_SOURCE, Reply, ReplyBody,
 };
 
 pub(crate) fn check_suspension(Caller { client, roles }: Caller) -> Result<(), MarginError> {
@@ -84,6 +84,26 @@ pub(crate) fn check_roles(
         return Err(MarginError::MissingRole { client, role });
     }
     Ok(())
+}
+
+/// Refuses the earlier `reply` to `operation` unless `caller` may read all its portfolios now.
+pub(crate) fn check_reply_access(
+    caller: Caller,
+    operation: &Operation,
+    reply: &Reply,
+) -> Result<(), MarginError> {
+    let owners = match &reply.body {
+        ReplyBody::ListPortfolios { owner, .. } => std::slice::from_ref(owner),
+        _ => &reply.owners[..],
+    };
+    if owners.is_empty() {
+        return check_roles(caller, operation, Revision::CURRENT);
+    }
+    check_watch_roles(caller)?;
+    match owners.iter().all(|&owner| may_access(caller, ClientId(owner))) {
+        true => Ok(()),
+        false => Err(MarginError::MissingRole { client: caller.client, role: "clearing_house" }),
+    }
 }
 
 pub(crate) fn is_clearing_house(caller: Caller) -> bool {

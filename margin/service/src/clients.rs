@@ -14,6 +14,8 @@ pub const ROLE_REDUCE_ONLY: u32 = 8;
 pub const ROLE_SUSPENDED: u32 = 16;
 /// May send `book_trade` for its own portfolios. It is trusted that the other side exists.
 pub const ROLE_TRADE_SOURCE: u32 = 32;
+/// The roles that grant nothing.
+pub const RESTRICTION_ROLES: u32 = ROLE_REDUCE_ONLY | ROLE_SUSPENDED;
 /// Each role's name and bit.
 pub const ROLES: [(&str, u32); 6] = [
     ("firm", ROLE_FIRM),

@@ -1,6 +1,7 @@
 //! The owner that an operation names. The order replaces it with a registered client's identifier.
 
 use selex_service::{Caller, ClientId, FindClient};
+use selex_types::ClientReference;
 
 use crate::authorization::{check_suspension, is_clearing_house};
 use crate::{MarginError, Name};
@@ -26,7 +27,10 @@ pub(crate) fn resolve_owner(
 pub(crate) fn convert_owner(owner: &Name) -> Result<ClientId, MarginError> {
     let client = match owner {
         &Name::Number(number) => number.try_into().ok().map(ClientId),
-        Name::Text(text) => text.strip_prefix("id:").and_then(|id| id.parse().ok()),
+        Name::Text(text) => match ClientReference::parse(text) {
+            ClientReference::Identifier(id) => Some(id),
+            _ => None,
+        },
     };
     client.ok_or_else(|| MarginError::UnknownOwner(owner.clone()))
 }

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use selex_service::{
-    Caller, ClientId, Context, FindClient, LogicVersion, ObjectView, Plan, Revision, Service,
+    Caller, ClientId, Context, FindClient, LogicVersion, ObjectView, Plan, ReadableObjects,
+    Revision, Service,
 };
 
-use crate::authorization::{check_roles, check_watch_roles, is_clearing_house};
+use crate::authorization::{
+    check_reply_access, check_roles, check_suspension, check_watch_roles, is_clearing_house,
+};
 use crate::changes::describe_changes;
 use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
@@ -14,8 +17,8 @@ use crate::owner::{convert_owner, resolve_owner};
 use crate::plan::create_plan;
 use crate::revision::MarginRevision;
 use crate::{
-    MAX_LOGIC_VERSION, MarginError, Name, Operation, RISK_ARRAYS_DATASET, Reply, RiskArrays,
-    Settings,
+    MAX_LOGIC_VERSION, MarginError, Name, Operation, RESTRICTION_ROLES, RISK_ARRAYS_DATASET, Reply,
+    RiskArrays, Settings,
 };
 
 /// The [`selex_service::ServiceFactory`] of the margin service. `settings` are encoded [`Settings`].
@@ -155,6 +158,33 @@ impl Service for MarginService {
 
     fn is_access_denial(&self, caller: Caller, error: &str) -> bool {
         error.starts_with(&format!("client {} may not access portfolio ", caller.client))
+    }
+
+    fn authorize_result(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+        reply: Option<&[u8]>,
+    ) -> Result<(), String> {
+        let result = match reply {
+            None => check_suspension(caller),
+            // A reply of release 0.1 names no owners.
+            Some(_) if is_legacy_payload(payload) && !is_clearing_house(caller) => {
+                Err(MarginError::MissingRole { client: caller.client, role: "clearing_house" })
+            }
+            Some(reply) => Operation::decode(payload).and_then(|operation| {
+                check_reply_access(caller, &operation, &Reply::decode_for_payload(payload, reply)?)
+            }),
+        };
+        result.map_err(|error| error.to_string())
+    }
+
+    fn get_restriction_roles(&self) -> u32 {
+        RESTRICTION_ROLES
+    }
+
+    fn get_readable_objects(&self, caller: Caller) -> ReadableObjects {
+        if is_clearing_house(caller) { ReadableObjects::All } else { ReadableObjects::Own }
     }
 
     fn canonicalize_for_revision(

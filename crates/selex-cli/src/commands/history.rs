@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use selex_gateway::RecordDescription;
 use selex_service::{Service, plan_request_for_revision};
-use selex_types::{ClientId, Command, HistoryRecord, ObjectId, Sequence};
+use selex_types::{ClientId, Command, HistoryRecord, ObjectId, Sequence, resolve_client};
 
 use super::recovery::{SourceArgument, default_to_selected_cluster};
 use crate::Application;
@@ -21,7 +21,7 @@ pub struct Arguments<A: Application> {
     archive: PathBuf,
     #[command(flatten)]
     source: SourceArgument,
-    /// Only the requests of this client: its identifier, or its name in --source-cluster
+    /// Only the requests of this client: its identifier, id:N, or its name in --source-cluster
     #[arg(long, value_name = "CLIENT")]
     client: Option<String>,
     #[arg(long = A::OBJECT_NOUN, value_name = "NAME", value_parser = A::parse_object_name)]
@@ -85,19 +85,12 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
 
 fn find_client(client: &str, source: &SourceArgument) -> anyhow::Result<ClientId> {
     let named = source.get_directory().map(|directory| directory.find_client_id(client));
-    match (client.parse(), named.transpose().map_err(anyhow::Error::msg)?.flatten()) {
-        (Ok(id), Some(named)) if named != id => anyhow::bail!(
-            "--client {id} is both an identifier and the name of client {named}; pass id:{id} or id:{named}"
-        ),
-        (Ok(id), _) | (_, Some(id)) => return Ok(id),
-        (Err(_), None) => {}
-    }
-    let directory = source.get_directory().with_context(|| {
+    let named = named.transpose().map_err(anyhow::Error::msg)?.flatten();
+    resolve_client(client, named).context("invalid --client")?.with_context(|| {
         format!(
             "--client is {client:?}; pass its identifier, or --source-cluster with its key file"
         )
-    })?;
-    Ok(directory.load_client_key(client)?.client)
+    })
 }
 
 fn is_object_named(service: &dyn Service, record: &HistoryRecord, object: ObjectId) -> bool {

@@ -116,6 +116,7 @@ impl Ledger {
         self.history.push(HistoryRecord {
             full_node: None,
             activated_revision: None,
+            salt: None,
             sequence,
             time,
             caller,

@@ -76,6 +76,8 @@ pub(crate) struct Subscription {
 #[derive(Default)]
 pub(crate) struct OrderingStatus {
     pub administrator_keys: Vec<PublicKey>,
+    /// See [`selex_types::ReplicaStatus::are_numbers_unambiguous`].
+    pub are_numbers_unambiguous: bool,
     pub pooled_request_count: u64,
     /// The pooled requests that arrived before their deadlines.
     pub timely_request_count: u64,

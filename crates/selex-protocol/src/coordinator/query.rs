@@ -154,6 +154,7 @@ impl TrackingHalf {
             max_logic_version: self.context.find_common_logic_version(),
             versions: self.context.get_version_status(),
             has_unresolved_earlier_calls: rules.has_unresolved_earlier_calls(),
+            are_numbers_unambiguous: self.ordering.are_numbers_unambiguous,
             datasets: rules.datasets.entries.clone(),
             dataset_progress: (rules.datasets.iter_versions())
                 .map(|version| self.replicator.datasets.get_progress(&self.context, version))

@@ -85,6 +85,7 @@ pub(super) fn create_planned_request(
         byte_count: 0,
         rejection: None,
         resolved_payload: None,
+        key_use: Default::default(),
         full_node: None,
         received_at: None,
         call_progress: Default::default(),

@@ -108,6 +108,7 @@ impl Replica {
             running_time,
             full_node: last_node.filter(|_| adds_child),
             activated_revision: Some(Revision::NEWEST as u8),
+            salt: Some([0; 16]),
         };
         let task = self.replayer.apply_record(&SequenceService, &record).unwrap().unwrap();
         assert_eq!(task.rejection, None);

@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::since_wire_7::{decode_version_6, encode_version_6};
 use selex_types::{
-    ClientMessage, PeerMessage, Query, ServerMessage, WorkerCommand, WorkerEvent, decode, encode,
+    ClientMessage, PeerMessage, ProofRefusal, Query, QueryResponse, ServerMessage, WorkerCommand,
+    WorkerEvent, decode, encode,
 };
 
 use super::{Conversion, FrameOrigin};
@@ -79,6 +80,15 @@ impl Message for ClientMessage {
 impl Message for ServerMessage {
     /// `Reply` and `Time`.
     const UNCHANGED_PREFIXES: &[&[u8]] = &[&[0], &[3]];
+
+    fn downgrade(mut self) -> Option<Self> {
+        if let Self::QueryResponse { response: QueryResponse::Proof(Err(refusal)), .. } = &mut self
+            && *refusal == ProofRefusal::Unredacted
+        {
+            *refusal = ProofRefusal::OtherClient;
+        }
+        Some(self)
+    }
 }
 
 type PeerFrame = (u8, PeerMessage);

@@ -153,4 +153,11 @@ define_predicates! {
     has_evidence_log: R4,
     /// A proposer may avoid f replicas besides the demoted ones, instead of f with them.
     avoids_besides_demoted: R4,
+    /// A record has a salt, and a proof shows none of its digests and sizes.
+    redacts_records: R5,
+    /// The repeat of an idempotency key shows only a result that the signing key may read, and a key with fewer
+    /// roles does not occupy an idempotency key for one with further roles.
+    authorizes_repeats: R5,
+    /// A repeat is also recognized by its signed payload, whose clients may not have been registered at first.
+    compares_signed_payloads: R5,
 }

@@ -59,3 +59,40 @@ fn record_with_an_activated_revision_has_the_layout_of_release_0_5() {
         assert_eq!(encode(&decode::<Record>(&bytes).unwrap()), bytes);
     }
 }
+
+#[test]
+fn proof_of_a_salted_record_has_nothing_of_its_objects_and_cannot_replace_it() {
+    let mut record = create_chunk(ORIGIN, 0, 1).iter_records().next().unwrap().unwrap();
+    record.outcome.write_digests.push(Digest([7; 32]));
+    record.outcome.size_classes.0.push(SizeClass(9));
+    (record.activated_revision, record.salt) = (Some(Revision::R5 as u8), Some([8; 16]));
+    record.full_node = Some(ObjectId(3));
+    let (mut builder, request) = (ChunkBuilder::default(), encode(&record.request));
+    builder.push_record(HistoryRecord {
+        request: EncodedRequest { revision: Revision::CURRENT, bytes: &request },
+        outcome: &(&record.outcome).into(),
+        sequence: record.sequence,
+        time: record.time,
+        caller: record.caller,
+        running_time: record.running_time,
+        full_node: record.full_node,
+        activated_revision: record.activated_revision,
+        salt: record.salt,
+    });
+    let (chunks, end) = builder.finish(ORIGIN);
+    assert_eq!(chunks[0].iter_records().next(), Some(Ok(record.clone())));
+    assert_eq!(ORIGIN.append_records(&chunks[0].records), Some(end));
+    for offset in 0..chunks[0].records.len() {
+        let mut changed = chunks[0].records.to_vec();
+        changed[offset] ^= 1;
+        assert_ne!(ORIGIN.append_records(&changed), Some(end), "offset {offset}");
+    }
+
+    let (redacted, proof) = RecordProof::create(&chunks[0], record.sequence).unwrap();
+    assert_eq!(proof.compute_end(&redacted), Some(end));
+    let write_digests = redacted.outcome.write_digests.clone();
+    assert!(write_digests.len() == 1 && write_digests != record.outcome.write_digests);
+    let outcome = Outcome { write_digests, ..Outcome::from_result(record.outcome.result.clone()) };
+    assert_eq!(redacted, HistoryRecord { outcome, full_node: None, salt: None, ..record });
+    assert_ne!(ORIGIN.append_records(&encode(&encode(&redacted))), Some(end));
+}

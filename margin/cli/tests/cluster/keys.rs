@@ -129,3 +129,19 @@ fn gateway_reloads_its_key_without_a_failed_call() {
     let (_, changes) = gateway.get_page("/v1/changes?from_sequence=1");
     assert!(changes.contains("adjust_collateral"), "{changes}");
 }
+
+#[test]
+fn number_that_is_another_clients_name_selects_no_client() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("client add 300 --name 101 --new-key-file old.key");
+    let remove_key = format!("remove-key --public-key {}", read_public_key(&workspace, "old.key"));
+    let with_key = ["rekey", "add-key"].map(|action| format!("{action} --new-key-file new.key"));
+    for action in ["revoke", "keys", "update --weight 2", &remove_key, &with_key[0], &with_key[1]] {
+        workspace.assert_error(&format!("client {action} 101"), "write id:101 or id:300");
+    }
+    assert!(workspace.run_command("client update 100 --weight 2").starts_with("Client 100 "));
+    workspace.run_command("client rekey id:300 --new-key-file new.key");
+    workspace.call_operation("--as firm-101 get_margin 1");
+    workspace.assert_error("call --key-file new.key get_margin 1", "client 300 may not access");
+}

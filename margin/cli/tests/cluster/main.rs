@@ -11,6 +11,7 @@ mod containers;
 mod data_directories;
 mod deployment;
 mod disaster;
+mod disclosure;
 mod drains;
 mod faulty_peer;
 mod gateway;

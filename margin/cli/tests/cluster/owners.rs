@@ -16,10 +16,15 @@ fn unregistered_owner_is_rejected() {
         let arguments = format!("call open_portfolio A --owner {owner}");
         workspace.assert_error(&arguments, "is not a registered client");
     }
-    let keyed = "call open_portfolio A --owner id:5000 --idempotency-key a";
-    workspace.assert_error(keyed, "is not a registered client");
-    workspace.run_command("client add 5000 --new-key-file firm.key");
-    workspace.assert_error(keyed, "is not a registered client");
+    let assert_rejections = || {
+        for owner in ["id:5000", "NEWCO"] {
+            let keyed = format!("call open_portfolio A --owner {owner} --idempotency-key {owner}");
+            workspace.assert_error(&keyed, "is not a registered client");
+        }
+    };
+    assert_rejections();
+    workspace.run_command("client add 5000 --name NEWCO --new-key-file firm.key");
+    assert_rejections();
     assert_eq!(workspace.call_operation("open_portfolio A --owner 5000")["owner"], 5000);
 }
 

@@ -1,9 +1,14 @@
 //! `selex client list` and `selex client keys`: print the registry as of a verified checkpoint.
 
-use anyhow::{Context, bail};
+use std::time::Duration;
+
+use anyhow::Context;
 use comfy_table::{Table, presets};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use selex_client::Client;
 use selex_operations::RemoteCluster;
-use selex_types::{ClientId, ClientRecord, Sequence};
+use selex_types::{ClientId, ClientRecord, Query, QueryResponse, Sequence, resolve_client};
 use serde_json::{Value, json};
 
 use crate::Application;
@@ -53,21 +58,26 @@ pub async fn fetch_clients(
     Ok(clients)
 }
 
-/// Returns `None` if `text` is a name, such as `007`.
-pub fn parse_client_id(text: &str) -> Option<ClientId> {
-    text.parse().ok().filter(|id: &ClientId| id.to_string() == text)
+/// Returns whether the first 2f + 1 replicas that are ready all state that no number needs [`find_client`].
+pub async fn are_numbers_unambiguous(client: &Client, timeout: Duration) -> bool {
+    let quorums = client.watch_membership().borrow().quorums();
+    let fetch_status = |replica| client.query_replica(replica, Query::Status, timeout);
+    let responses = FuturesUnordered::from_iter(quorums.all().iter().map(fetch_status));
+    let statements = responses.filter_map(async |response| match response {
+        Ok(QueryResponse::Status(status)) if status.is_ready => {
+            Some(status.are_numbers_unambiguous)
+        }
+        _ => None,
+    });
+    let statements: Vec<bool> = statements.take(quorums.strong()).collect().await;
+    statements.len() == quorums.strong() && !statements.contains(&false)
 }
 
-/// An import and releases before 0.4 allow several clients with one `name`.
-pub fn find_named_client(
-    clients: &[(ClientId, ClientRecord)],
-    name: &str,
-) -> anyhow::Result<ClientId> {
-    match Vec::from_iter(clients.iter().filter(|(_, record)| record.profile.name == name))[..] {
-        [] => bail!("no client has the name {name}; see `client list`"),
-        [&(id, _)] => Ok(id),
-        _ => bail!("several clients have the name {name}; pass an identifier"),
-    }
+/// Returns the client that `text` selects among `clients`, or an unregistered identifier.
+pub fn find_client(clients: &[(ClientId, ClientRecord)], text: &str) -> anyhow::Result<ClientId> {
+    let named_clients = clients.iter().filter(|(_, record)| record.profile.name == text);
+    resolve_client(text, named_clients.map(|&(id, _)| id))?
+        .with_context(|| format!("no client has the name {text}; see `client list`"))
 }
 
 pub async fn list_clients<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
@@ -78,7 +88,7 @@ pub async fn list_clients<A: Application>(arguments: Arguments) -> anyhow::Resul
 
 pub async fn list_keys<A: Application>(client: String, arguments: Arguments) -> anyhow::Result<()> {
     let clients = fetch_current_clients(&arguments.administrator).await?;
-    let id = parse_client_id(&client).map_or_else(|| find_named_client(&clients, &client), Ok)?;
+    let id = find_client(&clients, &client)?;
     let (_, record) = (clients.iter().find(|(other, _)| *other == id))
         .with_context(|| format!("client {id} is not registered; see `client list`"))?;
     if record.is_revoked {

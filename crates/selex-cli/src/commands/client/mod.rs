@@ -9,7 +9,9 @@ use anyhow::Context;
 use selex_client::{Accepted, CallError};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
 use selex_operations::RemoteCluster;
-use selex_types::{AdditionalKey, AdminCommand, ClientId, KeyRoles, PublicKey, SecretKey};
+use selex_types::{
+    AdditionalKey, AdminCommand, ClientId, ClientReference, KeyRoles, PublicKey, SecretKey,
+};
 
 use super::keygen::check_key_file_absent;
 use crate::connection::{CallerArguments, ClusterArgument};
@@ -30,7 +32,7 @@ enum Action {
     List(list::Arguments),
     /// Print a client's keys with their roles
     Keys {
-        /// The client's identifier or name
+        /// The client's identifier or name, or id:N
         client: String,
         #[command(flatten)]
         arguments: list::Arguments,
@@ -101,7 +103,7 @@ enum Change {
 
 #[derive(clap::Args)]
 struct Target {
-    /// The client's identifier, or the name of a registered one
+    /// The client's identifier, the name of a registered one, or id:N
     client: String,
     #[command(flatten)]
     cluster: ClusterArgument,
@@ -227,16 +229,25 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
     let administrator_key = target.caller.load_key(&connection.directory, ADMINISTRATOR_NAME)?.key;
     let connect_remote =
         || RemoteCluster::connect(&connection.cluster, &administrator_key).with_timeout(timeout);
-    let id = match (list::parse_client_id(&target.client), &change) {
-        (Some(id), _) => id,
-        (None, Change::Add { .. }) => {
+    let id = match (ClientReference::parse(&target.client), &change) {
+        (ClientReference::Identifier(id), _)
+        | (ClientReference::Number(id), Change::Add { .. }) => id,
+        (_, Change::Add { .. }) => {
             anyhow::bail!("{} is not an identifier; pass a number, and --name", target.client)
         }
-        (None, _) => {
+        // A revocation by number must not wait for a checkpoint without need.
+        (ClientReference::Number(id), _)
+            if list::are_numbers_unambiguous(client, timeout).await =>
+        {
+            id
+        }
+        _ => {
             let sequence = client.order_barrier(&identity, timeout).await;
             let sequence = sequence.context("the cluster did not confirm its latest request")?;
-            let clients = list::fetch_clients(&connect_remote(), sequence).await?;
-            list::find_named_client(&clients, &target.client)?
+            let clients = list::fetch_clients(&connect_remote(), sequence).await;
+            let clients =
+                clients.context("cannot look up the client's name; write id:N instead")?;
+            list::find_client(&clients, &target.client)?
         }
     };
     let submit_change = async |command, description: &str| {

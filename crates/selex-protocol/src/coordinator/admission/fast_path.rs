@@ -18,6 +18,7 @@ use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest};
 use crate::coordinator::ConnectionId;
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::Group;
+use crate::coordinator::state::session::is_reply_retained;
 
 /// Bounds the time for moving all arrivals to the pool.
 const MAX_ARRIVAL_COUNT: usize = 32_768;
@@ -56,7 +57,10 @@ impl Admission {
             && (time..=time + max_lead).contains(&request.get_deadline())
             && context.is_logic_version_supported(request)
             && self.pool.get(request.digest).is_none()
-            && !self.backlog.is_marked_proposed(request.digest);
+            && !self.backlog.is_marked_proposed(request.digest)
+            // The replicated session, from which `numbers` start, lacks these.
+            && (is_reply_retained(&context.state.control.rules.sessions, request)
+                || self.recent_reads.find_disposition(request.digest, context.now).is_none());
         if !is_new || self.find_restriction(context, request).is_some() {
             return None;
         }

@@ -19,8 +19,8 @@ use super::{Admission, DecodedBlock, PlannedBatch, PlannedRequest, SharedRequest
 use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 
-/// Stands for all unregistered clients in the backlog.
-const UNREGISTERED_ACCOUNT: ClientId = ClientId(u32::MAX);
+/// The account of all unregistered clients, and of replayed reads.
+pub(super) const ANONYMOUS_ACCOUNT: ClientId = ClientId(u32::MAX);
 
 /// Where this replica has found a request of a block.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +30,16 @@ pub(super) enum Origin {
     Pool,
     /// Only the block has it, so its signature is unchecked.
     Block,
+}
+
+/// What a voter limits in a block.
+pub(super) struct BlockLoad {
+    /// The time of the longest chain that ends in the block.
+    pub chain_us: u64,
+    /// The bytes of its requests that would have no effect.
+    pub ineffective_bytes: usize,
+    /// It repeats a read that no session retains, which a correct proposer would know.
+    pub has_replay: bool,
 }
 
 /// A well-formed block payload.
@@ -124,15 +134,14 @@ impl Admission {
         }
     }
 
-    /// Appends the requests of `block`, which have `origins`, to the proposed ones. Returns the time of
-    /// the longest chain that ends in it, and the bytes of its requests that would have no effect.
+    /// Appends the requests of `block`, which have `origins`, to the proposed ones.
     pub(super) fn add_to_backlog(
         &mut self,
         context: &Context,
         block: &PlannedBlock,
         origins: &[Origin],
-    ) -> (u64, usize) {
-        let (mut chain_us, mut ineffective_bytes) = (0, 0);
+    ) -> BlockLoad {
+        let (mut chain_us, mut ineffective_bytes, mut has_replay) = (0, 0, false);
         self.backlog.begin_block();
         for (index, (request, &origin)) in block.requests.iter().zip(origins).enumerate() {
             if let Some(&Origin::Arrival(later)) = origins.get(index + GROUP_LENGTH / 2) {
@@ -155,7 +164,10 @@ impl Admission {
                     if origin != Origin::Pool {
                         self.prepare_pool_lookup(context, body.id, request.digest);
                     }
-                    let is_ineffective = self.backlog.is_marked_proposed(request.digest)
+                    let is_proposed = self.backlog.is_marked_proposed(request.digest);
+                    has_replay |= is_proposed && context.state.is_unretained_read(request)
+                        || self.recent_reads.is_repeated(request.digest, block.time);
+                    let is_ineffective = is_proposed
                         || (origin == Origin::Block
                             && find_new_request_client(context, &self.recent_reads, request)
                                 .is_err());
@@ -163,10 +175,10 @@ impl Admission {
                     let registry = &context.state.registry;
                     let is_registered =
                         origin != Origin::Block || registry.get(body.id.client).is_some();
-                    let account = if is_registered {
+                    let account = if is_registered && !is_ineffective {
                         registry.get_account(body)
                     } else {
-                        UNREGISTERED_ACCOUNT
+                        ANONYMOUS_ACCOUNT
                     };
                     (
                         None,
@@ -178,7 +190,7 @@ impl Admission {
             number.inspect(|&number| self.arrivals.set_proposed(number, true));
             chain_us = chain_us.max(self.backlog.push_proposed(request, number, account, time_ns));
         }
-        (chain_us, ineffective_bytes)
+        BlockLoad { chain_us, ineffective_bytes, has_replay }
     }
 
     /// Removes `requests`, which are the last proposed ones, so that they can be proposed again.

@@ -1,51 +1,113 @@
 //! Recent reads that sessions do not retain: those with large replies, or with a read-only key.
 //!
-//! This local table answers their polls, and keeps a repeat out of the pool. A repeat that comes
-//! later is ordered again, which for a read is harmless.
+//! The order gives each copy of such a read a sequence number, and any replica can replay one until its
+//! deadline. So this local table answers polls, and keeps replays out of the pool and out of the blocks that
+//! get a vote (journal/replayed-reads.md). It keeps a read until its deadline, and the reply while space lasts.
 
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 
-use selex_types::timing::STALL_TIMEOUT;
-use selex_types::{Digest, LocalTime, ResultSlot, Sequence};
+use selex_types::timing::{GRACE_PERIOD, STALL_TIMEOUT};
+use selex_types::{Answer, Digest, LocalTime, Refusal, ResultSlot, Sequence, Timestamp};
 
+use super::PlannedRequest;
 use crate::RandomHashMap;
+use crate::coordinator::state::SequencedRequest;
+use crate::coordinator::state::session::Disposition;
 
-const MAX_BYTES: usize = 64 << 20;
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// Beyond this, the reads with the latest deadlines are dropped, so a client cannot displace the usual ones.
+const MAX_READ_COUNT: usize = 1 << 20;
+
+/// The start of a request's digest. Nobody finds a second request with it before the first one's deadline.
+type ReadId = u64;
+
+struct OrderedRead {
+    sequence: Sequence,
+    ordered_at: LocalTime,
+    deadline: Timestamp,
+    /// A later block has ordered it again.
+    is_repeated: bool,
+}
 
 #[derive(Default)]
 pub(super) struct RecentReads {
-    reads: RandomHashMap<Digest, (Sequence, ResultSlot)>,
-    /// Each read's time, digest and charged bytes, oldest first.
-    queue: VecDeque<(LocalTime, Digest, usize)>,
-    byte_count: usize,
+    reads: RandomHashMap<ReadId, OrderedRead>,
+    deadlines: BTreeSet<(Timestamp, ReadId)>,
+    replies: RandomHashMap<Digest, (Sequence, ResultSlot)>,
+    /// Each reply's time, digest and charged bytes, oldest first.
+    reply_queue: VecDeque<(LocalTime, Digest, usize)>,
+    reply_bytes: usize,
 }
 
 impl RecentReads {
-    pub fn find_read(&self, digest: Digest) -> Option<(Sequence, ResultSlot)> {
-        self.reads.get(&digest).cloned()
+    /// Returns the answer to a poll or a repeat of the request `digest`, if it is a recent read.
+    ///
+    /// Without the reply, the client first waits for that of the executors, and then signs a new request.
+    pub fn find_disposition(&self, digest: Digest, now: LocalTime) -> Option<Disposition> {
+        if let Some((sequence, result)) = self.replies.get(&digest) {
+            return Some(Disposition::Duplicate(*sequence, result.clone()));
+        }
+        Some(match now < self.reads.get(&get_read_id(digest))?.ordered_at + GRACE_PERIOD {
+            true => Disposition::Refused(Refusal::NotReady),
+            false => Disposition::Answered(Answer::SessionClosed),
+        })
     }
 
+    /// Returns whether a block at `time` would order the read `digest` for the third time. The second time is
+    /// allowed, because a correct leader that has installed a checkpoint does not know of the first.
+    pub fn is_repeated(&self, digest: Digest, time: Timestamp) -> bool {
+        let read = self.reads.get(&get_read_id(digest));
+        read.is_some_and(|read| read.is_repeated && time <= read.deadline)
+    }
+
+    /// Records a read that is ordered at block `time`. Returns whether an earlier position has it too.
     pub fn insert_read(
         &mut self,
-        digest: Digest,
-        read: (Sequence, ResultSlot),
-        byte_count: usize,
-        now: LocalTime,
-    ) {
-        if let std::collections::hash_map::Entry::Vacant(entry) = self.reads.entry(digest) {
-            entry.insert(read);
-            self.queue.push_back((now, digest, byte_count));
-            self.byte_count += byte_count;
-            self.remove_old_reads(now);
+        request: &PlannedRequest,
+        ordered: &SequencedRequest,
+        (now, time): (LocalTime, Timestamp),
+    ) -> bool {
+        let (sequence, deadline) = (ordered.sequence, request.get_deadline());
+        if let Entry::Vacant(entry) = self.replies.entry(request.digest) {
+            entry.insert((sequence, ordered.result_slot.clone()));
+            self.reply_queue.push_back((now, request.digest, request.get_charged_bytes()));
+            self.reply_bytes += request.get_charged_bytes();
+        }
+        self.remove_old_reads(now, time);
+        let id = get_read_id(request.digest);
+        let read = self.reads.entry(id).or_insert_with(|| {
+            self.deadlines.insert((deadline, id));
+            OrderedRead { sequence, ordered_at: now, deadline, is_repeated: false }
+        });
+        // The blocks after an installed checkpoint are applied again, with the same sequence numbers.
+        let is_repeat = sequence > read.sequence;
+        read.is_repeated |= is_repeat;
+        is_repeat
+    }
+
+    /// `time` is that of the last applied block.
+    pub fn remove_old_reads(&mut self, now: LocalTime, time: Timestamp) {
+        while let Some((_, digest, byte_count)) = self.reply_queue.pop_front_if(|(added_at, ..)| {
+            *added_at + STALL_TIMEOUT <= now || self.reply_bytes > MAX_REPLY_BYTES
+        }) {
+            self.replies.remove(&digest);
+            self.reply_bytes -= byte_count;
+        }
+        while let Some((_, id)) = match self.deadlines.first() {
+            Some(&(deadline, _)) if deadline < time => self.deadlines.pop_first(),
+            _ if self.deadlines.len() > MAX_READ_COUNT => self.deadlines.pop_last(),
+            _ => None,
+        } {
+            self.reads.remove(&id);
         }
     }
 
-    pub fn remove_old_reads(&mut self, now: LocalTime) {
-        while let Some((_, digest, byte_count)) = (self.queue)
-            .pop_front_if(|(time, ..)| *time + STALL_TIMEOUT <= now || self.byte_count > MAX_BYTES)
-        {
-            self.reads.remove(&digest);
-            self.byte_count -= byte_count;
-        }
+    pub fn clear_replies(&mut self) {
+        (self.replies, self.reply_queue, self.reply_bytes) = Default::default();
     }
+}
+
+fn get_read_id(digest: Digest) -> ReadId {
+    ReadId::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use selex_types::{
-    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
+    Answer, ClientRecord, Command, Digest, Refusal, RequestBody, RequestId, Revision,
+    ServerMessage, Timestamp,
 };
 
 use super::pool::PooledRequest;
@@ -153,11 +154,10 @@ impl Admission {
     ) {
         let (digest, demand) = (request.digest, self.compute_demand(context, record, &request));
         // The screening before the signature check did not count the other requests that awaited theirs.
-        let refusal = self.find_refusal(context, record, &request, demand);
+        let refusal = (self.find_refusal(context, record, &request, demand))
+            .or_else(|| self.charge_forbidden_request(context, record, &request));
         let disposition = Disposition::Refused(if let Some(refusal) = refusal {
             refusal
-        } else if !self.try_charge_forbidden_request(context, record, &request) {
-            Refusal::Throttled
         } else {
             let pooled = self.pool.insert(request.clone(), demand, context.get_now());
             if let Some(connection) = connection {
@@ -179,7 +179,7 @@ impl Admission {
         context: &Context,
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) -> bool {
-        let disposition = find_ordered_request(context, &self.recent_reads, id, digest, deadline);
+        let disposition = find_polled_request(context, &self.recent_reads, (id, digest, deadline));
         matches!(disposition, Disposition::New)
             && self.pool.get(digest).is_none()
             && self.find_recent_arrival(id, digest).is_none()
@@ -192,7 +192,7 @@ impl Admission {
         connection: ConnectionId,
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
-        let disposition = find_ordered_request(context, &self.recent_reads, id, digest, deadline);
+        let disposition = find_polled_request(context, &self.recent_reads, (id, digest, deadline));
         let min_deadline = deadline.max(context.state.position.time);
         if !matches!(disposition, Disposition::Duplicate(..)) {
             if let Some((number, known)) = self.find_recent_arrival(id, digest)
@@ -327,7 +327,7 @@ impl Admission {
         self.forget_sessions(context);
         self.backlog = Default::default();
         // The log no longer has the reads that the checkpoint covers.
-        self.recent_reads = RecentReads::default();
+        self.recent_reads.clear_replies();
         let settled: Vec<_> = (self.pool.iter())
             .map(|pooled| {
                 (pooled.request.digest, find_pooled_request(context, &self.recent_reads, pooled))
@@ -419,7 +419,10 @@ pub(super) fn find_new_request_client<'a>(
     request: &PlannedRequest,
 ) -> Result<&'a ClientRecord, Disposition> {
     let (body, state) = (&request.request.body, &context.state);
-    if body.get_revision() != Revision::CURRENT || reads.find_read(request.digest).is_some() {
+    if let Some(disposition) = reads.find_disposition(request.digest, context.now) {
+        return Err(disposition);
+    }
+    if body.get_revision() != Revision::CURRENT {
         let deadline = request.get_deadline();
         return Err(find_ordered_request(context, reads, body.id, request.digest, deadline));
     }
@@ -429,9 +432,21 @@ pub(super) fn find_new_request_client<'a>(
         (Disposition::New, _) if !context.is_logic_version_supported(request) => {
             Err(Disposition::Refused(Refusal::UnsupportedLogicVersion))
         }
+        (Disposition::New, Some(record)) if is_applied_acknowledgement(record, body) => {
+            Err(Disposition::Answered(Answer::Acknowledged))
+        }
         (Disposition::New, Some(record)) => Ok(record),
         (disposition, _) => Err(disposition),
     }
+}
+
+/// It takes no number of its session, so any replica can replay it.
+fn is_applied_acknowledgement(record: &ClientRecord, body: &RequestBody) -> bool {
+    body.command == Command::Acknowledge
+        && record
+            .sessions
+            .get(body.id.session)
+            .is_some_and(|it| it.acknowledged >= body.acknowledged)
 }
 
 fn find_ordered_request(
@@ -441,8 +456,8 @@ fn find_ordered_request(
     digest: Digest,
     deadline: Timestamp,
 ) -> Disposition {
-    if let Some((sequence, result)) = reads.find_read(digest) {
-        return Disposition::Duplicate(sequence, result);
+    if let Some(disposition) = reads.find_disposition(digest, context.now) {
+        return disposition;
     }
     let record = context.state.registry.get(id.client);
     // A request of release 0.1 has no deadline, so any remaining block of that release can order it.
@@ -452,6 +467,23 @@ fn find_ordered_request(
     match find_request(record, id, digest, Some(deadline), context.state.position.time) {
         Disposition::Answered(Answer::Expired { .. }) if may_be_in_legacy_block => {
             Disposition::Refused(Refusal::NotReady)
+        }
+        disposition => disposition,
+    }
+}
+
+/// A poll names no key, and the sessions say nothing about the request of a read-only one. So if they would end
+/// the request of a client with such a key, the client must submit it.
+fn find_polled_request(
+    context: &Context,
+    reads: &RecentReads,
+    (id, digest, deadline): (RequestId, Digest, Timestamp),
+) -> Disposition {
+    match find_ordered_request(context, reads, id, digest, deadline) {
+        Disposition::Answered(Answer::Acknowledged | Answer::SessionExpired)
+            if context.state.registry.has_any_read_only_key(id.client) =>
+        {
+            Disposition::New
         }
         disposition => disposition,
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use selex_service::call_service;
 use selex_types::{
-    Caller, ClientId, ClientRecord, Command, HistoryRefusals, RateLimit, RateLimiter, Refusal,
-    RequestPriority, Signature, Timestamp,
+    Caller, ClientId, ClientRecord, Command, HistoryRefusals, ObjectId, RateLimit, RateLimiter,
+    Refusal, RequestPriority, Signature, Timestamp,
 };
 
 use super::fairness::Timeout;
@@ -203,28 +203,36 @@ impl Admission {
         (is_at_limit && !self.is_allowed(record, request)).then_some(Refusal::Throttled)
     }
 
-    /// Counts `request` against its client's limit if it is forbidden, and returns whether it may be
-    /// pooled. Its signature must be verified, or anyone could use up that limit.
-    pub(super) fn try_charge_forbidden_request(
+    /// Counts `request` against its client's limit if it is forbidden, and returns its refusal, if any. Its
+    /// signature must be verified, or anyone could use up that limit.
+    pub(super) fn charge_forbidden_request(
         &mut self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
-    ) -> bool {
+    ) -> Option<Refusal> {
         let body = &request.request.body;
-        if let Some(access) = record.find_access(body.key) {
+        let access = record.find_access(body.key);
+        if let Some(access) = access {
             if request.authorized_roles == Some(access.roles) {
-                return true;
+                return None;
             }
             self.recent_roles.record_roles(body, access.roles);
         }
         if self.is_allowed(record, request) {
-            return true;
+            return None;
+        }
+        // Its execution would return the result that a key with further roles got, or decide that key's outcome.
+        if !context.state.control.rules.revision.authorizes_repeats()
+            && request.get_declared_plan().iter_writes().any(ObjectId::is_key_index_node)
+        {
+            return Some(Refusal::Unauthorized);
         }
         let account = context.state.registry.get_account(&request.request.body);
         let limiter = self.forbidden_request_limits.0.entry(account);
         let limiter = limiter.or_insert_with(|| FORBIDDEN_REQUEST_LIMIT.create_limiter());
-        limiter.try_charge(context.now, FORBIDDEN_REQUEST_LIMIT.compute_cost(1, 0, 0))
+        let cost = FORBIDDEN_REQUEST_LIMIT.compute_cost(1, 0, 0);
+        (!limiter.try_charge(context.now, cost)).then_some(Refusal::Throttled)
     }
 
     fn is_allowed(&self, record: &ClientRecord, request: &PlannedRequest) -> bool {
@@ -239,10 +247,9 @@ impl Admission {
             Command::Barrier if !access.is_administrator => {
                 call_service(|| self.service.authorize_watch(caller)).is_ok()
             }
-            // One that releases no reply counts as forbidden, since anyone can repeat it.
+            // One without a session counts as forbidden, since anyone can repeat it.
             Command::Acknowledge if !access.is_administrator => {
-                let session = record.sessions.get(body.id.session);
-                session.is_some_and(|session| session.acknowledged < body.acknowledged)
+                record.sessions.get(body.id.session).is_some()
             }
             _ => access.is_administrator,
         }

@@ -1,6 +1,7 @@
 //! Admission alone, on a cluster that needs 1 ms for each request.
 
 mod arrivals;
+mod replays;
 
 use std::ops::Range;
 
@@ -160,7 +161,7 @@ impl Fixture {
             digest: Digest::ZERO,
             payload: block.payload.clone(),
         });
-        block.requests.iter().map(|request| request.plan.accesses[0].object.0).collect()
+        block.requests.iter().filter_map(|it| Some(it.plan.accesses.first()?.object.0)).collect()
     }
 }
 

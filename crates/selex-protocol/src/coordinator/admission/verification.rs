@@ -56,6 +56,8 @@ pub(crate) struct PlannedRequest {
     pub rejection: Option<Box<Failure>>,
     /// The result of [`Service::resolve_clients`]. Applying the request sets it.
     pub resolved_payload: Option<Bytes>,
+    /// Applying the request sets it.
+    pub key_use: selex_types::KeyUse,
     /// See [`selex_types::HistoryRecord::full_node`]. Applying the request sets it.
     pub full_node: Option<ObjectId>,
     pub stored_inputs: super::StoredInputs,
@@ -158,6 +160,7 @@ impl PlannedRequest {
             authorized_roles: None,
             rejection: None,
             resolved_payload: None,
+            key_use: Default::default(),
             full_node: None,
             byte_count,
             required_logic_version,

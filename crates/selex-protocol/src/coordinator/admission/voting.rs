@@ -9,7 +9,7 @@ use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REQUEST_COST_US};
 use selex_types::{AbortVote, Block, Command, Revision};
 
 use super::chains::Chains;
-use super::planning::{Origin, PlannedBlock};
+use super::planning::{BlockLoad, Origin, PlannedBlock};
 use super::shedding::is_history_limited;
 use super::{Admission, DecodedBlock, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::coordinator::BlockVerdict;
@@ -46,13 +46,15 @@ impl Admission {
             return BlockVerdict::Abstain;
         }
         self.follow_ancestors(context, ancestors);
-        let (chain_us, ineffective_bytes) = self.add_to_backlog(context, &planned, &origins);
+        let BlockLoad { chain_us, ineffective_bytes, has_replay } =
+            self.add_to_backlog(context, &planned, &origins);
         let is_urgent = planned.requests.iter().all(|request| is_administration(context, request));
         // The proposer's stable checkpoint may be newer than this replica's.
         let is_nearly_full = |&node| {
             context.state.is_node_nearly_full(node) || self.backlog.tables.is_certified_full(node)
         };
         let is_within_limits = ineffective_bytes <= MAX_INEFFECTIVE_BYTES
+            && !has_replay
             && planned.hints.full_nodes.iter().all(is_nearly_full)
             && (is_urgent || self.is_backlog_within_limit(context, chain_us));
         // Without state, the replica has no backlog of its own, and the other voters bound the block.

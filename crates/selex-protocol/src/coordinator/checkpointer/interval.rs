@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use selex_types::{
     ChunkBuilder, ClientId, Digest, EncodedOutcome, EncodedRequest, HistoryChunk, HistoryPosition,
-    HistoryRecord, ObjectEntry, ObjectId, Sequence, SizeClass, Snapshot, encode, prefetch,
+    HistoryRecord, ObjectEntry, ObjectId, RecordSalt, Sequence, SizeClass, Snapshot, encode,
+    get_record_salt, prefetch,
 };
 
 use crate::RandomHashMap;
@@ -123,11 +124,12 @@ impl Interval {
         let mut remaining = &outcomes[..];
         for block in blocks {
             let mut sequence = block.get_first_sequence();
+            let salt = get_record_salt(block.position.block_digest);
             for group in block.requests.chunks(GROUP_LENGTH) {
                 let outcomes = remaining.split_off(..group.len()).expect("each has an outcome");
                 prefetch_records(group, outcomes);
                 for (descriptor, outcome) in group.iter().zip(outcomes) {
-                    self.add_request(sequence, descriptor, outcome);
+                    self.add_request(sequence, salt, descriptor, outcome);
                     sequence = sequence.next();
                 }
             }
@@ -152,6 +154,7 @@ impl Interval {
     fn add_request(
         &mut self,
         sequence: Sequence,
+        salt: RecordSalt,
         descriptor: &RequestDescriptor,
         outcome: &EncodedOutcome,
     ) {
@@ -178,6 +181,7 @@ impl Interval {
             running_time,
             full_node,
             activated_revision,
+            salt: descriptor.revision.redacts_records().then_some(salt),
         };
         let usage = self.usages.entry(descriptor.account).or_default();
         usage.byte_count += self.records.push_record(record);

@@ -16,6 +16,7 @@ mod index;
 mod inventories;
 mod limiting;
 mod metadata;
+mod proof_access;
 mod proving;
 mod reading;
 mod refilling;
@@ -201,8 +202,8 @@ impl History {
             confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),
             read_retries: ReadRetries::default(),
-            feed: ChangeFeed::new(service),
-            proofs: ProofQueue::new(config.cluster),
+            feed: ChangeFeed::new(service.clone()),
+            proofs: ProofQueue::new(config.cluster, service),
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
             limiter: Limiter::default(),

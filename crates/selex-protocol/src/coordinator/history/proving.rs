@@ -4,7 +4,9 @@
 //! a time, in one read per tick, so proofs delay a write of the history by at most one such read.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use selex_service::Service;
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
     CertifiedSummary, CheckpointHeader, ClientId, ClusterId, HistoryChunk, HistoryEntry,
@@ -14,8 +16,12 @@ use selex_types::{
 
 use super::History;
 use super::index::{StoredChunk, take_batch};
+use super::proof_access::ProofAccess;
 use super::reading::{HistoryRead, Reader};
 use crate::coordinator::{Action, Outbox, Requester};
+
+/// Bounds the search for a record that hides the earlier ones from a proof's recipient, to 4,096 chunks or 64 MiB.
+const MAX_EARLIER_READ_COUNT: usize = 64;
 
 /// An authenticated client's query for the proof of the request `sequence`.
 #[derive(Clone, Copy, Debug)]
@@ -26,18 +32,9 @@ pub(crate) struct ProofQuery {
     pub sequence: Sequence,
 }
 
-impl ProofQuery {
-    /// A key with limited roles must not see what its client has read with further roles.
-    fn may_read(&self, record: &HistoryRecord) -> bool {
-        let has_roles = !self.access.is_limited || record.caller.roles & !self.access.roles == 0;
-        let is_signer = Some(record.request.body.key) == self.requester.key;
-        self.access.is_administrator
-            || record.caller.client == self.client && (has_roles || is_signer)
-    }
-}
-
 pub(super) struct ProofQueue {
     cluster: ClusterId,
+    service: Arc<dyn Service>,
     /// Oldest first. The first stays until it is answered.
     queries: VecDeque<ProofQuery>,
     /// Each has one of `queries`, so none can delay the others by more than one proof.
@@ -48,9 +45,9 @@ pub(super) struct ProofQueue {
 }
 
 impl ProofQueue {
-    pub fn new(cluster: ClusterId) -> Self {
+    pub fn new(cluster: ClusterId, service: Arc<dyn Service>) -> Self {
         let (queries, clients) = Default::default();
-        Self { cluster, queries, clients, builder: None, is_reading: false }
+        Self { cluster, service, queries, clients, builder: None, is_reading: false }
     }
 
     /// Takes the result of a read.
@@ -73,10 +70,14 @@ pub(super) type ProofProgress = Result<Box<ProofBuilder>, ProofRefusal>;
 
 #[derive(Debug)]
 pub(super) struct ProofBuilder {
-    query: ProofQuery,
+    sequence: Sequence,
+    access: ProofAccess,
     /// The items that remain to be read. The first checkpoint is the proof's own, unless that is known.
     unread_chunks: VecDeque<StoredChunk>,
     unread_checkpoints: VecDeque<HistoryEntry>,
+    /// The last record of the next chunk for [`ProofAccess::check_earlier_chunks`], and the number of its calls.
+    unchecked_sequence: Sequence,
+    earlier_read_count: usize,
     record: Option<(HistoryRecord, RecordProof)>,
     checkpoint: Option<CertifiedSummary>,
     epoch_checkpoints: Vec<CertifiedSummary>,
@@ -84,7 +85,13 @@ pub(super) struct ProofBuilder {
 
 impl ProofBuilder {
     fn has_next_read(&self) -> bool {
-        !self.unread_chunks.is_empty() || !self.unread_checkpoints.is_empty()
+        !self.unread_chunks.is_empty()
+            || self.needs_earlier_chunks()
+            || !self.unread_checkpoints.is_empty()
+    }
+
+    fn needs_earlier_chunks(&self) -> bool {
+        self.unread_chunks.is_empty() && self.access.is_path_unchecked()
     }
 
     fn take_next_entries(&mut self) -> Vec<HistoryEntry> {
@@ -103,17 +110,21 @@ impl ProofBuilder {
         chunks: &[HistoryChunk],
         header: Option<&CheckpointHeader>,
     ) -> ProofProgress {
+        if let Some(oldest) = chunks.last().filter(|it| it.range.end.sequence < self.sequence) {
+            self.unchecked_sequence = oldest.range.base.sequence;
+            self.earlier_read_count += 1;
+            return self.access.check_earlier_chunks(chunks).map(|()| self);
+        }
         for chunk in chunks {
             if let Some((_, path)) = &mut self.record {
+                self.access.check_later_chunk(chunk)?;
                 path.append_chunk(chunk);
                 continue;
             }
-            let proof = RecordProof::create(chunk, self.query.sequence)
-                .ok_or(ProofRefusal::EarlierRelease)?;
-            if !self.query.may_read(&proof.0) {
-                return Err(ProofRefusal::OtherClient);
-            }
-            self.record = Some(proof);
+            let (record, path) =
+                RecordProof::create(chunk, self.sequence).ok_or(ProofRefusal::EarlierRelease)?;
+            self.access.check_record(&record, &path, chunk)?;
+            self.record = Some((record, path));
         }
         let summary = header.and_then(CertifiedSummary::from_header);
         match self.checkpoint {
@@ -148,15 +159,38 @@ impl History {
         while !self.proofs.is_reading
             && let Some(&query) = self.proofs.queries.front()
         {
-            match self.proofs.builder.take().map_or_else(|| self.plan_proof(query), Ok) {
-                Ok(mut builder) => {
+            let builder = self.proofs.builder.take().map_or_else(|| self.plan_proof(query), Ok);
+            match builder.and_then(|builder| self.plan_proof_read(builder)) {
+                Ok(read) => {
                     self.proofs.is_reading = true;
-                    let (entries, reader) = (builder.take_next_entries(), Reader::Proof(builder));
-                    outbox.push(Action::ReadHistory(HistoryRead { entries, reader }));
+                    outbox.push(Action::ReadHistory(read));
                 }
                 Err(refusal) => self.proofs.answer_query(outbox, Err(refusal)),
             }
         }
+    }
+
+    fn plan_proof_read(&self, mut builder: Box<ProofBuilder>) -> Result<HistoryRead, ProofRefusal> {
+        if builder.needs_earlier_chunks() {
+            if builder.unchecked_sequence <= self.get_unretained_sequence() {
+                builder.access.finish_path();
+            } else if builder.earlier_read_count == MAX_EARLIER_READ_COUNT {
+                return Err(ProofRefusal::Unredacted);
+            } else {
+                let entries =
+                    take_batch(self.index.iter_chunks_back_from(builder.unchecked_sequence));
+                let read = HistoryRead { entries, reader: Reader::Proof(builder) };
+                return Some(read)
+                    .filter(|it| !it.entries.is_empty())
+                    .ok_or(ProofRefusal::Unavailable);
+            }
+        }
+        Ok(HistoryRead { entries: builder.take_next_entries(), reader: Reader::Proof(builder) })
+    }
+
+    /// Returns the last request whose record the cluster has discarded, or never had.
+    fn get_unretained_sequence(&self) -> Sequence {
+        self.get_discarded_sequence().max(self.metadata.origin_sequence.unwrap_or_default())
     }
 
     fn plan_proof(&self, query: ProofQuery) -> ProofProgress {
@@ -165,9 +199,7 @@ impl History {
         if sequence > latest.sequence() {
             return Err(ProofRefusal::Uncertified(latest.sequence()));
         }
-        if sequence
-            <= self.get_discarded_sequence().max(self.metadata.origin_sequence.unwrap_or_default())
-        {
+        if sequence <= self.get_unretained_sequence() {
             return Err(ProofRefusal::Discarded);
         }
         let stored = index.find_checkpoint_after(Sequence(sequence.0 - 1));
@@ -186,8 +218,11 @@ impl History {
         }
         let epochs = index.iter_epochs().flat_map(|epoch| index.find_epoch_checkpoint_from(epoch));
         Ok(Box::new(ProofBuilder {
-            query,
+            sequence,
+            access: ProofAccess::new(self.proofs.service.clone(), query),
+            unchecked_sequence: unread_chunks[0].range.base.sequence,
             unread_chunks,
+            earlier_read_count: 0,
             unread_checkpoints: stored.into_iter().chain(epochs).collect(),
             record: None,
             checkpoint: stored.is_none().then(|| CertifiedSummary::from_header(latest)).flatten(),

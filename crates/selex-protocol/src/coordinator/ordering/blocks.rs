@@ -171,12 +171,14 @@ impl OrderingHalf {
             requests.spare_capacity_mut()[..group.len()].iter().for_each(selex_types::prefetch);
             for mut request in remaining.by_ref().take(GROUP_LENGTH) {
                 match context.state.sequence_request(&request) {
-                    Ok(sequenced) => {
-                        calls.push(
-                            admission.handle_ordered_request(
-                                context, outbox, block, &request, &sequenced,
-                            ),
-                        );
+                    Ok(mut sequenced) => {
+                        calls.push(admission.handle_ordered_request(
+                            context,
+                            outbox,
+                            block,
+                            &request,
+                            &mut sequenced,
+                        ));
                         let ordered = context.state.complete_request(
                             admission.get_service(),
                             &mut request,

@@ -194,6 +194,7 @@ impl OrderingHalf {
         admission.handle_tick(context, outbox);
         let status = OrderingStatus {
             administrator_keys: context.state.registry.get_administrator_keys().to_vec(),
+            are_numbers_unambiguous: !context.state.registry.has_numeric_names(),
             pooled_request_count: admission.count_pooled_requests() as u64,
             timely_request_count: admission.count_timely_requests() as u64,
             is_saturated: admission.is_saturated(context),

@@ -11,7 +11,7 @@ use selex_types::{
 
 use super::selector::Selector;
 use super::session::{Disposition, classify_request};
-use super::tables::{add_unindexed_tables, resolve_request};
+use super::tables::{add_unindexed_tables, compare_key_roles, resolve_request};
 use super::{Assignment, Inputs, ReplicatedState};
 use crate::HashMap;
 use crate::coordinator::SharedRequest;
@@ -113,6 +113,7 @@ impl Forecast {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let key_quota = rules.get_key_quota(record);
         add_unindexed_tables(request, rules);
+        compare_key_roles(request, rules, record);
         if let Some(resolved) = resolve_request(request, key_quota, rules, full_nodes, find_version)
         {
             resolved.apply_to(request.make_mut());

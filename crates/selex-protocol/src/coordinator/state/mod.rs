@@ -56,8 +56,8 @@ pub(crate) struct SequencedRequest {
     pub sequence: Sequence,
     caller: Caller,
     pub result_slot: ResultSlot,
-    /// Whether its key is read-only, so that no session retains it.
-    pub is_read_only: bool,
+    /// See [`Registry::get_account`].
+    pub account: ClientId,
 }
 
 /// The same, with what the order has decided for it.
@@ -180,6 +180,13 @@ impl ReplicatedState {
         Ok(self.complete_request(service, request, sequenced))
     }
 
+    /// Returns whether no session retains `request`, so that each copy of it gets a sequence number.
+    pub fn is_unretained_read(&self, request: &PlannedRequest) -> bool {
+        let body = &request.request.body;
+        !session::is_reply_retained(&self.control.rules.sessions, request)
+            || self.registry.has_read_only_key(body) && body.command != Command::Acknowledge
+    }
+
     /// The first step of [`Self::apply_request`].
     pub fn sequence_request(
         &mut self,
@@ -200,11 +207,12 @@ impl ReplicatedState {
         let rules = &self.control.rules.sessions;
         let access = self.registry.find_access(&request.request.body);
         let access = access.expect("a new request's key is registered");
-        let (caller, is_read_only) = (Caller { client, roles: access.roles }, access.is_read_only);
-        if is_read_only {
+        let caller = Caller { client, roles: access.roles };
+        let account = self.registry.get_account(&request.request.body);
+        if access.is_read_only {
             self.position.sequence = sequence;
             let result_slot = ResultSlot::default();
-            return Ok(SequencedRequest { sequence, caller, result_slot, is_read_only });
+            return Ok(SequencedRequest { sequence, caller, result_slot, account });
         }
         let record = self.registry.get_mut(client).expect("a new request's client is registered");
         if request.request.body.command == Command::Acknowledge {
@@ -212,7 +220,7 @@ impl ReplicatedState {
         }
         let result_slot = session::record_request(rules, record, request, sequence, time)?;
         self.position.sequence = sequence;
-        Ok(SequencedRequest { sequence, caller, result_slot, is_read_only })
+        Ok(SequencedRequest { sequence, caller, result_slot, account })
     }
 
     /// The second step. It copies `request` only if its plan changes while it has other references.
@@ -220,9 +228,8 @@ impl ReplicatedState {
         &mut self,
         service: &dyn Service,
         request: &mut SharedRequest,
-        SequencedRequest { sequence, caller, result_slot, .. }: SequencedRequest,
+        SequencedRequest { sequence, caller, result_slot, account }: SequencedRequest,
     ) -> OrderedRequest {
-        let account = self.registry.get_account(&request.request.body);
         let decision = self.decide_request(service, caller, request);
         let (logic_version, running_time) =
             (self.control.rules.logic_version, self.get_running_time());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
-    ClientId, ClientRecord, ClientTable, Failure, KeyAccess, PublicKey, RequestBody, Rules,
-    get_client_partition, prefetch_shared,
+    ClientId, ClientRecord, ClientReference, ClientTable, Failure, KeyAccess, PublicKey,
+    RequestBody, Rules, get_client_partition, prefetch_shared, resolve_client,
 };
 
 use crate::RandomHashMap;
@@ -17,8 +17,9 @@ pub struct Registry {
     /// Records are copied on write, so a cut shares those that do not change after it.
     records: RandomHashMap<ClientId, Arc<ClientRecord>>,
     partitions: Vec<Partition>,
-    /// `None` if several clients have the name, which an import and releases before 0.4 allow.
-    names: BTreeMap<String, Option<ClientId>>,
+    /// An import and releases before 0.4 allow several clients with one name.
+    names: BTreeMap<String, Vec<ClientId>>,
+    has_numeric_names: bool,
     /// Includes the revoked ones.
     administrators: Vec<ClientId>,
     administrator_keys: Vec<PublicKey>,
@@ -37,24 +38,25 @@ impl Registry {
             clients: table.keys().copied().collect(),
             has_changed: false,
         };
-        let mut names = BTreeMap::new();
-        for (&client, record) in tables.iter().flatten() {
-            insert_name(&mut names, client, record);
-        }
         let mut registry = Self {
             partitions: tables.iter().map(create_partition).collect(),
             administrators: (tables.iter().flatten())
                 .filter(|(_, record)| record.profile.is_administrator)
                 .map(|(&client, _)| client)
                 .collect(),
-            names,
+            names: BTreeMap::new(),
+            has_numeric_names: false,
             read_only_key_owners: (tables.iter().flatten())
                 .filter(|(_, record)| record.additional_keys.iter().any(|key| key.is_read_only))
                 .map(|(&client, _)| client)
                 .collect(),
-            records: tables.into_iter().flatten().collect(),
+            records: RandomHashMap::default(),
             administrator_keys: Vec::new(),
         };
+        for (client, record) in tables.into_iter().flatten() {
+            registry.insert_name(client, &record.profile.name);
+            registry.records.insert(client, record);
+        }
         registry.index_administrators();
         registry
     }
@@ -76,7 +78,7 @@ impl Registry {
         self.get(body.id.client)?.find_access(body.key)
     }
 
-    fn has_read_only_key(&self, body: &RequestBody) -> bool {
+    pub(super) fn has_read_only_key(&self, body: &RequestBody) -> bool {
         self.read_only_key_owners.contains(&body.id.client)
             && self.find_access(body).is_some_and(|access| access.is_read_only)
     }
@@ -86,6 +88,11 @@ impl Registry {
     pub fn get_account(&self, body: &RequestBody) -> ClientId {
         let client = body.id.client;
         if self.has_read_only_key(body) { client.get_paired_account() } else { client }
+    }
+
+    /// Returns whether `client` has a read-only key, whose requests use none of its sessions.
+    pub fn has_any_read_only_key(&self, client: ClientId) -> bool {
+        self.get(client).is_some_and(|it| it.additional_keys.iter().any(|key| key.is_read_only))
     }
 
     pub(super) fn add_read_only_key_owner(&mut self, client: ClientId) {
@@ -101,23 +108,15 @@ impl Registry {
         self.names.contains_key(name)
     }
 
-    /// Implements [`selex_service::FindClient`]. A number never selects a client by its name, so no later
-    /// registration makes a text select another client.
+    /// Returns whether a number is the name of a client with another identifier.
+    pub fn has_numeric_names(&self) -> bool {
+        self.has_numeric_names
+    }
+
+    /// Implements [`selex_service::FindClient`].
     pub(super) fn find_client(&self, text: &str) -> Result<ClientId, String> {
-        // `007` is a name.
-        let id = text.parse().ok().filter(|id: &ClientId| id.to_string() == text);
-        let client = match (text.strip_prefix("id:"), self.names.get(text), id) {
-            (Some(id), ..) => id.parse().ok(),
-            (_, Some(None), _) => {
-                return Err(format!("several clients have the name {text}; write id:N"));
-            }
-            (_, Some(&Some(named)), Some(id)) if named != id => {
-                return Err(format!(
-                    "{text} is both an identifier and the name of client {named}; write id:{id} or id:{named}"
-                ));
-            }
-            (_, named, id) => named.copied().flatten().or(id),
-        };
+        let named_clients = self.names.get(text).into_iter().flatten().copied();
+        let client = resolve_client(text, named_clients).map_err(|error| error.to_string())?;
         (client.filter(|client| self.records.contains_key(client)))
             .ok_or_else(|| format!("{text} is not a registered client; see `client list`"))
     }
@@ -173,11 +172,17 @@ impl Registry {
     /// Registers a client that is not yet registered.
     pub(super) fn insert(&mut self, client: ClientId, record: ClientRecord) {
         self.administrators.extend(record.profile.is_administrator.then_some(client));
-        insert_name(&mut self.names, client, &record);
+        self.insert_name(client, &record.profile.name);
         self.records.insert(client, Arc::new(record));
         let partition = &mut self.partitions[get_client_partition(client)];
         partition.clients.push(client);
         partition.has_changed = true;
+    }
+
+    fn insert_name(&mut self, client: ClientId, name: &str) {
+        self.has_numeric_names |=
+            matches!(ClientReference::parse(name), ClientReference::Number(id) if id != client);
+        self.names.entry(name.into()).or_default().push(client);
     }
 
     /// Iterates over the clients, in the same order on every call.
@@ -193,13 +198,4 @@ impl Registry {
             .filter_map(|(key, access)| access.is_administrator.then_some(key))
             .collect();
     }
-}
-
-fn insert_name(
-    names: &mut BTreeMap<String, Option<ClientId>>,
-    client: ClientId,
-    record: &ClientRecord,
-) {
-    let entry = names.entry(record.profile.name.clone());
-    entry.and_modify(|named| *named = None).or_insert(Some(client));
 }

@@ -93,6 +93,7 @@ impl RecordReplayer {
                     running_time: record.running_time,
                     revision,
                     idempotency_key: body.get_idempotency_key().map(|key| key.0),
+                    key_use: planned.key_use,
                     ..Context::new(record.sequence, record.time, record.caller)
                 };
                 let payload = planned.get_executed_payload().cloned().expect("it has executors");

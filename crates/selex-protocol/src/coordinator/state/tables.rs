@@ -6,11 +6,12 @@
 //! its own failure is final only if the key has no earlier result, and must be retained.
 
 use selex_service::{
-    Service, add_unindexed_key_tables, find_last_node, resolve_clients, resolve_tables,
-    restrict_to_key_tables,
+    Service, add_unindexed_key_tables, compute_operation_fingerprint, find_last_node,
+    resolve_clients, resolve_tables, restrict_to_key_tables,
 };
 use selex_types::{
-    Caller, Command, Failure, IdempotencyKey, ObjectId, Plan, Rules, Sequence, Snapshot,
+    Caller, ClientRecord, Command, Failure, IdempotencyKey, ObjectId, Plan, Rules, Sequence,
+    Snapshot,
 };
 
 use super::{Assignment, ReplicatedState};
@@ -107,6 +108,18 @@ pub(super) fn add_unindexed_tables(request: &mut SharedRequest, rules: &Rules) {
     }
 }
 
+/// Sets [`selex_types::KeyUse::has_fewer_roles`] for a request of the client with `record`.
+pub(super) fn compare_key_roles(request: &mut SharedRequest, rules: &Rules, record: &ClientRecord) {
+    let body = &request.request.body;
+    if rules.revision.authorizes_repeats()
+        && !record.additional_keys.is_empty()
+        && body.get_idempotency_key().is_some()
+        && record.find_access(body.key).is_some_and(|key| record.profile.roles & !key.roles != 0)
+    {
+        request.make_mut().key_use.has_fewer_roles = true;
+    }
+}
+
 /// Refuses a creation until its client has learned that its key is reserved for it. The order could
 /// not undo the creation if the executors found that the key has another outcome.
 pub(super) fn check_key_reservation(request: &PlannedRequest) -> Result<(), Failure> {
@@ -189,6 +202,9 @@ impl ReplicatedState {
         self.control.rules.advance_key_horizon(self.position.sequence);
         let rules = &self.control.rules;
         add_unindexed_tables(request, rules);
+        self.registry
+            .get(caller.client)
+            .inspect(|record| compare_key_roles(request, rules, record));
         let charge = match find_current_key(request) {
             Some(_) if rules.has_unresolved_earlier_calls() => Err(Failure::EarlierCallsUnresolved),
             _ if !request.plan.iter_writes().any(ObjectId::is_key_index_node) => Ok(()),
@@ -232,7 +248,7 @@ impl ReplicatedState {
         let Command::Service(payload) = &body.command else { return Ok(()) };
         let (revision, find_client) =
             (self.get_request_revision(request), |text: &str| self.registry.find_client(text));
-        if let Some((payload, plan)) = resolve_clients(
+        if let Some((resolved, plan)) = resolve_clients(
             service,
             caller,
             payload,
@@ -240,9 +256,13 @@ impl ReplicatedState {
             revision,
             &find_client,
         )? {
+            let signed_fingerprint = (revision.compares_signed_payloads()
+                && body.get_idempotency_key().is_some())
+            .then(|| compute_operation_fingerprint(service, caller.client, payload, revision));
             restore_declared_plan(request);
             let request = request.make_mut();
-            (request.resolved_payload, request.plan) = (Some(payload.into()), plan);
+            (request.resolved_payload, request.plan) = (Some(resolved.into()), plan);
+            request.key_use.signed_fingerprint = signed_fingerprint;
         }
         Ok(())
     }

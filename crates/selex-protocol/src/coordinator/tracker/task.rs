@@ -30,6 +30,7 @@ impl PartialEq for TaskDefinition {
     fn eq(&self, other: &Self) -> bool {
         let (left, right) = (&self.request, &other.request);
         self.parameters == other.parameters
+            && left.key_use == right.key_use
             && (left.ptr_eq(right)
                 || (&left.request.body, &left.plan, &left.rejection, &left.resolved_payload)
                     == (
@@ -67,6 +68,7 @@ impl TaskDefinition {
             caller,
             logic_version,
             idempotency_key: body.get_idempotency_key().map(|key| key.0),
+            key_use: self.request.key_use,
             mode,
             yield_count: 0,
             rejection: self.request.rejection.clone(),

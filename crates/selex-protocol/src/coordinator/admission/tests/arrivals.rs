@@ -5,17 +5,24 @@ use selex_types::{BlockPayload, Plan, Request, decode};
 
 use super::*;
 
-/// A payload names the object that it writes.
+const FORBIDDEN_OBJECT: ObjectId = ObjectId(FIRST_READ_OBJECT - 1);
+pub(super) const FIRST_READ_OBJECT: u64 = 1 << 32;
+
+/// A payload names the object that it writes, or from [`FIRST_READ_OBJECT`] on reads with a large reply.
 struct WriteService;
 
 impl Service for WriteService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
-        let object = decode(payload).map_err(|error| error.to_string())?;
-        Ok(Plan {
-            accesses: vec![Access { object, mode: AccessMode::Write }],
-            cost_us: 100,
-            max_reply_bytes: 0,
-        })
+        let object: ObjectId = decode(payload).map_err(|error| error.to_string())?;
+        let (mode, max_reply_bytes) = match object.0 {
+            ..FIRST_READ_OBJECT => (AccessMode::Write, 0),
+            _ => (AccessMode::Read, selex_types::limits::MAX_REPLY_BYTES as u32),
+        };
+        Ok(Plan { accesses: vec![Access { object, mode }], cost_us: 100, max_reply_bytes })
+    }
+
+    fn authorize(&self, _: selex_types::Caller, payload: &[u8]) -> Result<(), String> {
+        if decode(payload) == Ok(FORBIDDEN_OBJECT) { Err("forbidden".into()) } else { Ok(()) }
     }
 
     fn execute(
@@ -29,7 +36,7 @@ impl Service for WriteService {
 }
 
 /// Returns a fixture in which `BUSY` and `OTHER` have each had one request ordered.
-fn create_fixture() -> Fixture {
+pub(super) fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new();
     fixture.admission.service = Arc::new(WriteService);
     for client in [BUSY, OTHER] {
@@ -41,7 +48,7 @@ fn create_fixture() -> Fixture {
 
 impl Fixture {
     /// Returns a cheap write of the object `number`.
-    fn create_request(&self, client: ClientId, number: u64) -> Request {
+    pub(super) fn create_request(&self, client: ClientId, number: u64) -> Request {
         let mut request =
             create_planned_request(client, RequestNumber(number), ObjectId(0)).request;
         request.body.terms =
@@ -51,7 +58,7 @@ impl Fixture {
     }
 
     /// Admits `requests` as one batch of another replica, and returns how many are redundant.
-    fn forward_requests(&mut self, requests: &[Request]) -> usize {
+    pub(super) fn forward_requests(&mut self, requests: &[Request]) -> usize {
         let (quorums, entry) = (self.context.quorums, ReplicaId(1));
         let reply_address =
             AddressProof::new(Digest::ZERO, quorums, entry).verify_address(quorums, entry).unwrap();
@@ -73,7 +80,7 @@ impl Fixture {
         self.admission.handle_forwarded_batch(&self.context, &mut self.outbox, &batch)
     }
 
-    fn forward_numbers(
+    pub(super) fn forward_numbers(
         &mut self,
         client: ClientId,
         numbers: impl IntoIterator<Item = u64>,
@@ -84,24 +91,31 @@ impl Fixture {
     }
 
     /// Proposes and applies a block. Returns how many of its requests are ordered, and how many are not.
-    fn order_and_skip_requests(&mut self) -> (usize, usize) {
+    pub(super) fn order_and_skip_requests(&mut self) -> (usize, usize) {
         self.propose_block();
-        let Self { admission, context, outbox, ancestors, .. } = self;
-        let block = admission.begin_final_block(context, &ancestors.pop().unwrap()).unwrap();
-        let mut skipped_count = 0;
-        for request in &block.requests {
-            match context.state.sequence_request(request) {
-                Ok(sequenced) => {
-                    admission.handle_ordered_request(context, outbox, &block, request, &sequenced);
-                    admission.backlog.apply_oldest(None);
-                }
-                Err(disposition) => {
-                    admission.handle_skipped_request(context, outbox, request, &disposition);
-                    skipped_count += 1;
-                }
+        let block = self.ancestors.pop().unwrap();
+        let accounts = self.apply_block(&block);
+        let ordered_count = accounts.iter().flatten().count();
+        (ordered_count, accounts.len() - ordered_count)
+    }
+
+    /// Returns the account of each request that is ordered.
+    pub(super) fn apply_block(&mut self, block: &Block) -> Vec<Option<ClientId>> {
+        let Self { admission, context, outbox, .. } = self;
+        let block = admission.begin_final_block(context, block).unwrap();
+        let apply_request = |request: &SharedRequest| match context.state.sequence_request(request)
+        {
+            Ok(mut sequenced) => {
+                admission.handle_ordered_request(context, outbox, &block, request, &mut sequenced);
+                admission.backlog.apply_oldest(None);
+                Some(sequenced.account)
             }
-        }
-        (block.requests.len() - skipped_count, skipped_count)
+            Err(disposition) => {
+                admission.handle_skipped_request(context, outbox, request, &disposition);
+                None
+            }
+        };
+        block.requests.iter().map(apply_request).collect()
     }
 
     fn count_arrivals_and_pooled(&self) -> (usize, usize) {
@@ -117,7 +131,7 @@ impl Fixture {
         poll.1
     }
 
-    fn create_block(&self, requests: Vec<Request>) -> Block {
+    pub(super) fn create_block(&self, requests: Vec<Request>) -> Block {
         let payload = BlockPayload { requests, ..BlockPayload::default() }.encode();
         Block { height: Height(1), time: self.context.block_clock, digest: Digest::ZERO, payload }
     }
@@ -326,8 +340,28 @@ fn refused_request_that_the_leader_orders_keeps_its_subscriber() {
     let block = fixture.create_block(vec![request]);
     let Fixture { admission, context, outbox, .. } = &mut fixture;
     let block = admission.begin_final_block(context, &block).unwrap();
-    let sequenced = context.state.sequence_request(&block.requests[0]).ok().unwrap();
-    let call =
-        admission.handle_ordered_request(context, outbox, &block, &block.requests[0], &sequenced);
+    let mut sequenced = context.state.sequence_request(&block.requests[0]).ok().unwrap();
+    let call = admission.handle_ordered_request(
+        context,
+        outbox,
+        &block,
+        &block.requests[0],
+        &mut sequenced,
+    );
     assert_eq!(call.subscribers.0[..], [(ConnectionId(7), false)]);
+}
+
+#[test]
+fn forbidden_request_with_an_idempotency_key_is_admitted_only_from_revision_5_on() {
+    for (revision, key, expected_count) in
+        [(Revision::R4, None, 1), (Revision::R4, Some("a"), 0), (Revision::R5, Some("a"), 1)]
+    {
+        let mut fixture = create_fixture();
+        fixture.context.state.control.rules.revision = revision;
+        fixture.options.idempotency_key = key.map(selex_types::IdempotencyKey::from_text);
+        let mut forbidden = fixture.create_request(BUSY, 1);
+        forbidden.body.command = Command::Service(encode(&FORBIDDEN_OBJECT));
+        fixture.forward_requests(&[forbidden, fixture.create_request(BUSY, 2)]);
+        assert_eq!(fixture.admission.count_pooled_requests(), 1 + expected_count);
+    }
 }

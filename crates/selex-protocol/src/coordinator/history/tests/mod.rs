@@ -1,5 +1,6 @@
 mod fixture;
 mod limiting;
+mod proof_access;
 mod proving;
 mod refilling;
 mod retention;
@@ -26,6 +27,7 @@ fn create_chunk(base: HistoryPosition, record_count: u64, reply: impl Into<Bytes
         builder.push_record(HistoryRecord {
             full_node: None,
             activated_revision: None,
+            salt: None,
             sequence,
             time: Timestamp(0),
             running_time: Timestamp(0),

@@ -4,11 +4,12 @@ use selex_testing::history::create_chunk;
 use selex_types::*;
 
 use super::fixture::{Fixture, SECOND};
+use super::proof_access::create_writes;
 use crate::coordinator::history::ProofQuery;
 use crate::coordinator::{ConnectionId, Requester};
 
 const ACCESS: KeyAccess =
-    KeyAccess { roles: 0, is_read_only: false, is_limited: false, is_administrator: false };
+    KeyAccess { roles: 1, is_read_only: false, is_limited: false, is_administrator: false };
 
 /// Starts with ten records of an earlier release, and certifies `count` checkpoints of one record each.
 fn create_fixture(count: usize) -> Fixture {
@@ -54,10 +55,11 @@ fn proof_in_a_quiet_cluster_ends_at_a_near_checkpoint() {
 #[test]
 fn only_a_key_with_the_senders_roles_or_an_administrator_gets_a_record() {
     let mut fixture = create_fixture(2);
-    let limited = KeyAccess { is_limited: true, ..ACCESS };
+    let limited = KeyAccess { roles: 0, is_limited: true, ..ACCESS };
     for (client, access, sequence, expected) in [
         (2, ACCESS, 11, Some(ProofRefusal::OtherClient)),
         (2, KeyAccess { is_administrator: true, ..ACCESS }, 11, None),
+        (1, KeyAccess { roles: 0, ..ACCESS }, 11, Some(ProofRefusal::OtherClient)),
         (1, limited, 11, Some(ProofRefusal::OtherClient)),
         (1, KeyAccess { roles: 1, ..limited }, 11, None),
         (1, ACCESS, 0, Some(ProofRefusal::Discarded)),
@@ -70,4 +72,23 @@ fn only_a_key_with_the_senders_roles_or_an_administrator_gets_a_record() {
             "{access:?}"
         );
     }
+}
+
+#[test]
+fn proof_is_refused_after_a_denied_write_until_another_client_has_sent_a_request() {
+    let mut fixture = create_fixture(0);
+    for index in 0..202 {
+        let base = fixture.chunks.last().unwrap().range.end;
+        let chunk = match index {
+            0 => create_writes(base, "d"),
+            100 => create_writes(base, "o"),
+            _ => create_chunk(base, 0, 1),
+        };
+        fixture.history.append_chunks(&mut fixture.outbox, vec![chunk.clone()]);
+        fixture.chunks.push(chunk);
+        fixture.certify_checkpoint(Duration::ZERO, Duration::ZERO);
+    }
+    fixture.run_for(SECOND);
+    let refusals = [11, 110, 212].map(|it| query_proof(&mut fixture, 1, ACCESS, it).err());
+    assert_eq!(refusals, [Some(ProofRefusal::Unredacted), Some(ProofRefusal::Unredacted), None]);
 }

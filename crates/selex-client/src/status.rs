@@ -7,9 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::limits::MAX_ARCHIVER_COUNT;
 use selex_types::{
-    BucketId, Demotion, DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet,
-    ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
+    ArchiverEntry, BucketId, Demotion, DemotionEvent, FaultKind, Height, Outage, Quorums,
+    ReplicaId, ReplicaSet, ReplicaStatus, Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
 
@@ -69,6 +70,10 @@ pub struct ClusterStatus {
     pub over_share_client_count: Option<u32>,
     /// Whether the replicas keep records for an archiver.
     pub has_archiver: bool,
+    /// The attached archivers, slowest first.
+    pub archivers: Vec<ArchiverEntry>,
+    /// The position of an archiver that attached before revision 5, and is not yet in `archivers`.
+    pub unnamed_archived_sequence: Option<Sequence>,
     /// See [`selex_types::HistoryStatus::is_full`].
     pub is_history_full: bool,
     /// See [`selex_types::HistoryStatus::time_left_s`].
@@ -270,6 +275,10 @@ impl ClusterStatus {
             over_share_client_count: reports
                 .get_confirmed_value(|status| status.history.over_share_client_count),
             has_archiver: reports.is_confirmed(|status| status.history.archived_sequence.is_some()),
+            archivers: reports.list_archivers(),
+            unnamed_archived_sequence: reports
+                .get_confirmed_value(|status| status.history.unnamed_archived_sequence)
+                .flatten(),
             is_history_full: reports.is_confirmed(|status| status.history.is_full),
             history_time_left_s: reports
                 .get_confirmed_value(|status| status.history.time_left_s.map(Reverse))
@@ -467,6 +476,28 @@ impl Reports<'_> {
             self.statuses.iter().all(|status| status.absent_buckets.contains(bucket))
         };
         self.statuses[0].absent_buckets.iter().filter(is_absent).collect()
+    }
+
+    fn list_archivers(&self) -> Vec<ArchiverEntry> {
+        let entries =
+            self.statuses.iter().flat_map(|it| it.archivers.iter().take(MAX_ARCHIVER_COUNT));
+        let names = BTreeSet::from_iter(entries.map(|entry| (entry.id, &entry.location)));
+        let archivers = names.into_iter().filter_map(|(id, location)| {
+            let (archived_sequence, current_sequence) = self.get_confirmed_value(|status| {
+                let mut entries = status.archivers.iter().take(MAX_ARCHIVER_COUNT);
+                let entry = entries.find(|it| it.id == id).filter(|it| it.location == *location)?;
+                Some((entry.archived_sequence, entry.current_sequence))
+            })??;
+            Some(ArchiverEntry {
+                id,
+                location: location.clone(),
+                archived_sequence,
+                current_sequence,
+            })
+        });
+        let mut archivers = Vec::from_iter(archivers);
+        archivers.sort_by_key(|entry| entry.archived_sequence);
+        archivers
     }
 
     fn list_wrong_results(&self) -> Vec<Demotion> {

@@ -12,6 +12,7 @@
 //! | `objects.bin`, up to release 0.4 | `selex backup objects 2` | Each object's length (4 bytes) and bytes, in the order of the tables. The length 2³² - 1 marks a lost object |
 //! | `changes/` of a restore | `selex changes 1` | The rules and changed rows after the archived requests. `BUCKET.pages` has the changed pages |
 //! | `LAST.history` | `selex history 3` | The sequence number and running hash before its records, a certificate, its manifest, and each link up to request `LAST`. A link is its length (4 bytes), then each `HistoryRecord` after its length. Version 2 has bare records |
+//! | `archiver.id` | none | The identifier under which the archive was attached, and its directory's location and inode |
 
 mod archive;
 mod backup;
@@ -28,7 +29,7 @@ mod restore;
 mod scratch;
 mod trust;
 
-pub use archive::{Archive, Archiver, Attachment, AuditSummary};
+pub use archive::{Archive, Archiver, AttachMode, Attachment, AuditSummary, Registration};
 pub use backup::{Backup, BackupWriter, CreatedBackup, create_backup};
 pub use changes::{CHANGES_DIRECTORY_NAME, Changes};
 pub use clients::{LaterCommands, RestoredClients};

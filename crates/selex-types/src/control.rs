@@ -1,9 +1,11 @@
 //! The replicated state that is neither an object nor a client.
 
+mod archiver;
 mod dataset;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use archiver::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use dataset::*;

@@ -51,6 +51,8 @@ define_byte_arrays! {
     Signature(64);
     /// Random per cluster. Every signature covers it, so none can be replayed in another cluster.
     ClusterId(16);
+    /// Identifies the archiver of one archive.
+    ArchiverId(8);
 }
 
 impl Default for Digest {

@@ -348,7 +348,7 @@ pub struct HistoryInventory {
     /// The epochs of its [`HistoryItem::EpochCheckpoint`] items.
     #[borsh(deserialize_with = "decode_epochs")]
     pub epochs: BTreeSet<u64>,
-    /// The last record that an archiver has, if one is attached.
+    /// The position of the [`crate::UnnamedArchiver`], or once there can be none, of the slowest archiver.
     pub archived_sequence: Option<Sequence>,
     /// It has no position. Release 0.5 sets this only after a detachment, and also omits the position
     /// once it has released an unarchived record for space.
@@ -415,8 +415,15 @@ pub struct HistoryStatus {
     pub byte_count: u64,
     /// The size limit, which by default follows the disk's free space.
     pub max_bytes: u64,
-    /// The last record that an archiver has, if one is attached.
+    /// The last record that every archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
+    /// The position of the [`crate::UnnamedArchiver`], if one is attached.
+    #[borsh(
+        serialize_with = "crate::since_wire_7::serialize",
+        deserialize_with = "crate::since_wire_7::deserialize"
+    )]
+    #[serde(default)]
+    pub unnamed_archived_sequence: Option<Sequence>,
     /// How much of the retention, in time or in size, the archiver's lag has used. Only the size
     /// limit refuses clients.
     pub archive_lag_percent: u8,

@@ -42,6 +42,8 @@ pub const MAX_DATASET_BYTES: u64 = 2 << 30;
 pub const MAX_DATASET_COUNT: usize = 16;
 /// The replicated state lists this many of the latest replaced or removed versions.
 pub const MAX_FORMER_DATASET_COUNT: usize = 128;
+/// Archivers that may be attached at once.
+pub const MAX_ARCHIVER_COUNT: usize = 16;
 pub const MAX_DATASET_NAME_BYTES: usize = 64;
 /// A dataset's bytes start at a multiple of this address.
 pub const DATASET_ALIGNMENT: usize = 4096;

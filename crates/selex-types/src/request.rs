@@ -325,13 +325,22 @@ pub enum AdminCommand {
         client: ClientId,
         key: PublicKey,
     },
+    /// Sets an archiver's position. The replicas keep all later records, and the datasets that those activate.
+    AcknowledgeArchive(crate::ArchiveAcknowledgement),
+    /// Lets the replicas release what only this archiver lacks.
+    DetachArchiver {
+        archiver: crate::ArchiverId,
+    },
 }
 
 impl AdminCommand {
     /// Returns the revision that must be in force before the command is ordered, since the builds
     /// without it cannot decode the command.
     pub fn get_required_revision(&self) -> Revision {
-        Revision::CURRENT
+        match self {
+            Self::AcknowledgeArchive(_) | Self::DetachArchiver { .. } => Revision::R5,
+            _ => Revision::CURRENT,
+        }
     }
 }
 

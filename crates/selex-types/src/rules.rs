@@ -45,6 +45,8 @@ pub struct Rules {
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
     pub datasets: DatasetTable,
+    /// Empty before [`Revision::R5`].
+    pub archivers: crate::ArchiverTable,
     /// A checkpoint is cut early after this many bytes of blocks.
     pub checkpoint_interval_bytes: u64,
     /// Each bucket has this many standbys, or f if that is less.
@@ -205,6 +207,7 @@ impl Rules {
         has_unchecked_owners: false,
         logic_version: LogicVersion::UNVERSIONED,
         datasets: DatasetTable::EMPTY,
+        archivers: crate::ArchiverTable::EMPTY,
         checkpoint_interval_bytes: 32 << 20,
         max_standby_count: u8::MAX,
         sessions: SessionRules {
@@ -237,6 +240,12 @@ impl Rules {
     /// Returns the latest demotions for wrong results, oldest first.
     pub fn get_demotions(&self) -> &[crate::Demotion] {
         self.evidence.as_ref().map_or(&[], |log| &log.demotions)
+    }
+
+    /// Returns whether the replicas may keep records for an archiver that is not in [`Self::archivers`].
+    pub fn may_have_unnamed_archiver(&self) -> bool {
+        !self.revision.has_archiver_table()
+            || self.archivers.unnamed == crate::UnnamedArchiver::Unknown
     }
 
     /// Counts the `interval` of block time between two consecutive blocks.

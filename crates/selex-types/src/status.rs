@@ -38,6 +38,12 @@ pub struct ReplicaStatus {
     /// One for each staged version that may be activated.
     #[serde(skip)]
     pub dataset_statements: Vec<crate::Signed<crate::DatasetStatement>>,
+    #[borsh(
+        serialize_with = "crate::since_wire_7::serialize",
+        deserialize_with = "crate::since_wire_7::deserialize"
+    )]
+    #[serde(default)]
+    pub archivers: Vec<crate::ArchiverEntry>,
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,

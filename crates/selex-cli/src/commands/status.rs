@@ -88,6 +88,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
             "{count} requests are waiting. The oldest ordered one is {age:.1?} old."
         ))?;
     }
+    super::archive::describe_archivers(status).into_iter().try_for_each(print_line)?;
     super::upgrade::describe_versions(status).into_iter().try_for_each(print_line)?;
     if let (Some(epoch), Some(tolerated_count)) = (status.epoch, status.tolerated_fault_count) {
         print_line(format_args!(

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
 use selex_filesystem::{lock_directory, sync_open_directory};
-use selex_types::{ArchivedRange, CheckpointHeader, DatasetTable, HistoryPosition, Sequence};
+use selex_types::{ArchivedRange, CheckpointHeader, HistoryPosition, Rules, Sequence};
 use tempfile::TempPath;
 
 use super::Attachment;
@@ -52,8 +52,12 @@ pub struct Archiver {
     base_sequence: Sequence,
     position: HistoryPosition,
     /// Those at `position`.
-    datasets: DatasetTable,
-    attachment: Attachment,
+    rules: Rules,
+    /// The archive began before archivers had identities.
+    began_unnamed: bool,
+    attachment: Option<Attachment>,
+    /// This process has written a file, or found the archive up to date.
+    has_continued: bool,
     certificate_attempt_count: u32,
     /// That of the last file. The cluster file may have a much later membership.
     anchor: TrustAnchor,
@@ -79,15 +83,20 @@ impl Archiver {
         let anchor = TrustAnchor::from_checkpoint(cluster.id(), &checkpoint);
         let (cluster, downloader) = (cluster.clone(), HistoryDownloader::new(cluster));
         let first_reader = paths.iter().find_map(|path| HistoryReader::open(path).ok());
-        let base_sequence = first_reader.map_or(position, |reader| reader.header.base).sequence;
+        let first_header = first_reader.as_ref().map(|reader| &reader.header);
+        let base_sequence = first_header.map_or(position, |header| header.base).sequence;
+        let first_checkpoint = first_header.map_or(&checkpoint, |header| &header.checkpoint);
+        let began_unnamed = !first_checkpoint.manifest.control.rules.revision.has_archiver_table();
         Ok(Self {
             cluster,
             directory: directory.into(),
             handle,
             base_sequence,
             position,
-            datasets: checkpoint.manifest.control.rules.datasets,
-            attachment: Attachment::Unconfirmed,
+            rules: checkpoint.manifest.control.rules,
+            began_unnamed,
+            attachment: None,
+            has_continued: paths.is_empty(),
             certificate_attempt_count: 0,
             anchor,
             downloader,
@@ -99,9 +108,42 @@ impl Archiver {
         ArchivedRange { base: self.base_sequence, last: self.sequence() }
     }
 
-    /// What the replicas said during the latest [`Self::archive_records`].
-    pub fn attachment(&self) -> Attachment {
-        self.attachment
+    /// What the replicas last said about this archive as the unnamed one, if it may be that.
+    pub fn attachment(&self) -> Option<Attachment> {
+        self.attachment.filter(|_| self.may_be_unnamed())
+    }
+
+    /// Tells the replicas the archive's range, if it may be the unnamed one. [`Self::archive_records`]
+    /// does that too, before it adds a file.
+    pub async fn attach_unnamed(&mut self) {
+        self.attachment = self.send_range().await;
+    }
+
+    /// The rules at the archive's end.
+    pub(super) fn get_rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub(super) fn began_unnamed(&self) -> bool {
+        self.began_unnamed
+    }
+
+    pub(super) fn has_continued(&self) -> bool {
+        self.has_continued
+    }
+
+    pub(super) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn may_be_unnamed(&self) -> bool {
+        self.began_unnamed && self.rules.may_have_unnamed_archiver()
+    }
+
+    fn send_range(&self) -> impl Future<Output = Option<Attachment>> + use<> {
+        let (cluster, range) =
+            (self.cluster.clone(), self.may_be_unnamed().then(|| self.get_range()));
+        async move { Some(cluster.attach_archive(range?).await) }
     }
 
     /// The last request that is durably archived.
@@ -118,7 +160,7 @@ impl Archiver {
     pub async fn archive_records(&mut self) -> Result<bool> {
         let base = self.position;
         let (attachment, offers) = tokio::join!(
-            self.cluster.attach_archive(self.get_range()),
+            self.send_range(),
             self.downloader.collect_next_checkpoints(base.sequence),
         );
         self.attachment = attachment;
@@ -135,7 +177,10 @@ impl Archiver {
             result => result?,
         };
         self.certificate_attempt_count = 0;
-        let Some(checkpoint) = checkpoint else { return Ok(false) };
+        let Some(checkpoint) = checkpoint else {
+            self.has_continued = true;
+            return Ok(false);
+        };
         self.cluster.adopt_membership(checkpoint.membership());
         let header = HistoryHeader { base, checkpoint };
         let create_sink = || create_file(&self.directory, &header);
@@ -146,14 +191,14 @@ impl Archiver {
             let cause = format!("the cluster has another history up to request {}", base.sequence);
             return Err(OperationError::invalid_file(&self.directory, cause));
         }
-        let (path, datasets) = (file.finish()?, &header.checkpoint.manifest.control.rules.datasets);
+        let (path, rules) = (file.finish()?, &header.checkpoint.manifest.control.rules);
         // Each activation changes the table for good.
-        if *datasets != self.datasets {
+        if rules.datasets != self.rules.datasets {
             self.archive_datasets(&path).await?;
         }
         publish_file(path, &header, &self.directory, &self.handle)?;
-        self.datasets.clone_from(datasets);
-        self.position = header.get_end();
+        self.rules.clone_from(rules);
+        (self.position, self.has_continued) = (header.get_end(), true);
         self.anchor = TrustAnchor::from_checkpoint(self.cluster.id(), &header.checkpoint);
         Ok(true)
     }

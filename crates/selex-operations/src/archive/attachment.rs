@@ -1,4 +1,4 @@
-//! Tells the replicas which records they must protect for an archiver.
+//! Tells the replicas which records they must protect for the [`selex_types::UnnamedArchiver`].
 
 use std::future::ready;
 

@@ -3,9 +3,12 @@
 mod archiver;
 mod attachment;
 mod history_file;
+mod identity;
 mod proving;
 mod reader;
+mod registration;
 
 pub use archiver::Archiver;
 pub use attachment::Attachment;
 pub use reader::{Archive, AuditSummary};
+pub use registration::{AttachMode, Registration};

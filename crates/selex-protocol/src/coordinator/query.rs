@@ -160,6 +160,7 @@ impl TrackingHalf {
                 .map(|version| self.replicator.datasets.get_progress(&self.context, version))
                 .collect(),
             dataset_statements: self.replicator.datasets.sign_statements(&self.context),
+            archivers: rules.archivers.entries.clone(),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),

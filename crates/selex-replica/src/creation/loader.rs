@@ -104,10 +104,10 @@ impl StateLoader {
     }
 
     /// Replaces the rules of a new cluster by those of the state that is restored, except for the
-    /// standby count.
+    /// standby count and the source's archivers.
     pub fn set_rules(&mut self, rules: Rules) {
-        self.control.rules =
-            Rules { max_standby_count: self.control.rules.max_standby_count, ..rules };
+        let max_standby_count = self.control.rules.max_standby_count;
+        self.control.rules = Rules { max_standby_count, archivers: Default::default(), ..rules };
     }
 
     /// Makes the state digest cover what the source has besides its objects, such as its clients.

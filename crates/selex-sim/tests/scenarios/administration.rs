@@ -1,5 +1,6 @@
 //! Changes to the registry and the membership, and administrators' queries.
 
+mod archivers;
 mod datasets;
 mod keys;
 mod revisions;

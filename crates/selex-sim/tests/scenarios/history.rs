@@ -58,6 +58,11 @@ fn start_with_retention(max_age: Duration) -> Cluster {
     Cluster::start(Options { history_retention, ..Options::new(1) })
 }
 
+fn start_unnamed_with_retention(max_age: Duration) -> Cluster {
+    let history_retention = HistoryRetention { max_age, max_bytes: Some(MAX_BYTES) };
+    Cluster::start(Options { history_retention, ..create_unnamed_options() })
+}
+
 /// Sends 2 MB/s of administrative commands that fail. Returns whether the last one was refused.
 fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
     let (end, mut is_refused) = (cluster.now() + duration, false);
@@ -152,7 +157,7 @@ fn damaged_records_are_fetched_again() {
 
 #[test]
 fn old_records_are_released_only_once_the_archiver_has_them() {
-    let mut cluster = start_with_retention(10 * SECOND);
+    let mut cluster = start_unnamed_with_retention(10 * SECOND);
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     cluster.run_workload(8 * SECOND, 20);
     cut_power(&mut cluster);
@@ -178,7 +183,7 @@ fn old_records_are_released_only_once_the_archiver_has_them() {
 
 #[test]
 fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
-    let mut cluster = start_with_retention(3600 * SECOND);
+    let mut cluster = start_unnamed_with_retention(3600 * SECOND);
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     assert!(flood_history(&mut cluster, 12 * SECOND));
     cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
@@ -201,7 +206,7 @@ fn many_clients_are_stopped_before_they_displace_the_records_that_an_archiver_la
     // The shares of fewer than 21 clients can end before the history is full.
     let client_weights = vec![1; 40];
     let mut cluster =
-        Cluster::start(Options { history_retention, client_weights, ..Options::new(1) });
+        Cluster::start(Options { history_retention, client_weights, ..create_unnamed_options() });
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     cluster.run_workload(12 * SECOND, 10);
     let status = get_history_status(&cluster);
@@ -265,7 +270,7 @@ fn stop_does_not_use_up_the_retention() {
 
 #[test]
 fn unarchived_records_outlast_the_retention_and_a_wipe_of_each_replica() {
-    let mut cluster = start_with_retention(10 * SECOND);
+    let mut cluster = start_unnamed_with_retention(10 * SECOND);
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     cluster.run_workload(12 * SECOND, 20);
     cluster.wait_for_all_answers();
@@ -320,7 +325,7 @@ fn new_members_offer_a_checkpoint_that_each_earlier_membership_verifies() {
 #[test]
 fn small_administrative_commands_of_an_ordinary_client_count_against_its_share() {
     let history_retention = HistoryRetention { max_bytes: Some(200_000), ..Default::default() };
-    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    let mut cluster = Cluster::start(Options { history_retention, ..create_unnamed_options() });
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     let is_refused =
         (0..60).any(|_| send_failing_command(&mut cluster, CLIENT, 1500, 250 * MILLISECOND));

@@ -61,6 +61,11 @@ fn start_cluster_without_hedges() -> Cluster {
     Cluster::start(options)
 }
 
+/// Returns the options of a cluster whose archivers have no identities.
+fn create_unnamed_options() -> Options {
+    Options { revision: selex_types::Revision::R4, ..Options::new(1) }
+}
+
 fn start_cluster(max_faults: usize) -> Cluster {
     Cluster::start(Options::new(max_faults))
 }

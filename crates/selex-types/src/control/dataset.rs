@@ -224,6 +224,13 @@ impl DatasetTable {
         Ok(())
     }
 
+    /// Returns the entry that leaves `former_versions` if the active version of `name` is removed.
+    pub fn find_displaced_version(&self, name: &str) -> Option<(DatasetVersion, Sequence)> {
+        self.entries[self.find_index(name).ok()?].active?;
+        let is_full = self.former_versions.len() >= MAX_FORMER_DATASET_COUNT;
+        is_full.then(|| self.former_versions[0])
+    }
+
     fn record_removal(&mut self, version: Option<DatasetVersion>, sequence: Sequence) {
         self.former_versions.extend(version.map(|version| (version, sequence)));
         if self.former_versions.len() > MAX_FORMER_DATASET_COUNT {

@@ -160,4 +160,6 @@ define_predicates! {
     authorizes_repeats: R5,
     /// A repeat is also recognized by its signed payload, whose clients may not have been registered at first.
     compares_signed_payloads: R5,
+    /// Archivers and their positions are in [`crate::Rules::archivers`].
+    has_archiver_table: R5,
 }

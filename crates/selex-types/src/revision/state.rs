@@ -21,9 +21,13 @@ impl Rules {
                 "revision {current} is in force, and revision {number} cannot read what it wrote"
             ));
         }
+        let had_archiver_table = self.revision.has_archiver_table();
         match Revision::from_number(number) {
             Ok(revision) => self.revision = revision,
             Err(_) => self.unimplemented_revision = Some(number),
+        }
+        if self.revision.has_archiver_table() && !had_archiver_table {
+            self.archivers.unnamed = crate::UnnamedArchiver::Unknown;
         }
         Ok(())
     }
@@ -110,6 +114,9 @@ impl Rules {
             self.evidence.iter().try_for_each(|log| log.serialize(writer))?;
             (self.key_horizon, self.sessions.limits).serialize(writer)?;
         }
+        if self.revision.has_archiver_table() {
+            self.archivers.serialize(writer)?;
+        }
         Ok(())
     }
 
@@ -157,6 +164,9 @@ impl Rules {
             }
             (rules.key_horizon, rules.sessions.limits) =
                 BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if revision.has_archiver_table() {
+            rules.archivers = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

@@ -57,6 +57,14 @@ fn assert_state_continues(workspace: &Workspace, deposit: &Value) {
 pub fn start_archiver(workspace: &Workspace) -> ChildGuard {
     let archiver =
         ChildGuard(workspace.create_command("archive --output archive").spawn().unwrap());
+    wait_until("the attachment", || workspace.get_path("archive/archiver.id").exists());
+    archiver
+}
+
+/// Starts a one-off run, which orders no acknowledgement, so that a test can count sequence numbers.
+pub fn start_unattached_archiver(workspace: &Workspace) -> ChildGuard {
+    let mut command = workspace.create_command("archive --output archive --until-sequence 1000000");
+    let archiver = ChildGuard(command.spawn().unwrap());
     let mut audit = workspace.create_command("audit --archive archive");
     wait_until("the archive's first file", || audit.output().unwrap().status.success());
     archiver
@@ -185,7 +193,7 @@ fn backup_waits_for_paused_replicas_until_its_timeout() {
 fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
     let cluster = workspace.start_cluster();
-    drop(start_archiver(&workspace));
+    drop(start_unattached_archiver(&workspace));
     make_deposit(&workspace);
     workspace.run_command("backup --output backup");
     let deposit = make_deposit(&workspace);
@@ -210,7 +218,7 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
 fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();
-    let archiver = start_archiver(&workspace);
+    let archiver = start_unattached_archiver(&workspace);
     workspace.run_command("backup --output backup");
     make_deposit(&workspace);
     workspace.assert_error("call get_margin 9999", "does not exist");
@@ -325,7 +333,7 @@ fn read_history(workspace: &Workspace, filters: &str) -> Vec<Value> {
 fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
-    drop(start_archiver(&workspace));
+    drop(start_unattached_archiver(&workspace));
     workspace.run_command("backup --output backup");
     let keyed_deposit = "adjust_collateral 50 --amount 7 --idempotency-key first";
     let deposit = workspace.call_operation(keyed_deposit);

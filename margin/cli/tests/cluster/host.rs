@@ -76,7 +76,7 @@ fn full_output_ends_no_command() {
     let mut up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());
     workspace.wait_until_healthy();
     // A new archive starts at the stable checkpoint, which must precede the request.
-    drop(crate::backup::start_archiver(&workspace));
+    drop(crate::backup::start_unattached_archiver(&workspace));
     kill_process(list_children(&up)[0], Signal::KILL).unwrap();
     workspace.call_operation("get_margin 0");
     run_command("archive --output archive --until-sequence 1");

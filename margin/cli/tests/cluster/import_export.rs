@@ -409,7 +409,7 @@ fn number_that_is_the_name_of_another_client_is_no_identifier() {
     workspace.get_directory().write_client_keys([("101", &key)]).unwrap();
     let _cluster = workspace.start_cluster();
     // An archive starts at the current checkpoint, which must precede the requests.
-    workspace.run_command("archive --output archive --until-sequence 0");
+    drop(crate::backup::start_unattached_archiver(&workspace));
     workspace.call_operation("open_portfolio A --owner 101");
     workspace.call_operation("open_portfolio B --owner 100");
 

@@ -1,6 +1,7 @@
 //! End-to-end tests of the commands that create, run and administer a cluster.
 
 mod administration;
+mod archivers;
 mod backup;
 mod backup_updates;
 mod bad_input;

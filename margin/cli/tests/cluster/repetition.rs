@@ -64,7 +64,7 @@ fn repeated_key_generation_reports_the_public_key_of_the_existing_file() {
 fn archive_fails_if_the_file_with_the_last_requested_record_is_missing() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
-    workspace.run_command("archive --output archive --until-sequence 0");
+    drop(crate::backup::start_unattached_archiver(&workspace));
     (0..3).for_each(|_| complete_archive(&workspace));
     let arguments = "archive --output archive --until-sequence 2";
     workspace.run_command(arguments);

@@ -18,7 +18,7 @@ const SOURCES: &str = "--backup backup --archive archive --source-cluster source
 fn restore_to_an_earlier_request_keeps_later_revocations_keys_and_roles() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
-    workspace.run_command("archive --output archive --until-sequence 0");
+    drop(crate::backup::start_unattached_archiver(&workspace));
     workspace.run_command(&format!("client update 100 --object-quota {}", u64::MAX));
     workspace.run_command("client add 5000 --new-key-file old.key");
     workspace.run_command("backup --output backup");

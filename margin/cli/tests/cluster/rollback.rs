@@ -14,7 +14,7 @@ const RESTORE: &str = "restore --backup backup --replicas 4";
 fn create_outdated_copies() -> Workspace {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
-    workspace.run_command("archive --output archive --until-sequence 0");
+    drop(crate::backup::start_unattached_archiver(&workspace));
     workspace.run_command("backup --output backup");
     complete_archive(&workspace);
     complete_archive(&workspace);

@@ -11,6 +11,11 @@ fn keys_are_found_in_every_node_of_a_grown_table() {
     rounds::check_grown_table(RELEASE, &[]);
 }
 
+#[test]
+fn archivers_get_identifiers_after_the_activation() {
+    rounds::check_carried_over_archivers(RELEASE);
+}
+
 /// The replicas execute round 3 again from their agreement logs.
 #[test]
 fn requests_whose_rules_have_changed_keep_their_outcomes() {

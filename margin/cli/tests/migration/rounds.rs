@@ -114,6 +114,26 @@ macro_rules! define_tests {
 }
 pub(crate) use define_tests;
 
+/// Both archives of `release` began without identities, and get theirs after the activation.
+pub fn check_carried_over_archivers(release: &str) {
+    let (workspace, _lock) = (unpack_fixture(release), lock_addresses(release));
+    let _cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    let continue_archive = |archive: &str| {
+        let sequence = &workspace.call_operation("get_market")["sequence"];
+        workspace.run_command(&format!("archive --output {archive} --until-sequence {sequence}"));
+    };
+    continue_archive("archive");
+    workspace.run_command("upgrade activate 5");
+    workspace
+        .wait_for_status("the unnamed archiver", |it| it["unnamed_archived_sequence"].is_u64());
+    ["archive", "first-archive"].into_iter().for_each(continue_archive);
+    workspace.wait_for_status("two named archivers", |status| {
+        status["unnamed_archived_sequence"].is_null() && status["archivers"][1].is_object()
+    });
+    workspace.run_command("audit --archive archive --backup backup");
+}
+
 pub fn check_stopped_cluster(release: &str) {
     let (workspace, _lock) = (unpack_fixture(release), lock_addresses(release));
     let output = workspace.run_command("migrate");

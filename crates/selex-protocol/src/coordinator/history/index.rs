@@ -309,13 +309,15 @@ impl HistoryIndex {
         self.unarchived_bytes
     }
 
-    /// `sequence` is not less than the previous one.
     pub fn set_archived_sequence(&mut self, sequence: Option<Sequence>) {
         let sum_bytes = |after, end| -> u64 {
             let chunks = self.chunks.range((Excluded(after), end));
             chunks.map(|(_, chunk)| u64::from(chunk.location.byte_count)).sum()
         };
         self.unarchived_bytes = match (self.archived_sequence, sequence) {
+            (Some(old), Some(new)) if new < old => {
+                self.unarchived_bytes + sum_bytes(new, Included(old))
+            }
             (Some(old), Some(new)) => self.unarchived_bytes - sum_bytes(old, Included(new)),
             (None, Some(new)) => sum_bytes(new, Unbounded),
             (_, None) => 0,

@@ -88,10 +88,15 @@ impl PeerInventories {
     }
 
     /// Returns whether f + 1 peers have the records after `base` through `last`, and the space to keep
-    /// them for an archiver.
-    pub fn is_kept_by_correct_peer(&self, base: Sequence, last: Sequence) -> bool {
+    /// them for an archiver. Every peer knows an archiver that `is_replicated`.
+    pub fn is_kept_by_correct_peer(
+        &self,
+        base: Sequence,
+        last: Sequence,
+        is_replicated: bool,
+    ) -> bool {
         let peers = self.find_peers(|peer| {
-            peer.archived_sequence.is_some()
+            (is_replicated || peer.archived_sequence.is_some())
                 && !peer.is_overflowing
                 && peer.first <= base.next()
                 && last <= peer.last

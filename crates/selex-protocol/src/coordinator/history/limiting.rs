@@ -198,7 +198,7 @@ impl History {
     fn log_refusals(&self, refused: &HistoryRefusals, has_archiver: bool) {
         let previous = &self.limiter.limits.refused;
         let remedy = match has_archiver {
-            true => "start `selex archive`, or run `selex archive --detach`",
+            true => "start the slowest archiver in `selex status`, or run `selex archive --detach`",
             false => "if its traffic is legitimate, raise its weight or start `selex archive`",
         };
         if refused.is_full && !previous.is_full {

@@ -28,6 +28,7 @@ mod shares;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod unnamed_archiver;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,7 +42,6 @@ use selex_types::{
 };
 
 use super::{Action, CoordinatorConfig, Outbox};
-use archiving::Confirmations;
 use backfill::Backfill;
 pub(super) use backfill::FetchedHistory;
 use certificates::CertificateFetcher;
@@ -59,6 +59,7 @@ use replacing::CheckpointReplacer;
 use retrying::ReadRetries;
 use serving::ReadLimits;
 use shares::ClientShares;
+use unnamed_archiver::Confirmations;
 
 /// By default the history takes one part in this many of the space that it could use. Any number of
 /// replicas can then share a disk: ten take at most 5/7 of its free space together.
@@ -129,11 +130,13 @@ pub(super) struct History {
     metadata: HistoryMetadata,
     /// The last metadata that was read from the store or queued for it.
     queued_metadata: HistoryMetadata,
+    /// See [`selex_types::HistoryInventory::archived_sequence`]. It is also stored.
+    reported_sequence: Option<Sequence>,
     /// The latest acknowledgement since this replica started has set the archiver's position.
     has_archiver_reported: bool,
     /// Until then, that acknowledgement overrides the peers' inventories. The next inventory sets it.
     acknowledgement_expires_at: Option<LocalTime>,
-    /// This process has known the archiver's position, or that there is none.
+    /// This process has known the unnamed archiver's position, or that there is none.
     has_known_attachment: bool,
     confirmations: Confirmations,
     /// See [`selex_types::HistoryInventory::missing_datasets`].
@@ -195,6 +198,7 @@ impl History {
             has_unwritten_epoch: false,
             metadata,
             queued_metadata: metadata,
+            reported_sequence: archived,
             has_archiver_reported: false,
             acknowledgement_expires_at: None,
             has_known_attachment: false,
@@ -248,7 +252,10 @@ impl History {
             self.next_write.items.push(HistoryItem::Checkpoint(header.clone()));
         }
         let position = HistoryPosition::from_manifest(&header.manifest);
+        // An empty disk starts from the initial state of this build, whatever revision is in force.
+        self.has_known_attachment &= self.may_have_unnamed_archiver();
         self.certified = Some(header);
+        self.update_archived_sequence();
         self.index.add_certified_position(position);
         self.index.extend_verified_ranges();
         while count_bytes(&self.queued_chunks) > MAX_QUEUED_BYTES
@@ -329,10 +336,9 @@ impl History {
         outbox.counters.damaged_history_count += 1;
         self.read_retries.add_entry(&mut self.index, entry);
         match entry.summary {
-            HistorySummary::Archived(_) => self
-                .next_write
-                .items
-                .push(HistoryItem::Archived(self.index.get_archived_sequence())),
+            HistorySummary::Archived(_) => {
+                self.next_write.items.push(HistoryItem::Archived(self.reported_sequence))
+            }
             HistorySummary::Metadata(_) => self.rewrite_metadata(),
             HistorySummary::Checkpoint(last) => self.replacer.add_damaged(last),
             _ => {}
@@ -348,7 +354,7 @@ impl History {
         let base = self.find_latest_range().map_or(Sequence(0), |(base, _)| base.sequence);
         let archived_sequence = self.index.get_archived_sequence();
         let max_bytes = self.get_max_bytes();
-        let archive_lag = archived_sequence.map(get_age);
+        let archive_lag = self.find_lag_base().map(get_age);
         let age_ratio = archive_lag.unwrap_or_default().div_duration_f64(self.retention.max_age);
         let size_ratio = self.index.get_unarchived_bytes() as f64 / max_bytes as f64;
         HistoryStatus {
@@ -358,6 +364,7 @@ impl History {
             byte_count: self.index.get_byte_count(),
             max_bytes,
             archived_sequence,
+            unnamed_archived_sequence: self.get_unnamed_sequence(),
             archive_lag_percent: (100.0 * age_ratio.max(size_ratio)).min(100.0) as u8,
             over_share_client_count: self.get_limits().refused.clients.len() as u32,
             is_full: self.get_limits().refused.is_full,
@@ -398,7 +405,7 @@ impl History {
         self.writing_bytes = count_bytes(&self.queued_chunks) as u64;
         write.items.extend(self.queued_chunks.drain(..).map(HistoryItem::Chunk));
         if self.writing_base.is_some() && self.index.has_archive_mark() {
-            write.items.push(HistoryItem::Archived(self.index.get_archived_sequence()));
+            write.items.push(HistoryItem::Archived(self.reported_sequence));
         }
         write.removed_segments = self.index.take_unused_segments();
         if !std::mem::take(&mut self.needs_free_bytes) && write.is_empty() {

@@ -27,7 +27,7 @@ impl History {
             && self.certificates.is_complete(&self.index, certified.membership().epoch)
             && self.replacer.is_complete()
             && self.inventories.has_reached_quorum()
-            && self.has_known_attachment
+            && (self.has_known_attachment || !self.may_have_unnamed_archiver())
     }
 
     /// Returns whether 2f peers lack the former version `number` of a dataset.
@@ -118,8 +118,8 @@ impl History {
                     .rev()
                     .take(HistoryInventory::MAX_EPOCH_COUNT)
                     .collect(),
-                archived_sequence: self.index.get_archived_sequence(),
-                denies_archiver: self.index.get_archived_sequence().is_none(),
+                archived_sequence: self.reported_sequence,
+                denies_archiver: self.reported_sequence.is_none(),
                 refusals: self.limiter.own_refusals.clone(),
                 is_overflowing: self.is_overflowing(),
                 has_kept_certificates: self.has_kept_certificates(),

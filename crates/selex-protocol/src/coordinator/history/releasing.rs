@@ -40,6 +40,9 @@ impl History {
         };
         // A release also ends the refill of all earlier records, so the peers must keep those too.
         let kept_base = last_releasable.max(self.backfill.get_absent_sequence());
+        let is_replicated = !self.get_archivers().entries.is_empty()
+            && self.get_unnamed_sequence().is_none()
+            && !self.is_attachment_unknown();
         let previous = self.index.get_released_sequence();
         loop {
             let is_too_large = self.index.get_byte_count() > max_bytes;
@@ -48,7 +51,11 @@ impl History {
                 let base = kept_base.min(base.sequence);
                 end.sequence <= last_releasable
                     || (may_release_copy
-                        && self.inventories.is_kept_by_correct_peer(base, end.sequence))
+                        && self.inventories.is_kept_by_correct_peer(
+                            base,
+                            end.sequence,
+                            is_replicated,
+                        ))
             };
             let released = self.index.release_oldest_chunk(|range| {
                 range.end.sequence <= position.sequence

@@ -8,7 +8,7 @@ use selex_types::limits::{
 };
 use selex_types::{
     AdminCommand, ClientId, ClientProfile, ClientRecord, ControlState, Height, LogicVersion,
-    Member, PublicKey, ReplicaId, Revision, Sequence, UNCHECKED_OWNERS_ERROR,
+    Member, PublicKey, ReplicaId, Revision, Rules, Sequence, UNCHECKED_OWNERS_ERROR,
 };
 
 use super::Registry;
@@ -138,10 +138,23 @@ pub fn apply_admin_command(
                     version.number
                 ));
             }
+            check_former_versions(&control.rules, name)?;
             control.rules.datasets.activate_version(name, version, sequence)?
         }
         AdminCommand::RemoveDataset { ref name } => {
+            check_former_versions(&control.rules, name)?;
             control.rules.datasets.remove_dataset(name, sequence)?
+        }
+        AdminCommand::AcknowledgeArchive(_) | AdminCommand::DetachArchiver { .. }
+            if !control.rules.revision.has_archiver_table() =>
+        {
+            return Err("the command needs revision 5; run `selex upgrade activate 5`".into());
+        }
+        AdminCommand::AcknowledgeArchive(ref acknowledgement) => {
+            control.rules.archivers.apply_acknowledgement(acknowledgement, sequence)?
+        }
+        AdminCommand::DetachArchiver { archiver } => {
+            control.rules.archivers.detach_archiver(archiver)?
         }
         AdminCommand::SetRevision { revision } => control.rules.activate_revision(revision)?,
         AdminCommand::SetLogicVersion { version } => {
@@ -157,6 +170,22 @@ pub fn apply_admin_command(
     }
     registry.index_administrators();
     Ok(())
+}
+
+/// Fails if removing the active version of `name` unlists a former one that an archiver needs, which a
+/// replica would then not fetch after the loss of its disk.
+fn check_former_versions(rules: &Rules, name: &str) -> Result<(), String> {
+    match (rules.datasets.find_displaced_version(name), rules.archivers.find_slowest()) {
+        (Some((_, removed_at)), Some(slowest)) if slowest.archived_sequence < removed_at => {
+            Err(format!(
+                "archiver {} lacks {} former versions of datasets, the limit; let it catch up, or \
+                 detach it",
+                slowest.id,
+                rules.datasets.former_versions.len()
+            ))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn require_client(registry: &mut Registry, client: ClientId) -> Result<&mut ClientRecord, String> {

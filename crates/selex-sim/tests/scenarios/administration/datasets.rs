@@ -46,7 +46,7 @@ fn create_activation(
     AdminCommand::ActivateDataset { name: NAME.into(), version, statements: statements.into() }
 }
 
-fn replace_version(cluster: &mut Cluster, number: u32) {
+pub(super) fn replace_version(cluster: &mut Cluster, number: u32) {
     let version = upload_version(cluster, number);
     let command = create_activation(version, &list_statements(cluster));
     run_command(cluster, ADMINISTRATOR, command).unwrap();
@@ -178,7 +178,7 @@ fn request_waits_until_its_executors_have_the_version() {
 #[test]
 fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
     let history_retention = HistoryRetention { max_age: 20 * SECOND, max_bytes: None };
-    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    let mut cluster = Cluster::start(Options { history_retention, ..create_unnamed_options() });
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
     assert_eq!(cluster.list_stored_datasets(), [1, 2]);
@@ -201,7 +201,7 @@ fn former_versions_are_deleted_only_after_the_archiver_has_passed_them() {
 
 #[test]
 fn former_versions_stay_for_a_second_archiver_while_the_history_has_their_records() {
-    let mut cluster = start_cluster(1);
+    let mut cluster = Cluster::start(create_unnamed_options());
     cluster.wait_until_healthy();
     acknowledge_archive(&mut cluster, Sequence(0));
     (1..=3).for_each(|number| replace_version(&mut cluster, number));
@@ -218,7 +218,7 @@ fn former_versions_stay_for_a_second_archiver_while_the_history_has_their_record
 
 #[test]
 fn unarchived_version_outlasts_a_wipe_of_each_replica() {
-    let mut cluster = start_cluster(1);
+    let mut cluster = Cluster::start(create_unnamed_options());
     acknowledge_archive(&mut cluster, Sequence(0));
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
@@ -233,7 +233,7 @@ fn unarchived_version_outlasts_a_wipe_of_each_replica() {
 
 #[test]
 fn replica_without_an_unarchived_version_is_not_complete_until_the_archiver_detaches() {
-    let mut cluster = start_cluster(1);
+    let mut cluster = Cluster::start(create_unnamed_options());
     acknowledge_archive(&mut cluster, Sequence(0));
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
@@ -254,7 +254,7 @@ fn replica_without_an_unarchived_version_is_not_complete_until_the_archiver_deta
 
 #[test]
 fn replicas_become_healthy_if_the_archiver_attaches_after_the_deletion_of_a_version() {
-    let mut cluster = start_cluster(1);
+    let mut cluster = Cluster::start(create_unnamed_options());
     replace_version(&mut cluster, 1);
     replace_version(&mut cluster, 2);
     cluster.run_for(70 * SECOND);
@@ -269,7 +269,7 @@ fn replicas_become_healthy_if_the_archiver_attaches_after_the_deletion_of_a_vers
 
 /// Returns a cluster with an active version, in which each replica has a new worker that cannot get it.
 fn start_with_added_workers() -> Cluster {
-    let mut cluster = start_cluster(1);
+    let mut cluster = Cluster::start(create_unnamed_options());
     replace_version(&mut cluster, 1);
     cluster.wait_until_healthy();
     for replica in cluster.get_replicas().iter() {

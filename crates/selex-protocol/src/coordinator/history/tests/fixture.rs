@@ -46,6 +46,8 @@ pub struct Fixture {
     pub removed_segments: Vec<u32>,
     pub unreadable_segments: Vec<u32>,
     pub free_bytes: u64,
+    /// Those of the next checkpoint. By default, the replicas exchange an unnamed archiver's position.
+    pub archivers: ArchiverTable,
     query_response: Option<QueryResponse>,
     config: CoordinatorConfig,
     epoch: u64,
@@ -87,6 +89,8 @@ impl Fixture {
         let service = Arc::new(IncrementService { object_bytes: 1 });
         let mut history = History::new(service, &context.config, Vec::new(), 1 << 40);
         history.set_restart_sequence(inventory.last);
+        let mut archivers = ArchiverTable::default();
+        archivers.unnamed = UnnamedArchiver::Unknown;
         let mut fixture = Self {
             history,
             outbox: Outbox::new(context.get_peer_ids()),
@@ -99,6 +103,7 @@ impl Fixture {
             removed_segments: Vec::new(),
             unreadable_segments: Vec::new(),
             free_bytes: 1 << 40,
+            archivers,
             query_response: None,
             config: context.config,
             epoch,
@@ -198,6 +203,7 @@ impl Fixture {
             .for_each(|(index, member)| member.key = create_key(index).public_key());
         let mut control = ControlState::new(self.config.parameters.clone(), membership);
         (control.rules.running_time, control.next_membership) = (running_time, next_membership);
+        control.rules.archivers = self.archivers.clone();
         let (end, height) = (self.chunks.last().unwrap().range.end, Height(self.now.0));
         let position =
             Position { height, block_digest: Digest::ZERO, time, sequence: end.sequence };

@@ -1,3 +1,4 @@
+mod archivers;
 mod fixture;
 mod limiting;
 mod proof_access;

@@ -333,3 +333,45 @@ fn activation_of_an_unknown_revision_stops_this_build() {
         assert_eq!(state.control.rules.check_revision().is_ok(), is_implemented);
     }
 }
+
+fn create_attachment() -> AdminCommand {
+    AdminCommand::AcknowledgeArchive(selex_types::ArchiveAcknowledgement {
+        archiver: selex_types::ArchiverId([1; 8]),
+        location: String::new(),
+        archived_sequence: Sequence(0),
+        may_attach: true,
+        replaces_unnamed: false,
+    })
+}
+
+#[test]
+fn archiver_attaches_only_under_revision_5() {
+    let mut state = State::new();
+    state.control.rules.revision = Revision::R4;
+    assert_eq!(create_attachment().get_required_revision(), Revision::R5);
+    state.assert_refused(create_attachment(), "needs revision 5");
+    state.apply_command(ADMINISTRATOR, &AdminCommand::SetRevision { revision: 5 }).unwrap();
+    state.apply_command(ADMINISTRATOR, &create_attachment()).unwrap();
+    let genesis = Snapshot::create_genesis(state.control.clone(), Sequence(0), [], []);
+    let rules = decode::<Manifest>(&encode(genesis.manifest())).unwrap().control.rules;
+    assert!(rules.may_have_unnamed_archiver() && rules.archivers.entries.len() == 1);
+}
+
+#[test]
+fn former_version_that_an_archiver_needs_stays_listed() {
+    let mut state = State::new();
+    for number in 1..=selex_types::limits::MAX_FORMER_DATASET_COUNT as u32 + 1 {
+        let content =
+            selex_types::DatasetContent { digest: Default::default(), byte_count: number.into() };
+        let (version, datasets) =
+            (selex_types::DatasetVersion { number, content }, &mut state.control.rules.datasets);
+        datasets.stage_version("risk", content).unwrap();
+        datasets.activate_version("risk", version, Sequence(1)).unwrap();
+    }
+    let removal = AdminCommand::RemoveDataset { name: "risk".into() };
+    state.apply_command(ADMINISTRATOR, &create_attachment()).unwrap();
+    state.assert_refused(removal.clone(), "lacks 128 former versions");
+    let archiver = selex_types::ArchiverId([1; 8]);
+    state.apply_command(ADMINISTRATOR, &AdminCommand::DetachArchiver { archiver }).unwrap();
+    state.apply_command(ADMINISTRATOR, &removal).unwrap();
+}

@@ -1,15 +1,23 @@
 //! `selex archive`: follows the order, and writes requests and outcomes to files.
 
+mod acknowledging;
+mod detaching;
+
 use std::path::PathBuf;
 use std::time::Instant;
 
-use selex_operations::{Archive, Archiver, Attachment, OperationError, ProgressMonitor};
+use selex_operations::{
+    Archive, Archiver, AttachMode, Attachment, OperationError, ProgressMonitor, Registration,
+};
 use selex_types::Sequence;
 use selex_types::timing::{OPERATION_TIMEOUT, REPEAT_INTERVAL};
 
 use crate::connection::AdministratorArguments;
 use crate::logging::queue_warning;
 use crate::runtime::{block_on, block_on_until_signal};
+use acknowledging::Acknowledger;
+pub(super) use detaching::describe_archivers;
+use detaching::{ArchiverName, UNNAMED, detach_archiver};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,21 +26,23 @@ pub struct Arguments {
     /// The archive's directory; an existing archive is continued
     #[arg(long, value_name = "DIR", required_unless_present = "detach")]
     output: Option<PathBuf>,
-    /// Exit once the request with this sequence number is archived; 0 only starts the archive [default: run until Ctrl-C]
+    /// Exit once the request with this sequence number is archived, without attaching the archive; 0 only starts and attaches it [default: run until Ctrl-C]
     #[arg(long, value_name = "SEQUENCE")]
     until_sequence: Option<Sequence>,
     /// Serve /metrics, /livez and /readyz at this address, without authentication
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
-    /// Tell the replicas that no archiver will fetch their records anymore, and exit
-    #[arg(long, conflicts_with_all = ["output", "until_sequence"])]
-    detach: bool,
+    /// Tell the replicas to keep no more records for this archiver of `selex status`, or for the only one, and exit
+    #[arg(long, value_name = "ARCHIVER", conflicts_with_all = ["output", "until_sequence"])]
+    detach: Option<Option<ArchiverName>>,
 }
 
 pub fn run_command(
-    Arguments { administrator, output, until_sequence, metrics_address, detach: _ }: Arguments,
+    Arguments { administrator, output, until_sequence, metrics_address, detach }: Arguments,
 ) -> anyhow::Result<()> {
-    let Some(output) = output else { return block_on(detach_archiver(&administrator)) };
+    let Some(output) = output else {
+        return block_on(detach_archiver(&administrator, detach.flatten()));
+    };
     let mut archiver = None;
     block_on_until_signal(async {
         let cluster = administrator.connect()?;
@@ -51,22 +61,32 @@ pub fn run_command(
             }
         });
         monitor.set_sequence(archiver.sequence());
+        let mode = match until_sequence {
+            None => AttachMode::Follow,
+            Some(Sequence(0)) => AttachMode::Start,
+            Some(_) => AttachMode::Once,
+        };
+        let mut acknowledger =
+            Acknowledger::new(&administrator, Registration::open(archiver, mode)?)?;
+        acknowledger.attach_archive(archiver).await?;
         println!(
             "Archiving from request {} into {}.",
             archiver.sequence().next(),
             output.display()
         );
-        follow_history(archiver, &monitor, until_sequence.unwrap_or(Sequence(u64::MAX))).await?;
-        match cluster.attach_archive(archiver.get_range()).await {
-            Attachment::Confirmed => {}
-            Attachment::WaitingForOtherArchive { sequence } => {
-                eprintln!("warning: {}", describe_other_archive(sequence));
+        let until_sequence = until_sequence.unwrap_or(Sequence(u64::MAX));
+        follow_history(archiver, &mut acknowledger, &monitor, until_sequence).await?;
+        archiver.attach_unnamed().await;
+        match archiver.attachment() {
+            None | Some(Attachment::Confirmed) => {}
+            Some(Attachment::WaitingForOtherArchive { sequence }) => {
+                eprintln!("warning: {}", describe_other_archive(UNNAMED, sequence));
             }
-            Attachment::Unconfirmed => eprintln!(
+            Some(Attachment::Unconfirmed) => eprintln!(
                 "warning: fewer than 2f + 1 replicas confirmed that they keep the later records"
             ),
         }
-        Ok(())
+        acknowledger.confirm_position(archiver).await
     })?;
     let last_sequence = archiver.as_ref().map(Archiver::sequence);
     if let Some(sequence) = last_sequence {
@@ -88,25 +108,16 @@ pub fn run_command(
     archive.read_records(previous_sequence, until_sequence, |_, _| Ok(()))
 }
 
-fn describe_other_archive(sequence: Sequence) -> String {
+fn describe_other_archive(name: impl std::fmt::Display, sequence: Sequence) -> String {
     format!(
         "another archive ends at request {sequence}, before this one begins, and the replicas keep \
-         all later records for it; continue that one, or run `archive --detach` to abandon it"
+         all later records for it; continue that one, or run `archive --detach {name}` to abandon it"
     )
-}
-
-async fn detach_archiver(administrator: &AdministratorArguments) -> anyhow::Result<()> {
-    let is_confirmed = administrator.connect()?.detach_archive().await?;
-    anyhow::ensure!(
-        is_confirmed,
-        "fewer than 2f + 1 replicas confirmed; check the cluster and the key"
-    );
-    println!("The replicas no longer protect records for an archiver.");
-    Ok(())
 }
 
 async fn follow_history(
     archiver: &mut Archiver,
+    acknowledger: &mut Acknowledger,
     monitor: &ProgressMonitor,
     until_sequence: Sequence,
 ) -> anyhow::Result<()> {
@@ -114,10 +125,11 @@ async fn follow_history(
     while archiver.sequence() < until_sequence {
         let result = archiver.archive_records().await;
         monitor.set_sequence(archiver.sequence());
-        if let Attachment::WaitingForOtherArchive { sequence } = archiver.attachment()
+        acknowledger.advance_position(archiver).await?;
+        if let Some(Attachment::WaitingForOtherArchive { sequence }) = archiver.attachment()
             && reported_sequence.replace(sequence) != Some(sequence)
         {
-            queue_warning(format_args!("{}", describe_other_archive(sequence)));
+            queue_warning(format_args!("{}", describe_other_archive(UNNAMED, sequence)));
         }
         match result {
             Ok(true) => {

@@ -1,0 +1,127 @@
+//! Orders an archiver's acknowledgements in the background, so that it also archives a cluster that
+//! orders nothing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selex_client::{Accepted, CallError, Identity, Rejection};
+use selex_operations::{Archiver, Registration};
+use selex_types::timing::STALL_TIMEOUT;
+use selex_types::{AdminCommand, ArchiveAcknowledgement, ArchiverId};
+use tokio::task::JoinHandle;
+
+use super::describe_other_archive;
+use crate::connection::{AdministratorArguments, Connection};
+use crate::logging::queue_warning;
+
+pub struct Acknowledger {
+    registration: Registration,
+    connection: Connection,
+    identity: Identity,
+    timeout: Duration,
+    running: Option<(ArchiveAcknowledgement, JoinHandle<Result<Accepted, CallError>>)>,
+    reported_archivers: BTreeSet<ArchiverId>,
+}
+
+impl Acknowledger {
+    pub fn new(
+        administrator: &AdministratorArguments,
+        registration: Registration,
+    ) -> anyhow::Result<Self> {
+        let (connection, identity) = administrator.connect_as_caller()?;
+        Ok(Self {
+            registration,
+            connection,
+            identity,
+            timeout: administrator.get_timeout().min(STALL_TIMEOUT),
+            running: None,
+            reported_archivers: BTreeSet::new(),
+        })
+    }
+
+    /// Waits for one attempt to attach the archive, if one is due.
+    pub async fn attach_archive(&mut self, archiver: &Archiver) -> anyhow::Result<()> {
+        self.start_acknowledgement(archiver);
+        if self.is_attaching()
+            && let Some(error) = self.wait_for_outcome(archiver).await?
+        {
+            queue_warning(format_args!("the archive is not yet attached: {error}"));
+        }
+        Ok(())
+    }
+
+    /// Starts an acknowledgement if one is due and none is running. It does not wait.
+    pub async fn advance_position(&mut self, archiver: &Archiver) -> anyhow::Result<()> {
+        if self.running.as_ref().is_some_and(|(_, task)| !task.is_finished()) {
+            return Ok(());
+        }
+        if let Some(error) = self.wait_for_outcome(archiver).await? {
+            queue_warning(format_args!("the archive's position is not confirmed: {error}"));
+        }
+        self.start_acknowledgement(archiver);
+        self.list_new_warnings(archiver).into_iter().for_each(queue_warning);
+        Ok(())
+    }
+
+    /// Waits until the replicas know the archive's end. It fails if the archive may not be attached.
+    pub async fn confirm_position(&mut self, archiver: &Archiver) -> anyhow::Result<()> {
+        self.wait_for_outcome(archiver).await?;
+        self.start_acknowledgement(archiver);
+        let is_attaching = self.is_attaching();
+        match self.wait_for_outcome(archiver).await? {
+            Some(error) if is_attaching => anyhow::bail!(
+                "the replicas may not keep the later records, so run this command again: {error}"
+            ),
+            Some(error) => eprintln!("warning: the archive's position is not confirmed: {error}"),
+            None => {}
+        }
+        self.list_new_warnings(archiver).iter().for_each(|warning| eprintln!("warning: {warning}"));
+        Ok(())
+    }
+
+    fn is_attaching(&self) -> bool {
+        self.running.as_ref().is_some_and(|(acknowledgement, _)| acknowledgement.may_attach)
+    }
+
+    fn start_acknowledgement(&mut self, archiver: &Archiver) {
+        self.running = self.registration.prepare_acknowledgement(archiver).map(|acknowledgement| {
+            let command = AdminCommand::AcknowledgeArchive(acknowledgement.clone());
+            let request = self.identity.prepare_admin_request(command);
+            let (client, timeout) = (self.connection.client.clone(), self.timeout);
+            let task = tokio::spawn(async move { client.send_request(&request, timeout).await });
+            (acknowledgement, task)
+        });
+    }
+
+    /// Returns the error of the running acknowledgement, if a repeat may succeed.
+    async fn wait_for_outcome(&mut self, archiver: &Archiver) -> anyhow::Result<Option<CallError>> {
+        let Some((acknowledgement, task)) = self.running.take() else { return Ok(None) };
+        match task.await? {
+            Ok(_) => {
+                if let Some((id, location)) = self.registration.find_original() {
+                    eprintln!(
+                        "warning: this archive is a copy of that at {location}, so it is the new \
+                         archiver {}; if it replaces that one, run `archive --detach {id}`",
+                        acknowledgement.archiver
+                    );
+                }
+                self.registration.save_identity(archiver)?;
+            }
+            Err(CallError::Rejected(Rejection::Failed { failure, .. })) => {
+                anyhow::ensure!(
+                    !acknowledgement.may_attach,
+                    "cannot attach the archive: {failure}"
+                );
+            }
+            Err(error) => return Ok(Some(error)),
+        }
+        self.registration.record_ordered(&acknowledgement);
+        Ok(None)
+    }
+
+    fn list_new_warnings(&mut self, archiver: &Archiver) -> Vec<String> {
+        let entries = self.registration.list_earlier_archives(archiver).into_iter();
+        let entries = entries.filter(|entry| self.reported_archivers.insert(entry.id));
+        entries.map(|entry| describe_other_archive(entry.id, entry.archived_sequence)).collect()
+    }
+}

@@ -1,0 +1,96 @@
+//! Decides which acknowledgements an archiver orders for its entry in the replicated state.
+
+use selex_types::{ArchiveAcknowledgement, ArchiverEntry, ArchiverId, Sequence};
+
+use super::identity::ArchiveIdentity;
+use super::{Archiver, Attachment};
+use crate::error::Result;
+
+/// Whether a run attaches an archive that is not attached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttachMode {
+    /// It does so at once.
+    Start,
+    /// It does so once the archive has continued, since one with a gap would only fill the history.
+    Follow,
+    /// It does so only for an archive that was attached without an identity.
+    Once,
+}
+
+pub struct Registration {
+    identity: ArchiveIdentity,
+    /// What the directory has.
+    saved: Option<ArchiveIdentity>,
+    mode: AttachMode,
+    /// The position and [`ArchiveAcknowledgement::replaces_unnamed`] of this run's latest acknowledgement.
+    acknowledged: Option<(Sequence, bool)>,
+}
+
+impl Registration {
+    pub fn open(archiver: &Archiver, mode: AttachMode) -> Result<Self> {
+        let saved = ArchiveIdentity::load(archiver.get_directory())?;
+        let identity = ArchiveIdentity::resolve(archiver.get_directory(), saved.as_ref())?;
+        Ok(Self { identity, saved, mode, acknowledged: None })
+    }
+
+    pub fn get_id(&self) -> ArchiverId {
+        self.identity.id
+    }
+
+    /// Returns the identifier and the location of the archive of which this one is a copy.
+    pub fn find_original(&self) -> Option<(ArchiverId, &str)> {
+        let saved = self.saved.as_ref().filter(|saved| saved.id != self.identity.id)?;
+        Some((saved.id, &saved.location))
+    }
+
+    /// Returns the attached archives that end before this one begins.
+    pub fn list_earlier_archives<'a>(&self, archiver: &'a Archiver) -> Vec<&'a ArchiverEntry> {
+        let (table, base) = (&archiver.get_rules().archivers, archiver.get_range().base);
+        // Until this one's attachment is archived, a running archiver may merely be one checkpoint behind.
+        let is_settled =
+            self.mode == AttachMode::Start || table.find_entry(self.get_id()).is_some();
+        let entries = table.entries.iter().filter(|entry| is_settled && entry.id != self.get_id());
+        entries.filter(|entry| entry.current_sequence < base).collect()
+    }
+
+    /// Returns the acknowledgement to order, if one is due.
+    pub fn prepare_acknowledgement(&self, archiver: &Archiver) -> Option<ArchiveAcknowledgement> {
+        let (rules, archived_sequence) = (archiver.get_rules(), archiver.sequence());
+        let replaces_unnamed = archiver.attachment() == Some(Attachment::Confirmed);
+        let entry = rules.archivers.find_entry(self.identity.id);
+        // The archive's end may precede a detachment. Later, a command that is on its way must not undo one.
+        let may_attach = (entry.is_none() || self.acknowledged.is_none())
+            && match self.mode {
+                AttachMode::Start => true,
+                AttachMode::Follow => archiver.has_continued(),
+                AttachMode::Once => {
+                    archiver.has_continued() && archiver.began_unnamed() && self.saved.is_none()
+                }
+            };
+        let is_due = may_attach
+            || entry.is_some_and(|it| it.current_sequence < archived_sequence || replaces_unnamed);
+        let is_new = self.acknowledged != Some((archived_sequence, replaces_unnamed));
+        (rules.revision.has_archiver_table() && is_due && is_new).then(|| ArchiveAcknowledgement {
+            archiver: self.identity.id,
+            location: self.identity.location.clone(),
+            archived_sequence,
+            may_attach,
+            replaces_unnamed,
+        })
+    }
+
+    /// Records that `acknowledgement` was ordered. If it has failed, it is not repeated at this position.
+    pub fn record_ordered(&mut self, acknowledgement: &ArchiveAcknowledgement) {
+        self.acknowledged =
+            Some((acknowledgement.archived_sequence, acknowledgement.replaces_unnamed));
+    }
+
+    /// Call it after an acknowledgement has succeeded.
+    pub fn save_identity(&mut self, archiver: &Archiver) -> Result<()> {
+        if self.saved.as_ref() != Some(&self.identity) {
+            self.identity.save(archiver.get_directory())?;
+            self.saved = Some(self.identity.clone());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! How archivers attach, report their positions and detach.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::backup::{destroy_replicas, start_archiver};
+use crate::common::{ChildGuard, Workspace};
+
+fn make_deposit(workspace: &Workspace) -> u64 {
+    workspace.call_operation("adjust_collateral 50 --amount 7")["sequence"].as_u64().unwrap()
+}
+
+/// Waits until `count` archivers are attached, and returns them, slowest first.
+fn wait_for_archivers(workspace: &Workspace, count: usize) -> Vec<Value> {
+    let mut archivers = Vec::new();
+    crate::common::wait_until("the archivers", || {
+        archivers.clone_from(workspace.get_status()["archivers"].as_array().unwrap());
+        archivers.len() == count
+    });
+    archivers
+}
+
+#[test]
+fn each_archiver_is_listed_and_detached_alone_and_a_one_off_run_attaches_none() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("archive --output first --until-sequence 0");
+    let mut copy = Command::new("cp");
+    copy.arg("-a").args(["first", "second"].map(|name| workspace.get_path(name)));
+    assert!(copy.status().unwrap().success());
+    workspace.run_command("archive --output second --until-sequence 0");
+    let sequence = make_deposit(&workspace);
+    workspace.run_command(&format!("archive --output second --until-sequence {sequence}"));
+    workspace.wait_for_status("the position", |status| {
+        status["archivers"][1]["archived_sequence"] == sequence
+    });
+    let archivers = wait_for_archivers(&workspace, 2);
+    let id = archivers[0]["id"].as_str().unwrap();
+    assert!(workspace.run_command("status").contains("/first has the requests up to 0."));
+
+    workspace.assert_error("archive --detach", id);
+    workspace.assert_error("archive --detach 0000000000000000", "is not attached");
+    workspace.run_command(&format!("archive --detach {id}"));
+    let sequence = make_deposit(&workspace);
+    workspace.run_command(&format!("archive --output first --until-sequence {sequence}"));
+    assert_eq!(wait_for_archivers(&workspace, 1)[0], archivers[1]);
+}
+
+#[test]
+fn acknowledgements_of_two_archivers_cause_no_further_ones() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let _archivers = ["first", "second"].map(|name| {
+        ChildGuard(workspace.create_command(&format!("archive --output {name}")).spawn().unwrap())
+    });
+    wait_for_archivers(&workspace, 2);
+    let sequence = make_deposit(&workspace);
+    workspace.wait_for_status("current archivers", |status| {
+        let is_current = |index: usize| {
+            let archiver = &status["archivers"][index];
+            archiver["archived_sequence"].as_u64() >= Some(sequence)
+                && archiver["current_sequence"] == status["applied_sequence"]
+        };
+        is_current(0) && is_current(1)
+    });
+    // An acknowledgement follows a checkpoint, of which there is one per second. Each archiver may
+    // have one on its way.
+    let previous = workspace.get_status()["applied_sequence"].as_u64().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert!(workspace.get_status()["applied_sequence"].as_u64().unwrap() <= previous + 2);
+}
+
+#[test]
+fn restored_cluster_has_no_archiver() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    drop(start_archiver(&workspace));
+    workspace.run_command("backup --output backup");
+    drop(cluster);
+    destroy_replicas(&workspace);
+    workspace.run_command(
+        "restore --backup backup --source-cluster source --replicas 4 --accept-loss-after 0",
+    );
+    let _cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    let status = workspace.get_status();
+    assert_eq!(
+        (&status["archivers"], &status["has_archiver"]),
+        (&Value::Array(vec![]), &false.into())
+    );
+}

@@ -243,6 +243,10 @@ async fn start_archive(
     directory: &Path,
     handle: &File,
 ) -> Result<CheckpointHeader> {
+    if directory.join(crate::backup::CHECKPOINT_FILE_NAME).exists() {
+        let cause = "it has a backup; archive into a directory of its own";
+        return Err(OperationError::invalid_file(directory, cause));
+    }
     let checkpoint = cluster.use_checkpoint(Sequence(0), |header, _| async { Ok(header) }).await?;
     let (own, config) =
         (ClusterDirectory::new(directory), create_cluster_config(&checkpoint, cluster.id()));

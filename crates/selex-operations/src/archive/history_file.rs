@@ -45,7 +45,7 @@ pub(super) fn get_last_sequence(path: &Path) -> Result<Sequence> {
     })
 }
 
-pub(super) fn list_history_files(directory: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn list_history_files(directory: &Path) -> Result<Vec<PathBuf>> {
     list_files(directory, EXTENSION)
 }
 

@@ -10,5 +10,6 @@ mod registration;
 
 pub use archiver::Archiver;
 pub use attachment::Attachment;
+pub(crate) use history_file::list_history_files;
 pub use reader::{Archive, AuditSummary};
 pub use registration::{AttachMode, Registration};

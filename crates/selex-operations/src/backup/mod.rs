@@ -24,7 +24,7 @@ use crate::error::{OperationError, Result};
 use crate::file::ValueReader;
 use crate::trust::{TrustAnchor, select_trusted_cluster};
 
-const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
+pub(crate) const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
 /// Version 3 adds the [`BucketFile`]s and their digest.
 const CHECKPOINT_FORMATS: [&str; 2] = ["selex backup checkpoint 3", "selex backup checkpoint 2"];
 

@@ -124,6 +124,8 @@ impl BackupWriter {
             return refuse(format!("it is of cluster {id}, not {}", cluster.id()));
         } else if bucket_files.is_empty() {
             return refuse("a release up to 0.4 wrote it".into());
+        } else if !crate::archive::list_history_files(directory)?.is_empty() {
+            return refuse("it also has an archive, whose datasets an update would delete; back up into a directory of its own".into());
         }
         let create_state = |(bucket, file): (u16, &BucketFile)| BucketState {
             file: file.clone(),

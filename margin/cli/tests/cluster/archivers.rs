@@ -90,3 +90,14 @@ fn restored_cluster_has_no_archiver() {
         (&Value::Array(vec![]), &false.into())
     );
 }
+
+#[test]
+fn archive_and_backup_refuse_to_share_a_directory() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("backup --output backup");
+    workspace.assert_error("archive --output backup --until-sequence 0", "it has a backup");
+    // Release 0.5 has allowed it.
+    std::fs::write(workspace.get_path(format!("backup/{:020}.history", 1)), "").unwrap();
+    workspace.assert_error("backup --output backup --update", "it also has an archive");
+}

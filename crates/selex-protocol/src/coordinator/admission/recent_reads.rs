@@ -2,7 +2,8 @@
 //!
 //! The order gives each copy of such a read a sequence number, and any replica can replay one until its
 //! deadline. So this local table answers polls, and keeps replays out of the pool and out of the blocks that
-//! get a vote (journal/replayed-reads.md). It keeps a read until its deadline, and the reply while space lasts.
+//! get a vote (journal/replayed-reads.md). It keeps a read until its deadline and until its result, and then
+//! the reply while space lasts.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
@@ -38,6 +39,8 @@ pub(super) struct RecentReads {
     /// Each reply's time, digest and charged bytes, oldest first.
     reply_queue: VecDeque<(LocalTime, Digest, usize)>,
     reply_bytes: usize,
+    /// These left `reply_queue` before they had a result, and return once they have one. The request log bounds them.
+    unfinished: Vec<(Digest, usize, ResultSlot)>,
 }
 
 impl RecentReads {
@@ -87,11 +90,25 @@ impl RecentReads {
     }
 
     /// `time` is that of the last applied block.
-    pub fn remove_old_reads(&mut self, now: LocalTime, time: Timestamp) {
+    pub fn handle_tick(&mut self, now: LocalTime, time: Timestamp) {
+        let finished = self.unfinished.extract_if(.., |(.., result)| result.0.get().is_some());
+        for (digest, byte_count, _) in finished {
+            self.reply_queue.push_back((now, digest, byte_count));
+            self.reply_bytes += byte_count;
+        }
+        self.remove_old_reads(now, time);
+    }
+
+    fn remove_old_reads(&mut self, now: LocalTime, time: Timestamp) {
         while let Some((_, digest, byte_count)) = self.reply_queue.pop_front_if(|(added_at, ..)| {
             *added_at + STALL_TIMEOUT <= now || self.reply_bytes > MAX_REPLY_BYTES
         }) {
-            self.replies.remove(&digest);
+            match &self.replies[&digest].1 {
+                result if result.0.get().is_none() => {
+                    self.unfinished.push((digest, byte_count, result.clone()))
+                }
+                _ => drop(self.replies.remove(&digest)),
+            }
             self.reply_bytes -= byte_count;
         }
         while let Some((_, id)) = match self.deadlines.first() {
@@ -104,7 +121,7 @@ impl RecentReads {
     }
 
     pub fn clear_replies(&mut self) {
-        (self.replies, self.reply_queue, self.reply_bytes) = Default::default();
+        (self.replies, self.reply_queue, self.reply_bytes, self.unfinished) = Default::default();
     }
 }
 

@@ -108,6 +108,7 @@ impl Fixture {
             Ok(mut sequenced) => {
                 admission.handle_ordered_request(context, outbox, &block, request, &mut sequenced);
                 admission.backlog.apply_oldest(None);
+                sequenced.result_slot.0.set(Ok(Default::default())).unwrap();
                 Some(sequenced.account)
             }
             Err(disposition) => {

@@ -135,3 +135,25 @@ fn sessions_do_not_end_the_polled_request_of_a_read_only_key() {
     let (request_digest, reason) = (read.compute_digest(), Refusal::UnknownRequest);
     assert_eq!(fixture.fetch_response(&read), ServerMessage::Refusal { request_digest, reason });
 }
+
+#[test]
+fn read_without_a_result_is_not_ordered_again_after_its_deadline() {
+    let (mut fixture, [read, _]) = create_reads();
+    let block = fixture.create_block(vec![read.clone()]);
+    let Fixture { admission, context, outbox, .. } = &mut fixture;
+    let block = admission.begin_final_block(context, &block).unwrap();
+    let mut sequenced = context.state.sequence_request(&block.requests[0]).unwrap();
+    admission.handle_ordered_request(context, outbox, &block, &block.requests[0], &mut sequenced);
+    admission.backlog.apply_oldest(None);
+    fixture.advance_clock(2 * fixture.lifetime);
+    fixture.forward_requests(&[fixture.create_large_read(BUSY, 1)]);
+    assert_eq!(fixture.admission.count_pooled_requests(), 0);
+
+    sequenced.result_slot.0.set(Err(selex_types::Failure::Aborted)).unwrap();
+    fixture.advance_clock(GRACE_PERIOD);
+    let response = fixture.fetch_response(&read);
+    assert!(matches!(response, ServerMessage::Reply { answer: Answer::Ordered { .. }, .. }));
+    fixture.advance_clock(fixture.lifetime);
+    let response = fixture.fetch_response(&read);
+    assert!(matches!(response, ServerMessage::Reply { answer: Answer::Expired { .. }, .. }));
+}

@@ -1,0 +1,26 @@
+# Checking risk arrays before they are in force
+
+**Problem.** Arrays with the wrong unit, sign, name or `tail_count` were activated silently (margin2-3, reports2-7, arrays-1, arrays-3). The checks need the market data and the active
+header. They must hold for the command line, HTTP and Python, also while replicas of release 0.5 run.
+
+| Option | Result |
+|---|---|
+| Check in the ordered activation | The coordinator has no objects, and it would need revision 5. Not built |
+| Give `check_dataset` the market data on each worker | Workers would judge different versions, and those of 0.5 none. It could refuse a missing `tail_count`, but not keep it. Not built |
+| One `get_instrument` for each array | It cannot find an option that has no array, and orders up to millions of requests. Not built |
+| A new operation that lists the instruments | It needs revision 5, and many pages of 64 KiB. Not built |
+| **The uploading client reads the market data from a stable checkpoint** | Chosen. It works with replicas of 0.5. One upload of `examples/options` to four local replicas took 1.3 s in a debug build, and 0.65 s with release 0.5 |
+
+Its costs: clients of 0.5 and `Client::upload_dataset` skip the checks, and the Python package now builds `selex-operations` with all its dependencies.
+
+Two cases must not wait for a checkpoint. The active file repairs a lost version, which stops checkpoints, so it is not compared again. A confirmed file takes a checkpoint of any age,
+since only the unit can refuse it, and that never changes.
+
+## What is refused
+
+Only facts refuse a file, and `confirm` overrides all but the unit and the name, since arrays may precede a price.
+
+- A long option loses at most its price. A pricing model's price may be above the market's, so a third more passes if the largest gain is at least the largest loss. A reversed array usually has the larger loss.
+- An array without a gain or without a loss gives one side no margin.
+- An array far below its class's shocks may lack the multiplier, but the class may be the wrong one of the two. So it is only a warning.
+- A dataset under another name is refused only if it has risk arrays. Others get a warning, so that the engine's datasets stay usable in this program.

@@ -77,8 +77,9 @@ pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
 async fn upload_unused_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
     let (name, path) = (upload.name, upload.path.to_owned());
     let has_arrays = run_blocking(move || {
-        read_prefix(&path, PREFIX_BYTES).is_ok_and(|bytes| TailSetting::read(&bytes).is_ok())
-            || ConvertedArrays::is_convertible(&path)
+        read_prefix(&path, PREFIX_BYTES).is_ok_and(|bytes| {
+            TailSetting::read(&bytes).is_ok() || ConvertedArrays::is_convertible(&path)
+        })
     });
     let message = format!("margins use only the dataset {RISK_ARRAYS_DATASET}, and not {name:?}");
     if has_arrays.await {
@@ -100,9 +101,12 @@ fn read_arrays(path: &Path) -> Result<(Vec<u8>, Digest)> {
 }
 
 fn read_prefix(path: &Path, byte_count: u64) -> std::io::Result<Vec<u8>> {
-    let file = std::fs::File::open(path)?;
-    let mut bytes = Vec::with_capacity(file.metadata()?.len().min(byte_count) as usize);
-    file.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
+    let metadata = path.metadata()?;
+    if !metadata.is_file() {
+        return Err(std::io::Error::other("it is not a regular file"));
+    }
+    let mut bytes = Vec::with_capacity(metadata.len().min(byte_count) as usize);
+    std::fs::File::open(path)?.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 fn write_copy(bytes: &[u8]) -> std::io::Result<NamedTempFile> {

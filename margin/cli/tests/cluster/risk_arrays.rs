@@ -116,6 +116,7 @@ fn upload_in_another_unit_or_without_effect_is_refused() {
         "dataset upload risk_arrays arrays.bin",
         "logic version 1 uses no risk arrays",
     );
+    workspace.assert_error("dataset upload risk_arrays /dev/zero", "not a regular file");
     workspace.run_command("logic set 3");
     for file in ["arrays.bin", "arrays.csv"] {
         workspace.assert_error(

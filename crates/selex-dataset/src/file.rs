@@ -79,24 +79,36 @@ impl DatasetFile {
 
     /// Syncs the file, reads it from the device, and returns whether it is complete.
     pub fn verify_file(&self) -> Result<bool> {
-        self.read_chunks(|_| {})
+        self.read_chunks(self.open_synced(), |_| {})
+    }
+
+    fn open_synced(&self) -> io::Result<DeviceReader> {
+        let reader = DeviceReader::open_synced(&self.path)?;
+        sync_directory(&self.path.with_file_name(".")).map(|()| reader)
     }
 
     /// Does what [`Self::verify_file`] does, and returns the bytes of a complete file.
     pub fn load_bytes(&self) -> Result<Option<Bytes>> {
+        self.load_from(self.open_synced())
+    }
+
+    fn load_from(&self, reader: io::Result<impl Read>) -> Result<Option<Bytes>> {
         let (mut buffer, byte_count) = (Vec::<u8>::new(), self.content.byte_count as usize);
         let reservation = buffer.try_reserve_exact(byte_count + DATASET_ALIGNMENT);
         reservation.map_err(io::Error::other).map_err(DatasetError::from_io("load", &self.path))?;
         let offset = buffer.as_ptr().addr().wrapping_neg() % DATASET_ALIGNMENT;
         buffer.resize(offset, 0);
-        let is_complete = self.read_chunks(|chunk| buffer.extend_from_slice(chunk))?;
+        let is_complete = self.read_chunks(reader, |chunk| buffer.extend_from_slice(chunk))?;
         Ok(is_complete.then(|| Bytes::from_owner(LargeBuffer(buffer)).slice(offset..)))
     }
 
-    fn read_chunks(&self, mut handle_chunk: impl FnMut(&[u8])) -> Result<bool> {
+    fn read_chunks(
+        &self,
+        reader: io::Result<impl Read>,
+        mut handle_chunk: impl FnMut(&[u8]),
+    ) -> Result<bool> {
         let (byte_count, mut digests) = (self.content.byte_count, Vec::new());
-        let result = DeviceReader::open_synced(&self.path).and_then(|mut reader| {
-            sync_directory(&self.path.with_file_name("."))?;
+        let result = reader.and_then(|mut reader| {
             let mut buffer = vec![0; CHUNK_BYTES];
             while let Some(range) = get_chunk_range(byte_count, digests.len()) {
                 let chunk = &mut buffer[..range.len()];
@@ -207,9 +219,10 @@ impl DatasetFile {
         }
     }
 
-    /// Does what [`Self::verify_file`] does, and fails unless the file is complete.
+    /// Fails unless the file is complete. It syncs nothing, so the file system may be read-only.
     pub fn require_complete(&self) -> Result<()> {
-        self.verify_file()?.then_some(()).ok_or_else(|| self.create_damage_error())
+        let is_complete = self.read_chunks(File::open(&self.path), |_| {})?;
+        is_complete.then_some(()).ok_or_else(|| self.create_damage_error())
     }
 
     /// Verifies this file, and copies it durably to each of `paths`.
@@ -221,7 +234,7 @@ impl DatasetFile {
             for index in copy.begin_transfer(digests.clone())? {
                 copy.write_chunk(index, &self.read_chunk(index)?)?;
             }
-            copy.require_complete()
+            copy.verify_file()?.then_some(()).ok_or_else(|| copy.create_damage_error())
         })
     }
 
@@ -230,10 +243,11 @@ impl DatasetFile {
     }
 }
 
-/// Reads `version` from `path` into memory, and verifies it.
+/// Reads `version` from `path` into memory, and verifies it. It syncs nothing.
 pub fn load_dataset(path: PathBuf, version: DatasetVersion) -> Result<Arc<Dataset>> {
     let file = DatasetFile::new(path, version.content);
-    let bytes = file.load_bytes()?.ok_or_else(|| file.create_damage_error())?;
+    let bytes = file.load_from(File::open(&file.path))?;
+    let bytes = bytes.ok_or_else(|| file.create_damage_error())?;
     Ok(Arc::new(Dataset { version, bytes }))
 }
 
@@ -292,6 +306,18 @@ mod tests {
         }
         drop(first);
         second.begin_transfer(digests).unwrap();
+    }
+
+    #[test]
+    fn source_is_read_from_a_file_system_that_cannot_sync() {
+        // Like squashfs, procfs fails each sync.
+        let (path, directory) =
+            (Path::new("/proc/sys/kernel/ostype"), tempfile::tempdir().unwrap());
+        let digest = Digest(*blake3::hash(b"Linux\n").as_bytes());
+        let content = DatasetContent { digest, byte_count: 6 };
+        DatasetFile::new(path.into(), content).copy_to([directory.path().join("copy")]).unwrap();
+        let dataset = load_dataset(path.into(), DatasetVersion { number: 1, content }).unwrap();
+        assert_eq!(dataset.bytes, "Linux\n");
     }
 
     #[test]

@@ -31,7 +31,14 @@ pub fn run_command(
     Arguments { archive, source, backup, scratch_directory }: Arguments,
     create_service: ServiceFactory,
 ) -> anyhow::Result<()> {
-    let (archive, progress) = (&source.open_archive(&archive)?, Progress::new("files"));
+    let (backup, archive) = match backup {
+        Some(backup) => {
+            let (backup, archive) = source.open_archived_backup(&archive, &backup)?;
+            (Some(backup), archive)
+        }
+        None => (None, source.open_archive(&archive)?),
+    };
+    let (archive, progress) = (&archive, Progress::new("files"));
     let audit = archive.audit_files(move |done, total| progress.set_counts(done, total))?;
     print_message(format_args!(
         "Verified {} requests, after request {} up to request {}, in {} files of cluster {}.",
@@ -51,7 +58,6 @@ pub fn run_command(
     }
     super::status::print_demotions(&audit.wrong_results)?;
     let Some(backup) = backup else { return Ok(()) };
-    let backup = source.open_archived_backup(archive, &backup)?;
     backup.read_objects(|_, _| Ok(()))?;
     let lost_objects = Vec::from_iter(backup.iter_lost_entries().map(|entry| entry.object));
     backup.verify_datasets()?;

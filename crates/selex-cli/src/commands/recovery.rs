@@ -42,10 +42,18 @@ impl SourceArgument {
         Ok(Archive::open(path, self.load_trusted_cluster(path)?.as_ref())?)
     }
 
-    /// Also trusts the memberships to which `archive` leads.
-    pub fn open_archived_backup(&self, archive: &Archive, path: &Path) -> anyhow::Result<Backup> {
+    /// Opens both together, since each may be advancing. For the backup, it also trusts the memberships
+    /// to which the archive leads.
+    pub fn open_archived_backup(
+        &self,
+        archive_path: &Path,
+        path: &Path,
+    ) -> anyhow::Result<(Backup, Archive)> {
+        let mut archive = self.open_archive(archive_path)?;
         self.load_trusted_cluster(path)?;
-        Ok(archive.open_backup(path)?)
+        let backup = archive.open_backup(path)?;
+        archive.wait_for_sequence(backup.checkpoint().snapshot.position().sequence)?;
+        Ok((backup, archive))
     }
 
     /// Returns the cluster file that verifies the backup or archive in `path`.
@@ -104,8 +112,8 @@ impl RecoveryArguments {
         let Some(archive) = &self.archive else {
             return Ok((self.source.open_backup(path)?, None));
         };
-        let archive = self.source.open_archive(archive)?;
-        Ok((self.source.open_archived_backup(&archive, path)?, Some(archive)))
+        let (backup, archive) = self.source.open_archived_backup(archive, path)?;
+        Ok((backup, Some(archive)))
     }
 
     /// Returns the state for the cluster in `cluster_path`.

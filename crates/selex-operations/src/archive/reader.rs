@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use selex_config::ClusterConfig;
+use selex_types::timing::{POLL_INTERVAL, PROGRESS_TIMEOUT};
 use selex_types::{
     CheckpointHeader, ClusterId, Demotion, Digest, Failure, HistoryPosition, HistoryRecord,
     Membership, Parameters, Rules, Sequence, TrustError,
@@ -59,13 +61,16 @@ struct Cursor {
 /// The positions before and after a file's records.
 type FileRange = (HistoryPosition, HistoryPosition);
 
+fn list_files(directory: &Path) -> Result<Vec<(Sequence, PathBuf)>> {
+    let paths = list_history_files(directory)?.into_iter();
+    paths.map(|path| Ok((get_last_sequence(&path)?, path))).collect()
+}
+
 impl Archive {
     /// Lists the archive in `directory`. It will be verified against `trusted`, or else against the
     /// cluster file within it, which detects damage but not forgery.
     pub fn open(directory: &Path, trusted: Option<&ClusterConfig>) -> Result<Self> {
-        let paths = list_history_files(directory)?.into_iter();
-        let files = paths.map(|path| Ok((get_last_sequence(&path)?, path)));
-        let files: Vec<_> = files.collect::<Result<_>>()?;
+        let files = list_files(directory)?;
         let Some((_, first_path)) = files.first() else {
             return Err(OperationError::invalid_file(directory, "it has no history files"));
         };
@@ -78,6 +83,21 @@ impl Archive {
             files,
             base_sequence,
         })
+    }
+
+    /// Adds the files that a running archiver writes, until they reach `sequence` or none is added for
+    /// [`PROGRESS_TIMEOUT`]. It blocks.
+    pub fn wait_for_sequence(&mut self, sequence: Sequence) -> Result<()> {
+        let mut progress_at = Instant::now();
+        while self.last_sequence() < sequence && progress_at.elapsed() < PROGRESS_TIMEOUT {
+            std::thread::sleep(POLL_INTERVAL);
+            let last_sequence = self.last_sequence();
+            for file in list_files(&self.directory)?.into_iter().filter(|it| it.0 > last_sequence) {
+                self.files.push(file);
+                progress_at = Instant::now();
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Backup::open`], but it also trusts the memberships to which the archive leads.

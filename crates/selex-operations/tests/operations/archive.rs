@@ -461,3 +461,13 @@ async fn restore_omits_what_was_computed_from_an_object_that_the_backup_lacks() 
     let expected = snapshot.iter_objects().filter(|entry| !objects.contains(&entry.object));
     assert!(restore_genesis(&state, &path, LostObjectPolicy::Omit).iter_objects().eq(expected));
 }
+
+#[tokio::test]
+async fn archive_that_was_listed_before_a_backup_adds_the_files_that_reach_it() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    archive_requests(&cluster, directory.path(), 10).await;
+    let mut archive = Archive::open(directory.path(), None).unwrap();
+    archive_requests(&cluster, directory.path(), 10).await;
+    archive.wait_for_sequence(Sequence(65)).unwrap();
+    assert_eq!(archive.audit_files(|_, _| ()).unwrap().last_sequence, Sequence(70));
+}

@@ -54,4 +54,6 @@ define_predicates! {
     indexes_owners: R4,
     /// An operation on portfolios reads the risk arrays, and a reply has space for their version.
     plans_risk_arrays: R4,
+    /// Access is denied before any error about a portfolio's positions.
+    checks_access_first: R5,
 }

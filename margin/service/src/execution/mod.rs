@@ -229,15 +229,22 @@ impl<'m> Execution<'m> {
         if object.is_empty() {
             return Err(MarginError::UnknownPortfolio(name.clone()));
         }
-        let mut portfolio = PortfolioView::open(object, &self.market)?;
-        // Another name may have the same hash.
-        if matches!(name, Name::Text(_)) && *name != portfolio.summary.name {
-            return Err(MarginError::UnknownPortfolio(name.clone()));
-        }
-        if !may_access(self.caller, portfolio.summary.owner) {
-            let client = self.caller.client;
-            return Err(MarginError::AccessDenied { client, portfolio: name.clone() });
-        }
+        let check_access = |summary: &Summary| {
+            // Another name may have the same hash.
+            if matches!(name, Name::Text(_)) && *name != summary.name {
+                return Err(MarginError::UnknownPortfolio(name.clone()));
+            }
+            if !may_access(self.caller, summary.owner) {
+                let client = self.caller.client;
+                return Err(MarginError::AccessDenied { client, portfolio: name.clone() });
+            }
+            Ok(())
+        };
+        let mut portfolio = match self.revision.checks_access_first() {
+            true => PortfolioView::open_checked(object, &self.market, check_access)?,
+            false => PortfolioView::open(object, &self.market)
+                .and_then(|portfolio| check_access(&portfolio.summary).map(|()| portfolio))?,
+        };
         portfolio.summary.funds.reservations.retain(|reservation| !self.is_expired(reservation));
         Ok(portfolio)
     }

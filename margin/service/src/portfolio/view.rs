@@ -54,7 +54,17 @@ impl<'a> PortfolioView<'a> {
     ///
     /// The lots of release 0.1 had no profit or loss, so their cost is their value at the marks.
     pub fn open(object: &'a mut ObjectView, market: &MarketView) -> Result<Self, MarginError> {
+        Self::open_checked(object, market, |_| Ok(()))
+    }
+
+    /// Like [`Self::open`], but `check_summary` precedes every error about the positions.
+    pub fn open_checked(
+        object: &'a mut ObjectView,
+        market: &MarketView,
+        check_summary: impl FnOnce(&Summary) -> Result<(), MarginError>,
+    ) -> Result<Self, MarginError> {
         let StoredSummary { summary, record_count, has_format_1 } = Summary::read(object)?;
+        check_summary(&summary)?;
         let mut portfolio = Self {
             object,
             summary,

@@ -249,6 +249,12 @@ fn cancellation_after_the_closing_of_a_position_leaves_none_and_a_missed_positio
     fixture.call(HOUSE, "list_instrument", create_listing());
     assert_eq!(fixture.get_margin(3)["equity"], 1001);
     fixture.assert_error(HOUSE, "get_margin", json!({"portfolio": 2}), "removed instrument");
+    for (revision, expected) in
+        [(selex_service::Revision::R4, "removed"), (selex_service::Revision::R5, "may not access")]
+    {
+        fixture.revision = revision;
+        fixture.assert_error(OTHER_FIRM, "get_margin", json!({"portfolio": 2}), expected);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
-# readers-1: a read-only key's poll was answered from its client's sessions
+# clients3-2: a read-only key's poll was answered from its client's sessions
 
-**Found by** a model tester of the clients, once in 2,718 reads.
+**Found by** two model testers of the clients, with one paused replica.
 
 **Symptom.** After 256 evictions of the firm's sessions and a failed entry replica, a read with a read-only key ended at once with an unknown outcome.
 

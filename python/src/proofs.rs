@@ -25,9 +25,8 @@ pub async fn fetch_proof(
         Err(error) => error,
     };
     let kind = match error {
-        ProofFetchError::Refused(_, ProofRefusal::OtherClient | ProofRefusal::Unredacted) | ProofFetchError::Unauthorized => {
-            "unauthorized"
-        }
+        ProofFetchError::Refused(_, ProofRefusal::OtherClient | ProofRefusal::Unredacted)
+        | ProofFetchError::Unauthorized => "unauthorized",
         ProofFetchError::Refused(..) => "discarded",
         ProofFetchError::Timeout { .. } => "timeout",
     };

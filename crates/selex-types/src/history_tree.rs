@@ -32,7 +32,7 @@ fn compute_parent(left: Digest, right: Digest) -> Digest {
 /// A node without a sibling moves up unchanged.
 fn compute_tree(records: &[u8], inspect_level: impl FnMut(&[Digest])) -> Option<TreeRoot> {
     let leaves = split_records(records).map(|record| with_redacted_record(record, compute_leaf));
-    reduce_leaves(leaves.collect(), inspect_level)
+    reduce_leaves(leaves.collect::<Option<_>>()?, inspect_level)
 }
 
 fn reduce_leaves(
@@ -61,7 +61,7 @@ pub fn extend_history_digest(history_digest: Digest, encoded_record: &[u8]) -> D
 
 impl HistoryPosition {
     /// Returns the position after `records`, which are a whole chunk or link in the encoding of
-    /// [`HistoryChunk::records`]. Returns `None` if they are empty or the last one is incomplete.
+    /// [`HistoryChunk::records`]. Returns `None` if they are empty or malformed.
     pub fn append_records(self, records: &[u8]) -> Option<Self> {
         let lengths = split_records(records).map(|record| LENGTH_BYTES + record.len());
         if records.is_empty() || lengths.sum::<usize>() != records.len() {
@@ -123,7 +123,7 @@ impl RecordProof {
         })?;
         let (base, record_count) = (chunk.range.base, tree.record_count);
         let proof = Self { base, record_count, siblings, later_trees: Vec::new() };
-        let record = with_redacted_record(record, |parts| decode(&parts.concat())).ok()?;
+        let record = with_redacted_record(record, |parts| decode(&parts.concat()))?.ok()?;
         has_tree(&chunk.records).then_some((record, proof))
     }
 

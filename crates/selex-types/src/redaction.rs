@@ -54,12 +54,13 @@ impl HistoryRecord<EncodedRequest<'_>, &EncodedOutcome> {
 }
 
 /// Calls `use_parts` with two parts whose concatenation is the redacted form of the record with `encoding`.
+/// Returns `None` if that is no record.
 pub(crate) fn with_redacted_record<T>(
     encoding: &[u8],
     use_parts: impl FnOnce([&[u8]; 2]) -> T,
-) -> T {
-    let Ok(record) = decode::<HistoryRecord>(encoding) else { return use_parts([encoding, &[]]) };
+) -> Option<T> {
+    let record: HistoryRecord = decode(encoding).ok()?;
     let public_bytes = record.count_header_bytes()
         + get_encoded_length(&(&record.request, &record.outcome.result));
-    record.with_redaction(encoding, public_bytes, use_parts)
+    Some(record.with_redaction(encoding, public_bytes, use_parts))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use selex_client::{Client, DatasetCallError, DatasetUpload, Identity};
+use selex_client::{CallContext, Client, DatasetCallError, DatasetUpload, Identity};
 use selex_margin_csv::ConvertedArrays;
 use serde_json::json;
 
@@ -50,6 +50,7 @@ pub async fn call_dataset_operation(
                 name: &name,
                 path: &path,
                 idle_timeout: timeout,
+                context: CallContext::new(Duration::MAX),
                 is_confirmed,
                 report_progress: Box::new(|_, _, _| {}),
             };

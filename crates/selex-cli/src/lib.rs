@@ -61,6 +61,7 @@ pub fn run_program<A: Application>() -> ExitCode {
     match arguments.command.run_command().and_then(|()| output::check_report()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            let error = outcome::widen_to_changes(error);
             log.report_failure(&error);
             error
                 .downcast_ref::<StatusError>()

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use crate::{ActiveDataset, Client, DatasetCallError, Identity, UploadStep};
+use crate::{ActiveDataset, CallContext, Client, DatasetCallError, Identity, UploadStep};
 
 /// The arguments of [`Client::upload_dataset`], and what the caller has confirmed.
 pub struct DatasetUpload<'a> {
@@ -17,6 +17,8 @@ pub struct DatasetUpload<'a> {
     pub path: &'a Path,
     /// The upload fails after this long without progress.
     pub idle_timeout: Duration,
+    /// Limits the whole upload: no version becomes active after its timeout or cancellation.
+    pub context: CallContext,
     /// Whether the caller confirms a file that the service finds doubtful.
     pub is_confirmed: bool,
     /// Receives the bytes done and their total.
@@ -39,8 +41,21 @@ pub struct UploadReport {
 impl DatasetUpload<'_> {
     /// Uploads and activates the file. Only the workers check it.
     pub async fn send(self) -> Result<UploadReport, DatasetCallError> {
-        let Self { client, identity, name, path, idle_timeout, report_progress, .. } = self;
-        let active = client.upload_dataset(identity, name, path, idle_timeout, report_progress);
-        Ok(UploadReport { active: active.await?, summary: None, warnings: Vec::new() })
+        let active = self.client.send_dataset(self).await?;
+        Ok(UploadReport { active, summary: None, warnings: Vec::new() })
     }
+}
+
+/// Runs `step`, which precedes the activation of an upload, until the timeout of `context`.
+pub async fn run_upload_step<T>(
+    context: &CallContext,
+    step: impl Future<Output = T>,
+) -> Result<T, DatasetCallError> {
+    tokio::time::timeout(context.get_remaining_time(), step).await.map_err(|_| {
+        DatasetCallError::Unavailable(format!(
+            "the upload exceeded its timeout of {:?}. The active version is unchanged; repeat the \
+             upload to resume it",
+            context.timeout
+        ))
+    })
 }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::delays::MIN_SILENCE_DELAY;
-use crate::{CallError, Client, Identity};
+use crate::{CallContext, CallError, Client, DatasetUpload, Identity, run_upload_step};
 
 /// Why an operation on a dataset failed.
 #[derive(Debug, thiserror::Error)]
@@ -80,14 +80,32 @@ impl Client {
         idle_timeout: Duration,
         report_progress: impl Fn(UploadStep, u64, u64) + Send + Sync + 'static,
     ) -> Result<ActiveDataset> {
+        let upload = DatasetUpload {
+            client: self,
+            identity,
+            name,
+            path,
+            idle_timeout,
+            context: CallContext::new(Duration::MAX),
+            is_confirmed: false,
+            report_progress: Box::new(report_progress),
+        };
+        self.send_dataset(upload).await
+    }
+
+    pub(crate) async fn send_dataset(&self, upload: DatasetUpload<'_>) -> Result<ActiveDataset> {
+        let DatasetUpload { identity, name, path, idle_timeout, context, report_progress, .. } =
+            upload;
         DatasetTable::check_name(name).map_err(DatasetCallError::Invalid)?;
         let (path, report_progress) = (path.to_owned(), Arc::new(report_progress));
         let report = report_progress.clone();
         let report_hashing = move |done, total| report(UploadStep::Hashing, done, total);
-        let file = run_blocking(move || DatasetFile::hash_source(&path, report_hashing)).await;
+        let hashing = run_blocking(move || DatasetFile::hash_source(&path, report_hashing));
+        let file = run_upload_step(&context, hashing).await?;
         let file = Arc::new(file.map_err(|error| DatasetCallError::Invalid(error.to_string()))?);
         let command = AdminCommand::StageDataset { name: name.into(), content: file.content() };
-        let staged_at = self.order_command(identity, command, idle_timeout).await?;
+        let staged_at =
+            self.order_command(identity, command, context.start_step(idle_timeout)).await?;
         let upload = Upload {
             client: self.connect_as(identity),
             endpoint: Endpoint::new(self.cluster_id(), Some(&identity.get_key())),
@@ -98,15 +116,17 @@ impl Client {
             last_error: Mutex::default(),
         };
         let report_transfer = |done, total| report_progress(UploadStep::Transfer, done, total);
+        let transfer = upload.wait_for_quorum(staged_at, report_transfer);
         let (version, statements) = tokio::select! {
-            result = upload.wait_for_quorum(staged_at, report_transfer) => result?,
+            result = run_upload_step(&context, transfer) => result??,
             error = upload.send_chunks() => return Err(error),
         };
         let Some(statements) = statements else {
             return Ok(ActiveDataset { version, sequence: staged_at });
         };
         let command = AdminCommand::ActivateDataset { name: name.into(), version, statements };
-        let sequence = self.order_command(identity, command, idle_timeout).await?;
+        let sequence =
+            self.order_command(identity, command, context.start_step(idle_timeout)).await?;
         Ok(ActiveDataset { version, sequence })
     }
 
@@ -118,9 +138,19 @@ impl Client {
         name: &str,
         timeout: Duration,
     ) -> Result<Sequence> {
+        self.remove_dataset_with(identity, name, CallContext::new(timeout)).await
+    }
+
+    /// Like [`Self::remove_dataset`], for a caller that may have waited already, or may leave.
+    pub async fn remove_dataset_with(
+        &self,
+        identity: &Identity,
+        name: &str,
+        context: CallContext,
+    ) -> Result<Sequence> {
         DatasetTable::check_name(name).map_err(DatasetCallError::Invalid)?;
         let command = AdminCommand::RemoveDataset { name: name.into() };
-        self.order_command(identity, command, timeout).await
+        self.order_command(identity, command, context).await
     }
 
     /// Returns the datasets that f + 1 replicas report, including every change accepted so far.
@@ -138,8 +168,9 @@ impl Client {
         identity: &Identity,
         timeout: Duration,
     ) -> Result<DatasetState> {
+        let expiry = sleep(timeout);
         let barrier = self.order_barrier(identity, timeout).await?;
-        let mut statuses = pin!(self.poll_statuses(barrier, timeout).take_until(sleep(timeout)));
+        let mut statuses = pin!(self.poll_statuses(barrier, timeout).take_until(expiry));
         let mut reports = BTreeMap::new();
         while let Some((replica, status)) = statuses.next().await {
             let ReplicaStatus { datasets: entries, logic_version, .. } = status;
@@ -158,9 +189,12 @@ impl Client {
         &self,
         identity: &Identity,
         command: AdminCommand,
-        timeout: Duration,
+        context: CallContext,
     ) -> Result<Sequence> {
-        Ok(self.send_request(&identity.prepare_admin_request(command), timeout).await?.sequence)
+        Ok(self
+            .send_request_with(&identity.prepare_admin_request(command), context)
+            .await?
+            .sequence)
     }
 
     fn get_quorums(&self) -> Quorums {

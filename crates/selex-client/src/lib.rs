@@ -41,7 +41,7 @@ mod tracker;
 mod waiter;
 
 pub use client::{Accepted, Client, ClientOptions};
-pub use dataset_upload::{DatasetUpload, UploadReport};
+pub use dataset_upload::{DatasetUpload, UploadReport, run_upload_step};
 pub use datasets::{ActiveDataset, DatasetCallError, DatasetState, UploadStep};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use feed::{ChangeFeed, WatchError};

@@ -53,6 +53,17 @@ impl CallContext {
     pub fn new(timeout: Duration) -> Self {
         Self { started_at: Instant::now(), timeout, is_cancelled: None }
     }
+
+    /// Returns the part of `timeout` that has not passed.
+    pub fn get_remaining_time(&self) -> Duration {
+        self.timeout.saturating_sub(self.started_at.elapsed())
+    }
+
+    /// Returns the context of a call that starts now, lasts at most `timeout`, and ends with this one.
+    pub(crate) fn start_step(&self, timeout: Duration) -> Self {
+        let (started_at, is_cancelled) = (Instant::now(), self.is_cancelled.clone());
+        Self { started_at, timeout: timeout.min(self.get_remaining_time()), is_cancelled }
+    }
 }
 
 /// A call's timeout, and the destination of its result.

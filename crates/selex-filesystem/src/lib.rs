@@ -3,6 +3,7 @@
 mod direct;
 mod extents;
 mod ownership;
+mod temporary;
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
@@ -13,6 +14,7 @@ pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct}
 pub use ownership::{copy_owner, create_directories, inherit_owner};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
+pub use temporary::TemporaryFile;
 
 /// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
 /// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.

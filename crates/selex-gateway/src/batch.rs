@@ -79,7 +79,7 @@ fn get_body_schema() -> OneOfBuilder {
         (status = 401, body = ErrorBody, description = "The token is missing or wrong. No call was sent."),
         (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s. No call was sent."),
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB or 1,000 calls. No call was sent."),
-        (status = 415, body = ErrorBody, description = "The body is not `application/json`. No call was sent."),
+        (status = 415, body = ErrorBody, description = "The body is not `application/json`, or is encoded. No call was sent."),
         (status = 429, body = ErrorBody, description = "The gateway is at a limit. No call was sent, so repeat the batch later."),
         (status = 504, body = ErrorBody, description = "The outcomes are unknown: repeat the calls with the same keys."),
     )

@@ -1,9 +1,11 @@
-//! Reads the operation in a request's body, within a timeout.
+//! Reads a request's body, which must be whole and unencoded, within a timeout.
 
 use axum::Json;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
 use selex_types::timing::OPERATION_TIMEOUT;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -13,23 +15,64 @@ use crate::response::{ErrorBody, ErrorCode};
 
 pub(crate) const KEY_HEADER: &str = "idempotency-key";
 
+/// Refuses a request whose body is not simply the bytes that its caller means.
+pub(crate) async fn check_body_headers(
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorBody> {
+    let headers = request.headers();
+    if request.method().is_safe() {
+        return Ok(next.run(request).await);
+    }
+    match find_body_error(headers) {
+        Some(error) => Err(error.widen_to_key(headers.contains_key(KEY_HEADER))),
+        None => Ok(next.run(request).await),
+    }
+}
+
+fn find_body_error(headers: &HeaderMap) -> Option<ErrorBody> {
+    if let Some(range) = headers.get(header::CONTENT_RANGE).or(headers.get(header::RANGE)) {
+        let message = format!("the request has the range {range:?}; send the whole body");
+        return Some(ErrorCode::Invalid.with_message(message));
+    }
+    // hyper decodes only `chunked`, and accepts any codings before it.
+    let codings = [(header::CONTENT_ENCODING, "identity"), (header::TRANSFER_ENCODING, "chunked")];
+    let encoded = codings.into_iter().find_map(|(name, accepted)| {
+        let mut values = headers.get_all(&name).iter().filter(|value| !value.is_empty());
+        let value = values.find(|it| !it.as_bytes().eq_ignore_ascii_case(accepted.as_bytes()))?;
+        Some((name, value))
+    });
+    let form = headers.get(header::CONTENT_TYPE).filter(|_| has_media_type(headers, "multipart/"));
+    let (name, value) = encoded.or(form.map(|value| (header::CONTENT_TYPE, value)))?;
+    let message = format!("{name} is {value:?}; send the bytes themselves, without an encoding");
+    Some(ErrorCode::UnsupportedMediaType.with_message(message))
+}
+
+/// Returns whether `Content-Type` starts with `prefix`, which is in lower case.
+pub(crate) fn has_media_type(headers: &HeaderMap, prefix: &str) -> bool {
+    (headers.get(header::CONTENT_TYPE))
+        .is_some_and(|value| value.as_bytes().to_ascii_lowercase().starts_with(prefix.as_bytes()))
+}
+
+/// Extracts the body of `request`. The timeout covers all of it, so that single bytes cannot hold a connection.
+pub(crate) async fn read_body<T: FromRequest<()>>(
+    request: Request,
+) -> Result<Result<T, T::Rejection>, ErrorBody> {
+    tokio::time::timeout(OPERATION_TIMEOUT, T::from_request(request, &())).await.map_err(|_| {
+        ErrorCode::BodyTimeout
+            .with_message(format!("the request body was incomplete after {OPERATION_TIMEOUT:?}"))
+    })
+}
+
 pub(crate) struct OperationBody<T>(pub T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
     type Rejection = ErrorBody;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+    async fn from_request(request: Request, _: &S) -> Result<Self, ErrorBody> {
         let has_key = request.headers().contains_key(KEY_HEADER);
-        // The timeout covers the whole body, so that single bytes cannot hold a connection.
-        match tokio::time::timeout(OPERATION_TIMEOUT, Json::from_request(request, state)).await {
-            Ok(Ok(Json(operation))) => Ok(Self(operation)),
-            Ok(Err(rejection)) => Err(convert_rejection(rejection).widen_to_key(has_key)),
-            Err(_) => Err(ErrorCode::BodyTimeout
-                .with_message(format!(
-                    "the request body was incomplete after {OPERATION_TIMEOUT:?}"
-                ))
-                .widen_to_key(has_key)),
-        }
+        let body = read_body(request).await.and_then(|body| body.map_err(convert_rejection));
+        body.map(|Json(operation)| Self(operation)).map_err(|error| error.widen_to_key(has_key))
     }
 }
 

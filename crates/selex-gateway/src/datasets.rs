@@ -6,20 +6,23 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use axum::{Extension, Router};
 use futures::StreamExt;
-use selex_client::{CallError, Client, DatasetCallError, DatasetUpload};
+use selex_client::{CallError, Client, DatasetCallError, DatasetUpload, run_upload_step};
+use selex_filesystem::TemporaryFile;
 use selex_types::limits::MAX_DATASET_BYTES;
-use selex_types::timing::IDLE_TIMEOUT;
+use selex_types::timing::{IDLE_TIMEOUT, OPERATION_TIMEOUT};
 use selex_types::{DatasetTable, Digest};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
 use crate::Api;
+use crate::body::has_media_type;
 use crate::credentials::CurrentKey;
+use crate::gateway::parse_timeout;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 
@@ -55,8 +58,12 @@ pub(crate) fn create_dataset_routes<A: Api, S>(
         (status = 503, body = ErrorBody, description = "Too few replicas answered."),
     )
 )]
-async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonResponse, ErrorBody> {
-    let entries = state.client.list_datasets(&state.key.get_identity(), state.timeout).await?;
+async fn list_datasets(
+    State(state): State<Arc<Datasets>>,
+    headers: HeaderMap,
+) -> Result<JsonResponse, ErrorBody> {
+    let timeout = parse_timeout(&headers)?.min(state.timeout);
+    let entries = state.client.list_datasets(&state.key.get_identity(), timeout).await?;
     Ok(JsonResponse::new(StatusCode::OK, &entries))
 }
 
@@ -72,15 +79,17 @@ async fn list_datasets(State(state): State<Arc<Datasets>>) -> Result<JsonRespons
         ("name" = String, Path, description = "The name under which the service reads it."),
         ("digest" = Option<String>, Query, nullable = false, description = "The BLAKE3 hash that the body must have."),
         ("confirm" = Option<bool>, Query, nullable = false, description = "Activate a file that the service finds doubtful."),
+        ("Request-Timeout" = Option<f64>, Header, nullable = false, description = "Seconds for the whole upload, after which it is not activated. Without it, the upload lasts while it makes progress."),
     ),
     responses(
         (status = 200, description = "It is active after the request `sequence`, and has `number`, `digest`, `byte_count`, `warnings` and any `summary` by the service."),
-        (status = 400, body = ErrorBody, description = "The name is invalid, the body is empty, truncated or has another digest, or the service refuses it. The active version is unchanged."),
-        (status = 408, body = ErrorBody, description = "The body stalled for 60 s. Nothing changed."),
+        (status = 400, body = ErrorBody, description = "The name is invalid, the body is empty, truncated, a range, or has another digest, or the service refuses it. The active version is unchanged."),
+        (status = 408, body = ErrorBody, description = "The body stalled for 30 s. Nothing changed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 2 GiB. Nothing changed."),
+        (status = 415, body = ErrorBody, description = "The body is compressed, or a multipart form. Nothing changed."),
         (status = 422, body = ErrorBody, description = "The cluster rejected it. The active version is unchanged."),
         (status = 429, body = ErrorBody, description = "Another upload is in progress. Nothing changed."),
-        (status = 503, body = ErrorBody, description = "Too few replicas stored it. Repeat it."),
+        (status = 503, body = ErrorBody, description = "Too few replicas stored it in time. The active version is unchanged. Repeat it."),
         (status = 504, body = ErrorBody, description = "The outcome is unknown. Repeat it."),
     )
 )]
@@ -101,9 +110,8 @@ async fn upload_dataset<A: Api>(
     let is_confirmed = parameters.remove("confirm").map_or(Ok(false), |text| text.parse());
     let is_confirmed = is_confirmed
         .map_err(|error| ErrorCode::Invalid.with_message(format!("confirm is invalid: {error}")))?;
-    let content_type =
-        headers.get(header::CONTENT_TYPE).map(|value| value.as_bytes().to_ascii_lowercase());
-    let is_csv = content_type.is_some_and(|value| value.starts_with(b"text/csv"));
+    let context = caller.create_context(parse_timeout(&headers)?);
+    let is_csv = has_media_type(&headers, "text/csv");
     if let Some(name) = parameters.keys().next().filter(|_| !is_csv) {
         return Err(ErrorCode::Invalid
             .with_message(format!("the parameter {name:?} needs Content-Type: text/csv")));
@@ -111,21 +119,23 @@ async fn upload_dataset<A: Api>(
     let permit = (state.upload_permit.clone().try_acquire_owned())
         .map_err(|_| ErrorCode::Busy.with_message("another upload is in progress"))?;
     let upload = async {
-        let path = receive_body(body, digest).await?;
+        let file = run_upload_step(&context, receive_body(body, digest)).await??;
         let dataset_name = name.clone();
         // The permit lasts as long as the conversion, also if the caller disconnects.
         let conversion = tokio::task::spawn_blocking(move || {
-            let result = is_csv.then(|| convert_file::<A>(&dataset_name, &path, &parameters));
-            Ok::<_, ErrorBody>((result.transpose()?.unwrap_or_default(), path, permit))
+            let result = is_csv.then(|| convert_file::<A>(&dataset_name, file.path(), &parameters));
+            Ok::<_, ErrorBody>((result.transpose()?.unwrap_or_default(), file, permit))
         });
-        let (warnings, path, _permit) =
-            conversion.await.map_err(|error| ErrorCode::Internal.with_message(error))??;
+        let conversion = run_upload_step(&context, conversion).await?;
+        let (warnings, file, _permit) =
+            conversion.map_err(|error| ErrorCode::Internal.with_message(error))??;
         let upload = DatasetUpload {
             client: &state.client,
             identity: &state.key.get_identity(),
             name: &name,
-            path: &path,
+            path: file.path(),
             idle_timeout: IDLE_TIMEOUT,
+            context,
             is_confirmed,
             report_progress: Box::new(|_, _, _| {}),
         };
@@ -142,19 +152,28 @@ async fn upload_dataset<A: Api>(
 #[utoipa::path(
     delete,
     path = "/v1/datasets/{name}",
-    params(("name" = String, Path, description = "The dataset's name.")),
+    params(
+        ("name" = String, Path, description = "The dataset's name."),
+        ("Request-Timeout" = Option<f64>, Header, nullable = false, description = "As for `/v1/call`."),
+    ),
     responses(
         (status = 200, description = "No request after `sequence` reads it."),
         (status = 422, body = ErrorBody, description = "The cluster rejected it. Nothing changed."),
+        (status = 503, body = ErrorBody, description = "It expired, and never takes effect."),
         (status = 504, body = ErrorBody, description = "The outcome is unknown."),
     )
 )]
 async fn remove_dataset(
     State(state): State<Arc<Datasets>>,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    headers: HeaderMap,
 ) -> Result<JsonResponse, ErrorBody> {
+    let context = caller.create_context(parse_timeout(&headers)?.min(state.timeout));
+    let identity = state.key.get_identity();
+    let removal = state.client.remove_dataset_with(&identity, &name, context);
     let sequence =
-        state.client.remove_dataset(&state.key.get_identity(), &name, state.timeout).await?;
+        caller.run_until_disconnected(removal).await.ok_or_else(ErrorBody::for_disconnect)??;
     Ok(JsonResponse::new(StatusCode::OK, &json!({ "sequence": sequence })))
 }
 
@@ -179,19 +198,22 @@ fn convert_write_error(error: std::io::Error) -> ErrorBody {
 async fn receive_body(
     body: Body,
     expected_digest: Option<Digest>,
-) -> Result<tempfile::TempPath, ErrorBody> {
+) -> Result<TemporaryFile, ErrorBody> {
     let check_size = |byte_count| match byte_count > MAX_DATASET_BYTES {
         true => Err(ErrorCode::TooLarge
             .with_message(format!("the dataset exceeds the limit of {MAX_DATASET_BYTES} bytes"))),
         false => Ok(()),
     };
     check_size(axum::body::HttpBody::size_hint(&body).lower())?;
-    let (file, path) = tempfile::NamedTempFile::new().map_err(convert_write_error)?.into_parts();
+    let temporary_file =
+        TemporaryFile::create(&std::env::temp_dir(), &[]).map_err(convert_write_error)?;
+    let file = temporary_file.file().try_clone().map_err(convert_write_error)?;
     let (mut file, mut frames) = (tokio::fs::File::from_std(file), body.into_data_stream());
     let mut hasher = blake3::Hasher::new();
     while let Some(frame) =
-        (tokio::time::timeout(IDLE_TIMEOUT, frames.next()).await).map_err(|_| {
-            ErrorCode::BodyTimeout.with_message(format!("the body stalled for {IDLE_TIMEOUT:?}"))
+        (tokio::time::timeout(OPERATION_TIMEOUT, frames.next()).await).map_err(|_| {
+            ErrorCode::BodyTimeout
+                .with_message(format!("the body stalled for {OPERATION_TIMEOUT:?}"))
         })?
     {
         let frame = frame.map_err(|error| {
@@ -205,7 +227,7 @@ async fn receive_body(
     match expected_digest.filter(|&expected| expected != digest) {
         Some(expected) => Err(ErrorCode::Invalid
             .with_message(format!("the body has the digest {digest}; expected {expected}"))),
-        None => Ok(path),
+        None => Ok(temporary_file),
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::access::{Access, check_access};
 use crate::batch::call_batch;
-use crate::body::{KEY_HEADER, OperationBody};
+use crate::body::{KEY_HEADER, OperationBody, check_body_headers};
 use crate::changes::{Changes, get_changes};
 use crate::credentials::CurrentKey;
 use crate::datasets::create_dataset_routes;
@@ -78,6 +78,7 @@ impl Gateway {
             .merge(dataset_routes)
             .merge(proof_routes)
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .layer(middleware::from_fn(check_body_headers))
             .layer(middleware::from_fn_with_state(access, check_access))
             .with_state(gateway)
             .merge(create_documentation_routes::<A>()?);
@@ -97,12 +98,7 @@ impl Gateway {
     }
 
     pub(crate) fn create_context(&self, caller: &Caller, timeout: Duration) -> CallContext {
-        let caller = caller.clone();
-        CallContext {
-            started_at: caller.received_at,
-            timeout: timeout.min(self.timeout),
-            is_cancelled: Some(Arc::new(move || caller.is_disconnected())),
-        }
+        caller.create_context(timeout.min(self.timeout))
     }
 
     pub(crate) async fn send_read(
@@ -158,7 +154,7 @@ impl Gateway {
         (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s. Not executed."),
         (status = 409, body = ErrorBody, description = "The key was used for another operation. Not executed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB. Not executed."),
-        (status = 415, body = ErrorBody, description = "The body is not `application/json`. Not executed."),
+        (status = 415, body = ErrorBody, description = "The body is not `application/json`, or is encoded. Not executed."),
         (status = 422, body = ErrorBody, description = "The service rejected it. Nothing changed."),
         (status = 429, body = ErrorBody, description = "The gateway is at a limit, or the client has its quota of keys. Repeat it later."),
         (status = 500, body = ErrorBody, description = "The gateway failed; see `message`."),

@@ -23,6 +23,7 @@ mod response;
 mod server;
 mod socket;
 mod stalls;
+mod unread_input;
 
 pub use access::Token;
 pub use api::Api;

@@ -80,12 +80,7 @@ impl Monitoring {
 
     /// Returns the routes of the probes, which reveal too little to need a token.
     pub fn create_probe_routes(self: &Arc<Self>) -> Router {
-        let get_readiness =
-            async |State(monitoring): State<Arc<Self>>| match monitoring.check_readiness().await {
-                Ok(()) => (StatusCode::OK, "ok\n"),
-                Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
-            };
-        let router = Router::new().route("/livez", get(async || "ok\n"));
+        let router = Router::new().route("/livez", get(get_liveness));
         router.route("/readyz", get(get_readiness)).with_state(self.clone())
     }
 
@@ -117,6 +112,35 @@ impl Monitoring {
     }
 }
 
+/// Reports that the gateway runs. It needs no token.
+#[utoipa::path(get, path = "/livez", security(()), responses((status = 200, description = "It runs.")))]
+async fn get_liveness() -> &'static str {
+    "ok\n"
+}
+
+/// Reports whether calls can succeed. It needs no token.
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    security(()),
+    responses(
+        (status = 200, description = "The cluster serves requests, and accepts the gateway's key."),
+        (status = 503, description = "The text names the cause."),
+    )
+)]
+async fn get_readiness(State(monitoring): State<Arc<Monitoring>>) -> (StatusCode, &'static str) {
+    match monitoring.check_readiness().await {
+        Ok(()) => (StatusCode::OK, "ok\n"),
+        Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
+    }
+}
+
+/// Returns the gateway's metrics.
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((status = 200, content_type = "application/openmetrics-text", description = "The responses by status, and the calls' durations."))
+)]
 pub(crate) async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Response {
     monitoring.is_ready.set(monitoring.check_readiness().await.is_ok().into());
     let key = monitoring.key.get_credentials().get_public_key();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::rejection::{BytesRejection, PathRejection};
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -13,6 +13,7 @@ use selex_client::{Client, ProofFetchError};
 use selex_types::{MAX_PROOF_BYTES, ProofRefusal, ResultProof, Sequence};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::body::read_body;
 use crate::credentials::CurrentKey;
 use crate::gateway::parse_timeout;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
@@ -103,13 +104,15 @@ async fn fetch_proof(
     responses(
         (status = 200, description = "The proof is valid. The body has its `sequence`, `client`, `operation`, and `reply` or `error`."),
         (status = 400, body = ErrorBody, description = "The proof is truncated, changed, forged or of another cluster."),
+        (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s."),
         (status = 429, body = ErrorBody, description = "4 other calls for proofs are in progress."),
     )
 )]
 async fn verify_proof<A: Api>(
     State(state): State<Arc<Proofs>>,
-    body: Result<Bytes, BytesRejection>,
+    request: Request,
 ) -> Result<JsonResponse, ErrorBody> {
+    let body = read_body::<Bytes>(request).await?;
     let body = body.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
     let _permit = state.acquire_permit()?;
     let (cluster, trusted) =
@@ -135,9 +138,13 @@ async fn verify_proof<A: Api>(
         (status = 503, body = ErrorBody, description = "Too few replicas answered."),
     )
 )]
-async fn list_wrong_results(State(state): State<Arc<Proofs>>) -> Result<JsonResponse, ErrorBody> {
+async fn list_wrong_results(
+    State(state): State<Arc<Proofs>>,
+    headers: HeaderMap,
+) -> Result<JsonResponse, ErrorBody> {
     let _permit = state.acquire_permit()?;
-    let demotions = state.client.list_wrong_results(state.timeout).await;
+    let demotions =
+        state.client.list_wrong_results(parse_timeout(&headers)?.min(state.timeout)).await;
     let demotions = demotions.map_err(|error| ErrorCode::Expired.with_message(error))?;
     Ok(JsonResponse::new(StatusCode::OK, &demotions))
 }

@@ -3,10 +3,13 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::header;
 use axum::serve::Listener;
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -14,15 +17,16 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
-use selex_types::timing::{GRACE_PERIOD, OPERATION_TIMEOUT};
+use selex_types::timing::GRACE_PERIOD;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::StartError;
-use crate::socket::{Caller, SocketIo};
+use crate::socket::{Caller, InputPhase, SocketIo};
 use crate::stalls::StallDetector;
+use crate::unread_input::{ObservedBody, discard_input};
 
 /// A further connection evicts an idle one, or waits in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -104,24 +108,39 @@ impl Server {
             let (socket, router) =
                 (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
             let io = TokioIo::new(SocketIo::new(socket.clone(), stall_detector.clone()));
-            let received_at = io.inner().received_at.clone();
+            let (received_at, phase) = (io.inner().received_at.clone(), io.inner().phase.clone());
             let (activity, is_active) = watch::channel(false);
-            let request_arrival = Arc::new(Notify::new());
-            let header_timeout = wait_for_header_timeout(request_arrival.clone());
-            let service = service_fn(move |mut request: hyper::Request<_>| {
-                request_arrival.notify_one();
-                let caller = Caller::new(socket.clone(), *received_at.lock(), activity.clone());
+            let caller = Caller::new(socket.clone(), *received_at.lock(), activity.clone());
+            let service = service_fn(move |request: hyper::Request<_>| {
+                let (mut request, mut caller) = (request.map(ObservedBody::new), caller.clone());
+                caller.received_at = *received_at.lock();
                 request.extensions_mut().insert(caller);
-                router.call(request)
+                *phase.lock() = InputPhase::Body;
+                let (phase, is_body_complete) = (phase.clone(), request.body().is_complete.clone());
+                router.call(request).map_ok(move |mut response| {
+                    *phase.lock() = InputPhase::Idle;
+                    // The connection ends, which a caller must know before it sends another request.
+                    if !is_body_complete.load(Ordering::Relaxed) {
+                        let value = header::HeaderValue::from_static("close");
+                        response.headers_mut().insert(header::CONNECTION, value);
+                    }
+                    response
+                })
             });
             let connection = connections.watch(builder.serve_connection(io, service));
             let eviction = wait_for_eviction(is_active, eviction.clone());
             tokio::spawn(async move {
+                let serve = async {
+                    // Malformed headers get a response too.
+                    if connection.await.err().is_none_or(|error| error.is_parse()) {
+                        activity.send_replace(false);
+                        drop(discard_input(&socket).await);
+                    }
+                };
                 tokio::select! {
                     biased;
-                    _ = connection => {}
+                    () = serve => {}
                     () = eviction => {}
-                    () = header_timeout => {}
                 }
                 drop(permit);
             });
@@ -132,14 +151,6 @@ impl Server {
             tracing::warn!(?timeout, "closing connections that have not read their responses");
         }
         self.cleanup.await;
-    }
-}
-
-/// Completes unless `request_arrival` is notified within [`OPERATION_TIMEOUT`].
-async fn wait_for_header_timeout(request_arrival: Arc<Notify>) {
-    // Later requests have no such timeout, whose expiry could race with a load balancer's request.
-    if tokio::time::timeout(OPERATION_TIMEOUT, request_arrival.notified()).await.is_ok() {
-        std::future::pending().await
     }
 }
 
@@ -173,6 +184,7 @@ fn wait_for_signals(count: usize) -> std::io::Result<impl Future<Output = ()>> {
 
 #[cfg(test)]
 mod tests {
+    use selex_types::timing::OPERATION_TIMEOUT;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
@@ -189,17 +201,57 @@ mod tests {
         assert!(started_at.elapsed() >= OPERATION_TIMEOUT);
     }
 
+    async fn connect_to_empty_server() -> tokio::net::TcpStream {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), Router::new()).await.unwrap();
+        let socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        tokio::spawn(server.serve_until(std::future::pending()));
+        socket
+    }
+
+    async fn read_headers(socket: &mut tokio::net::TcpStream) -> String {
+        let mut response = Vec::new();
+        while !response.ends_with(b"\r\n\r\n") {
+            response.push(socket.read_u8().await.unwrap());
+        }
+        String::from_utf8(response).unwrap()
+    }
+
+    #[tokio::test]
+    async fn connection_that_stalls_in_the_headers_of_a_later_request_is_closed() {
+        let mut socket = connect_to_empty_server().await;
+        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        read_headers(&mut socket).await;
+        socket.write_all(b"GET / HTTP/1.1\r\nHo").await.unwrap();
+        tokio::time::pause();
+        // The paused clock jumps to the next timer, so short ones let the server read first.
+        for _ in 0..100_000 {
+            if let Ok(result) = tokio::time::timeout(OPERATION_TIMEOUT, socket.read_u8()).await {
+                return assert!(result.is_err());
+            }
+        }
+        panic!("the connection is still open");
+    }
+
+    #[tokio::test]
+    async fn caller_that_sends_its_whole_request_first_reads_an_early_response() {
+        const BODY_BYTES: usize = 64 << 20;
+        let length_header = format!("Content-Length: {BODY_BYTES}\r\n\r\n");
+        for (header, expected) in [(&length_header[..], "404"), ("Large: ", "431")] {
+            let mut socket = connect_to_empty_server().await;
+            socket.write_all(format!("PUT / HTTP/1.1\r\n{header}").as_bytes()).await.unwrap();
+            socket.write_all(&vec![b'a'; BODY_BYTES]).await.unwrap();
+            let response = read_headers(&mut socket).await;
+            assert!(response.starts_with(&format!("HTTP/1.1 {expected}")), "{response}");
+            assert!(response.contains("connection: close"), "{response}");
+        }
+    }
+
     #[tokio::test]
     async fn keep_alive_connection_has_no_idle_timeout() {
-        let server = Server::bind(([127, 0, 0, 1], 0).into(), Router::new()).await.unwrap();
-        let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
-        tokio::spawn(server.serve_until(std::future::pending()));
+        let mut socket = connect_to_empty_server().await;
         for _ in 0..2 {
             socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-            let mut response = Vec::new();
-            while !response.ends_with(b"\r\n\r\n") {
-                response.push(socket.read_u8().await.unwrap());
-            }
+            read_headers(&mut socket).await;
             tokio::time::pause();
             tokio::time::sleep(Duration::from_secs(24 * 3600)).await;
             tokio::time::resume();

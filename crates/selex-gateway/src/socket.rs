@@ -8,15 +8,16 @@ use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use selex_client::CallContext;
 use selex_types::timing::{GRACE_PERIOD, OPERATION_TIMEOUT};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Sleep, sleep, sleep_until};
 
 use crate::stalls::StallDetector;
 
@@ -40,6 +41,13 @@ impl Caller {
         is_active: watch::Sender<bool>,
     ) -> Self {
         Self { socket, is_active, received_at }
+    }
+
+    /// Returns the context of a call that ends `timeout` after the request's arrival, or with a disconnect.
+    pub fn create_context(&self, timeout: Duration) -> CallContext {
+        let caller = self.clone();
+        let is_cancelled = Arc::new(move || caller.is_disconnected());
+        CallContext { started_at: self.received_at, timeout, is_cancelled: Some(is_cancelled) }
     }
 
     /// Returns whether the caller has closed the connection, or its sending side.
@@ -82,9 +90,29 @@ fn get_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     }
 }
 
-/// hyper's handle of a shared socket. A write fails after [`OPERATION_TIMEOUT`] without progress.
+/// What a connection's input is at present.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum InputPhase {
+    /// A request's headers, which must be complete at this time.
+    Headers(tokio::time::Instant),
+    /// A body, whose timeout is its handler's.
+    Body,
+    /// Nothing, between two requests. A timeout could race with a load balancer's request.
+    Idle,
+}
+
+impl InputPhase {
+    fn start_headers() -> Self {
+        Self::Headers(tokio::time::Instant::now() + OPERATION_TIMEOUT)
+    }
+}
+
+/// hyper's handle of a shared socket. A write fails after [`OPERATION_TIMEOUT`] without progress, and
+/// a read if a request's headers take that long.
 pub(crate) struct SocketIo {
     socket: Arc<TcpStream>,
+    pub phase: Arc<Mutex<InputPhase>>,
+    header_timer: Option<Pin<Box<Sleep>>>,
     write_timer: Option<Pin<Box<Sleep>>>,
     /// When the bytes of the last read reached this machine, at the earliest.
     pub received_at: Arc<Mutex<Instant>>,
@@ -100,6 +128,8 @@ impl SocketIo {
         let now = Instant::now();
         Self {
             socket,
+            phase: Arc::new(Mutex::new(InputPhase::start_headers())),
+            header_timer: None,
             write_timer: None,
             received_at: Arc::new(Mutex::new(now)),
             stall_detector,
@@ -122,15 +152,23 @@ impl SocketIo {
         self.has_backlog = buffer.remaining() == 0;
         self.unread_since = if self.has_backlog { received_at } else { now };
         *self.received_at.lock() = received_at;
+        let mut phase = self.phase.lock();
+        if *phase == InputPhase::Idle && starts_request(buffer.filled()) {
+            *phase = InputPhase::start_headers();
+        }
         Ok(())
     }
 
-    /// Some callers send an empty line after a request, which starts no other.
+    fn poll_header_timeout(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let InputPhase::Headers(deadline) = *self.phase.lock() else { return Poll::Pending };
+        let timer = self.header_timer.insert(Box::pin(sleep_until(deadline)));
+        timer.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+
     fn has_unread_request(&self) -> bool {
         let mut bytes = [0; 64];
-        self.peek_input(&mut bytes).is_ok_and(|count| {
-            count == bytes.len() || bytes[..count].iter().any(|byte| !b"\r\n".contains(byte))
-        })
+        self.peek_input(&mut bytes)
+            .is_ok_and(|count| count == bytes.len() || starts_request(&bytes[..count]))
     }
 
     #[expect(unsafe_code, reason = "socket2 peeks only into `MaybeUninit` bytes")]
@@ -141,19 +179,24 @@ impl SocketIo {
     }
 }
 
+/// Some callers send an empty line after a request, which starts no other.
+fn starts_request(input: &[u8]) -> bool {
+    input.iter().any(|byte| !b"\r\n".contains(byte))
+}
+
 impl AsyncRead for SocketIo {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        loop {
-            ready!(self.socket.poll_read_ready(context))?;
+        while self.socket.poll_read_ready(context)?.is_ready() {
             match self.read_input(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
         }
+        self.poll_header_timeout(context)
     }
 }
 

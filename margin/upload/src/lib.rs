@@ -3,20 +3,21 @@
 
 mod review;
 
+use std::env::temp_dir;
 use std::fmt::Display;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::Path;
 
 use futures::TryStreamExt;
 use review::{check_findings, select_tail_count};
-use selex_client::{DatasetCallError, DatasetUpload, UploadReport};
+use selex_client::{DatasetCallError, DatasetUpload, UploadReport, run_upload_step};
 use selex_dataset::run_blocking;
+use selex_filesystem::TemporaryFile;
 use selex_margin::{MARKET_OBJECT, MarketData, RISK_ARRAYS_DATASET, RiskArrays, TailSetting};
 use selex_margin_csv::ConvertedArrays;
 use selex_operations::{CheckpointReader, OperationError, RemoteCluster};
 use selex_types::limits::MAX_DATASET_BYTES;
 use selex_types::{Digest, Sequence};
-use tempfile::NamedTempFile;
 
 /// More than the header of converted arrays.
 const PREFIX_BYTES: u64 = 4_096;
@@ -29,7 +30,18 @@ pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
     if upload.name != RISK_ARRAYS_DATASET {
         return upload_unused_dataset(upload).await;
     }
-    let DatasetUpload { client, identity, idle_timeout, is_confirmed, .. } = upload;
+    let (summary, warnings, copy) =
+        run_upload_step(&upload.context, review_arrays(&upload)).await??;
+    let path = copy.as_ref().map_or(upload.path, TemporaryFile::path);
+    let report = DatasetUpload { path, ..upload }.send().await?;
+    Ok(UploadReport { summary: Some(summary), warnings, ..report })
+}
+
+/// Returns the arrays' summary, the warnings, and a copy with the `tail_count` in force if they need one.
+async fn review_arrays(
+    upload: &DatasetUpload<'_>,
+) -> Result<(String, Vec<String>, Option<TemporaryFile>)> {
+    let &DatasetUpload { client, identity, idle_timeout, is_confirmed, .. } = upload;
     let path = upload.path.to_owned();
     let (mut bytes, digest) = run_blocking(move || read_arrays(&path)).await?;
     let state = client.fetch_dataset_state(identity, idle_timeout).await?;
@@ -62,15 +74,12 @@ pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
         let arrays = RiskArrays::new(&bytes).map_err(refuse_file)?;
         let warnings = check_findings(&arrays, market.as_ref(), state.logic_version, is_confirmed);
         let warnings = warnings.map_err(refuse_file)?;
-        let copy = tail_count.map(|_| write_copy(&bytes)).transpose();
+        let copy = tail_count.map(|_| TemporaryFile::create(&temp_dir(), &bytes)).transpose();
         let copy = copy
             .map_err(|error| refuse_file(format_args!("cannot write a temporary file: {error}")))?;
         Result::Ok((arrays.to_string(), warnings, copy))
     });
-    let (summary, warnings, copy) = review.await?;
-    let path = copy.as_ref().map_or(upload.path, NamedTempFile::path);
-    let report = DatasetUpload { path, ..upload }.send().await?;
-    Ok(UploadReport { summary: Some(summary), warnings, ..report })
+    review.await
 }
 
 /// Refuses risk arrays under a name that no margin reads.
@@ -107,11 +116,6 @@ fn read_prefix(path: &Path, byte_count: u64) -> std::io::Result<Vec<u8>> {
     }
     let mut bytes = Vec::with_capacity(metadata.len().min(byte_count) as usize);
     std::fs::File::open(path)?.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
-}
-
-fn write_copy(bytes: &[u8]) -> std::io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new()?;
-    file.write_all(bytes).map(|()| file)
 }
 
 /// Returns the market data of a stable checkpoint that covers `min_sequence`.

@@ -1,11 +1,11 @@
 //! `selex compact`: frees the space of expired entries in the objects' growing tables.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{AdminCommand, ObjectEntry, Sequence, Snapshot};
 
 use crate::connection::AdministratorArguments;
-use crate::outcome::convert_admin_error;
+use crate::outcome::record_admin_result;
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -34,7 +34,8 @@ pub fn run_command(Arguments { administrator }: Arguments) -> anyhow::Result<()>
         });
         let mut results = calls.buffer_unordered(CONCURRENT_COMMAND_COUNT);
         let (progress, mut done_count) = (Progress::new("table nodes"), 0);
-        while results.try_next().await.map_err(convert_admin_error)?.is_some() {
+        while let Some(result) = results.next().await {
+            record_admin_result(result)?;
             done_count += 1;
             progress.set_counts(done_count, nodes.len() as u64);
         }

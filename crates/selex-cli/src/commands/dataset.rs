@@ -1,15 +1,16 @@
 //! `selex dataset`: uploads, lists and removes datasets.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use comfy_table::{Table, presets};
-use selex_client::{ActiveDataset, DatasetCallError, DatasetUpload, UploadStep};
+use selex_client::{ActiveDataset, CallContext, DatasetCallError, DatasetUpload, UploadStep};
 use selex_config::ADMINISTRATOR_NAME;
 use selex_gateway::Api;
 use selex_types::DatasetEntry;
 
 use crate::connection::{CallerArguments, ClusterArgument};
-use crate::outcome::convert_admin_error;
+use crate::outcome::{convert_admin_error, record_change};
 use crate::output::{escape_invisible_characters, print_line};
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -77,10 +78,12 @@ pub fn run_command<A: Api>(Arguments { action, caller, json }: Arguments) -> any
                     name: &dataset,
                     path: &file,
                     idle_timeout: timeout,
+                    context: CallContext::new(Duration::MAX),
                     is_confirmed: confirm,
                     report_progress: Box::new(report_progress),
                 };
                 let report = A::upload_dataset(upload).await.map_err(convert_error)?;
+                record_change();
                 for warning in &report.warnings {
                     eprintln!("warning: {}", escape_invisible_characters(warning.clone()));
                 }
@@ -101,6 +104,7 @@ pub fn run_command<A: Api>(Arguments { action, caller, json }: Arguments) -> any
             Action::Remove { dataset, .. } => {
                 let sequence = client.remove_dataset(&identity, &dataset, timeout).await;
                 let sequence = sequence.map_err(convert_error)?;
+                record_change();
                 let text = format!("Dataset {dataset} is removed after request {sequence}.");
                 (serde_json::json!({ "sequence": sequence }), text)
             }

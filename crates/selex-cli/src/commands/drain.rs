@@ -8,6 +8,7 @@ use selex_types::timing::POLL_INTERVAL;
 use selex_types::{Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus, WorkerId};
 
 use crate::connection::{AdministratorArguments, measure_query_timeout};
+use crate::outcome::record_change;
 use crate::output::print_line;
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -50,12 +51,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let drain = Drain { client: &client, arguments: &arguments, query_timeout };
         if *cancel {
             drain.cancel_drain().await?;
+            record_change();
             return print_line(format_args!("{name} is not draining."));
         }
         match *worker {
             Some(worker) => drain.drain_worker(worker).await?,
             None => drain.drain_coordinator().await?,
         }
+        record_change();
         print_line(format_args!("{name} is drained, and can be stopped."))
     })
 }

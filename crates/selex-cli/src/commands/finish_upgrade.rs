@@ -4,7 +4,7 @@ use selex_config::ADMINISTRATOR_NAME;
 use selex_types::AdminCommand;
 
 use crate::connection::{CallerArguments, ClusterArgument};
-use crate::outcome::convert_admin_error;
+use crate::outcome::record_admin_result;
 use crate::output::print_line;
 use crate::runtime::block_on;
 
@@ -20,7 +20,7 @@ pub fn run_command(Arguments { cluster, caller }: Arguments) -> anyhow::Result<(
     block_on(async {
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
         let call = connection.client.call_admin(&identity, AdminCommand::ResolveEarlierCalls);
-        let sequence = call.await.map_err(convert_admin_error)?.sequence;
+        let sequence = record_admin_result(call.await)?.sequence;
         print_line(format_args!("New idempotency keys are accepted after sequence {sequence}."))
     })
 }

@@ -5,7 +5,7 @@ use selex_client::ClusterStatus;
 use selex_types::{AdminCommand, LogicVersion, ReplicaSet, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection, DEFAULT_TIMEOUT};
-use crate::outcome::convert_admin_error;
+use crate::outcome::{convert_admin_error, record_change};
 use crate::output::print_line;
 use crate::runtime::block_on;
 use crate::stop_reservation::StopReservation;
@@ -77,6 +77,7 @@ pub(super) async fn activate_version(
     }
     match reservation.renew_during(client.call_admin(&identity, command)).await {
         Ok(accepted) => {
+            record_change();
             reservation.release_after(accepted.sequence).await;
             Ok((status, accepted.sequence))
         }

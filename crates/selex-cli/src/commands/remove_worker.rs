@@ -9,6 +9,7 @@ use selex_types::{ReplicaId, WorkerId};
 
 use super::add_worker::lock_settings;
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
+use crate::outcome::record_change;
 use crate::output::print_line;
 use crate::runtime::block_on;
 
@@ -48,6 +49,7 @@ pub fn run_command(Arguments { cluster, replica, worker }: Arguments) -> anyhow:
             directory.save_replica(replica, &previous)?;
             return Err(refusal).with_context(describe_refusal);
         }
+        record_change();
         print_line(format_args!(
             "Worker {worker} of replica {replica} is removed. It can be stopped, and its disk erased."
         ))

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 
-use crate::{Api, StartError, batch, changes, datasets, gateway, proofs};
+use crate::{Api, StartError, batch, changes, datasets, gateway, monitoring, proofs};
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +29,13 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
     let mut document = json!(build_document::<A>());
     if let Some(report) = A::REPORT {
         document["paths"][report.path] = report.describe_route();
+    }
+    for (path, operation, summary) in [
+        ("/", "get_page", "Shows this document as a page. It needs no token."),
+        ("/openapi.json", "get_document", "Returns this document. It needs no token."),
+    ] {
+        let responses = json!({"200": {"description": "The document."}});
+        document["paths"][path] = json!({"get": {"operationId": operation, "summary": summary, "security": [{}], "responses": responses}});
     }
     let call = &mut document["paths"]["/v1/call"]["post"];
     for (name, Example { request, reply }) in &examples {
@@ -56,6 +63,9 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
         proofs::fetch_proof,
         proofs::verify_proof,
         proofs::list_wrong_results,
+        monitoring::get_liveness,
+        monitoring::get_readiness,
+        monitoring::get_metrics,
     ),
     security(("token" = []))
 )]

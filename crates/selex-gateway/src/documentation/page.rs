@@ -13,7 +13,7 @@ pub(super) fn render_page(document: &Value, examples: &BTreeMap<String, Example>
         "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><title>{title}</title>\
          <link rel=\"icon\" href=\"data:,\"><style>{}</style><h1>{title} {version}</h1>\
          <p>{description}</p><p><a href=\"openapi.json\">openapi.json</a> also has the schemas of \
-         the replies.</p><p>Each request needs the header <code>Authorization: Bearer TOKEN</code>. \
+         the replies.</p><p>Each request below <code>/v1</code> needs the header <code>Authorization: Bearer TOKEN</code>. \
          The gateway prints the path of the file with that token when it starts.</p>",
         include_str!("page.css")
     );

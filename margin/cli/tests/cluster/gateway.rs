@@ -84,13 +84,13 @@ fn write_deposit(gateway: &Gateway, headers: &str, suffix: &str) -> TcpStream {
     write_request(gateway, &(encode_deposit(headers, "1") + suffix))
 }
 
-fn write_request(gateway: &Gateway, request: &str) -> TcpStream {
+pub fn write_request(gateway: &Gateway, request: &str) -> TcpStream {
     let mut socket = TcpStream::connect(&gateway.address).unwrap();
     socket.write_all(gateway.authorize_request(request).as_bytes()).unwrap();
     socket
 }
 
-fn read_status(mut socket: TcpStream) -> u16 {
+pub fn read_status(mut socket: TcpStream) -> u16 {
     let mut start = [0; "HTTP/1.1 200".len()];
     socket.read_exact(&mut start).unwrap();
     str::from_utf8(&start["HTTP/1.1 ".len()..]).unwrap().parse().unwrap()

@@ -5,6 +5,7 @@ mod archivers;
 mod backup;
 mod backup_updates;
 mod bad_input;
+mod changes_of_state;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;

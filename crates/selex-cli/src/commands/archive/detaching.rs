@@ -5,6 +5,7 @@ use selex_client::ClusterStatus;
 use selex_types::{AdminCommand, ArchiverId};
 
 use crate::connection::AdministratorArguments;
+use crate::outcome::record_admin_result;
 
 /// Stands for the identifier of an archiver that attached before revision 5.
 pub const UNNAMED: &str = "unnamed";
@@ -54,7 +55,8 @@ pub async fn detach_archiver(
             let request = identity.prepare_admin_request(AdminCommand::DetachArchiver { archiver });
             let result =
                 connection.client.send_request(&request, administrator.get_timeout()).await;
-            result.with_context(|| format!("cannot detach archiver {archiver}"))?;
+            record_admin_result(result)
+                .with_context(|| format!("cannot detach archiver {archiver}"))?;
             println!("The replicas no longer protect records for archiver {archiver}.");
         }
         ArchiverName::Unnamed => {

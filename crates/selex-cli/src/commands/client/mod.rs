@@ -15,7 +15,7 @@ use selex_types::{
 
 use super::keygen::check_key_file_absent;
 use crate::connection::{CallerArguments, ClusterArgument};
-use crate::outcome::convert_admin_error;
+use crate::outcome::{convert_admin_error, record_admin_result};
 use crate::runtime::block_on;
 use crate::{Application, ClientTemplate};
 
@@ -269,7 +269,9 @@ async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
                         return Ok(result);
                     };
                     if owners::check_owners::<A>(&connect_remote(), sequence, id).await? {
-                        client.call_admin(&identity, AdminCommand::ConfirmOwners).await?;
+                        record_admin_result(
+                            client.call_admin(&identity, AdminCommand::ConfirmOwners).await,
+                        )?;
                     }
                 }
                 Ok(client

@@ -205,8 +205,8 @@ impl ReplicatedState {
         }
         self.upgrade_rules(request.request.body.get_revision());
         let rules = &self.control.rules.sessions;
-        let access = self.registry.find_access(&request.request.body);
-        let access = access.expect("a new request's key is registered");
+        let unauthorized = || Disposition::Refused(selex_types::Refusal::Unauthorized);
+        let access = self.registry.find_access(&request.request.body).ok_or_else(unauthorized)?;
         let caller = Caller { client, roles: access.roles };
         let account = self.registry.get_account(&request.request.body);
         if access.is_read_only {
@@ -214,7 +214,7 @@ impl ReplicatedState {
             let result_slot = ResultSlot::default();
             return Ok(SequencedRequest { sequence, caller, result_slot, account });
         }
-        let record = self.registry.get_mut(client).expect("a new request's client is registered");
+        let record = self.registry.get_mut(client).ok_or_else(unauthorized)?;
         if request.request.body.command == Command::Acknowledge {
             return Err(session::record_acknowledgement(record, &request.request.body));
         }
@@ -259,8 +259,7 @@ impl ReplicatedState {
                 .assign_with_tables(service, caller, request)
                 .inspect_err(|_| tables::restore_declared_plan(request))
                 .map_err(Err),
-            Command::Barrier => Err(Ok(Bytes::new())),
-            Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
+            Command::Barrier | Command::Acknowledge => Err(Ok(Bytes::new())),
             Command::Admin(command) => {
                 let height = self.position.height;
                 let result = apply_admin_command(

@@ -236,7 +236,7 @@ impl RequestTracker {
             return;
         }
         let stored = &mut self.log[sequence];
-        let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
+        let Some(outcome) = stored.tally.get_trusted() else { return };
         let executors = stored.executors;
         // The substitute of a missing executor replies in its place.
         let is_replier = executors.is_empty()
@@ -255,7 +255,9 @@ impl RequestTracker {
     #[cold]
     fn check_fingerprint(&mut self, outbox: &mut Outbox, sequence: Sequence) -> bool {
         let stored = &self.log[sequence];
-        let outcome = stored.tally.get_trusted().expect("the outcome is trusted").as_slice();
+        let Some(outcome) = stored.tally.get_trusted().map(EncodedOutcome::as_slice) else {
+            return true;
+        };
         if self.fingerprints.is_equal(sequence, &stored.summary.omitted_writes, outcome) {
             return true;
         }
@@ -284,7 +286,7 @@ impl RequestTracker {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
         let summary = &stored.summary;
-        let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
+        let Some(outcome) = stored.tally.get_trusted() else { return };
         self.fingerprints.record_certified(sequence, &summary.omitted_writes, outcome.as_slice());
         if let Some(Failure::ObjectLost(object)) = outcome.decode_failure()
             && let Some(input) = stored.iter_inputs().find(|input| input.object == object)

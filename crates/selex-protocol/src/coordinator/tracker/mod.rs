@@ -160,13 +160,17 @@ impl RequestTracker {
         self.statements.send_announcement(context, outbox, &self.log);
     }
 
-    /// Replies once the request has a result. One that has left the log has it in its slot.
+    /// Replies once the request has a result. One that has left the log has it in its slot, unless a
+    /// state sync has dropped it. The client's next poll then finds it in the new state.
     pub fn add_subscriber(&mut self, outbox: &mut Outbox, subscription: Subscription) {
         let Subscription { connection, has_polled, request_digest, sequence, result_slot } =
             subscription;
-        let find_result = || Some(self.log[sequence].tally.get_trusted()?.share_result());
+        let find_result = || Some(self.log.get(sequence)?.tally.get_trusted()?.share_result());
         let Some(result) = result_slot.0.get().cloned().or_else(find_result) else {
-            return self.log[sequence].subscribers.add(connection, has_polled);
+            if let Some(stored) = self.log.get_mut(sequence) {
+                stored.subscribers.add(connection, has_polled);
+            }
+            return;
         };
         let answer = Answer::Ordered { sequence, result };
         outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
@@ -200,5 +204,31 @@ impl RequestTracker {
         self.retained_tallies = retained;
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{Digest, ResultSlot};
+
+    use super::*;
+    use crate::coordinator::ConnectionId;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn subscription_to_a_request_outside_the_log_is_ignored() {
+        let (context, mut outbox) = (create_context(1), Outbox::default());
+        let mut tracker = RequestTracker::new(&context, Vec::new());
+        for sequence in [0, 1].map(Sequence) {
+            let subscription = Subscription {
+                connection: ConnectionId(1),
+                has_polled: true,
+                request_digest: Digest::ZERO,
+                sequence,
+                result_slot: ResultSlot::default(),
+            };
+            tracker.add_subscriber(&mut outbox, subscription);
+        }
+        assert!(outbox.drain(context.now).is_empty());
     }
 }

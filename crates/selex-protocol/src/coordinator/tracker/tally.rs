@@ -9,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 /// The replicas that stated one outcome.
 struct Claim {
     digest: OutcomeDigest,
-    /// `None` while all its receipts are abbreviated, which at most f are.
+    /// `None` while all its receipts are abbreviated. Such a claim is never trusted.
     outcome: Option<EncodedOutcome>,
     senders: ReplicaSet,
     producers: SmallVec<[WorkerAddress; 4]>,
@@ -87,6 +87,7 @@ impl Tally {
             claim.producers.push(WorkerAddress { replica: sender, worker });
         }
         let certainty = match is_own {
+            _ if claim.outcome.is_none() => return Ok(()),
             _ if claim.senders.len() >= quorum => Certainty::Certified,
             true => Certainty::Executed,
             false => return Ok(()),
@@ -195,6 +196,21 @@ mod tests {
             add_receipt(&mut tally, sender, reply).unwrap();
         }
         assert!(tally.get_trusted().is_none());
+    }
+
+    #[test]
+    fn abbreviated_receipts_alone_certify_nothing() {
+        let mut tally = Tally::default();
+        let outcome = EncodedOutcome::from(&Outcome::from_result(Ok("a".into())));
+        let digest = OutcomeDigest::compute(&Digest::ZERO, Sequence(1), outcome.as_slice());
+        for sender in [1, 2].map(ReplicaId) {
+            let statement =
+                Statement { sender, worker: None, digest, outcome: None, is_own: false };
+            tally.add_receipt(&statement, 2, &mut OutcomeBuffer::default()).unwrap();
+        }
+        assert!(!tally.is_trusted());
+        add_receipt(&mut tally, 3, "a").unwrap();
+        assert!(tally.is_certified() && tally.get_trusted().is_some());
     }
 
     #[test]

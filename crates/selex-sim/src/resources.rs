@@ -122,7 +122,7 @@ pub(crate) fn get_message_bytes(message: &FetchMessage) -> u64 {
             FetchMessage::Request { base, .. } => size_of_val(&base[..]) as u64,
             FetchMessage::Response { delta, .. } => {
                 let get_bytes = |page: &ChangedPage| match page {
-                    ChangedPage::Whole(_) => get_page_bytes(1),
+                    ChangedPage::Whole(_) | ChangedPage::Trimmed(_) => get_page_bytes(1),
                     ChangedPage::Appended { suffix, .. } => suffix.len() as u64,
                 };
                 delta.iter().flat_map(ObjectDelta::iter_changed_pages).map(get_bytes).sum()

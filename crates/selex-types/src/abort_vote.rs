@@ -113,6 +113,13 @@ impl AbortVote {
     pub const MAX_STATEMENT_COUNT: usize = 32;
     /// The same for `object_statements`.
     pub const MAX_OBJECT_STATEMENT_COUNT: usize = 512;
+    /// It exceeds the length of any signed vote within those limits.
+    pub(crate) const MAX_BYTES: u64 = 16 << 10;
+
+    pub fn is_within_limits(&self) -> bool {
+        self.statements.len() <= Self::MAX_STATEMENT_COUNT
+            && self.object_statements.len() <= Self::MAX_OBJECT_STATEMENT_COUNT
+    }
 
     /// Returns a vote on requests.
     pub fn new(
@@ -129,8 +136,7 @@ impl Signed<AbortVote> {
     pub fn is_valid(&self, cluster: ClusterId, membership: &Membership, time: Timestamp) -> bool {
         let vote = &self.body;
         time <= vote.deadline
-            && vote.statements.len() <= AbortVote::MAX_STATEMENT_COUNT
-            && vote.object_statements.len() <= AbortVote::MAX_OBJECT_STATEMENT_COUNT
+            && vote.is_within_limits()
             && (membership.get_member(vote.voter))
                 .is_some_and(|member| self.is_signed_by(cluster, member.key))
     }

@@ -94,6 +94,9 @@ pub enum CertificateError {
 pub struct Certificate {
     pub height: Height,
     pub root: Digest,
+    #[borsh(
+        deserialize_with = "crate::deserialize_list::<{ crate::limits::MAX_REPLICA_COUNT }, _>"
+    )]
     pub votes: Vec<Signed<CheckpointVote>>,
 }
 

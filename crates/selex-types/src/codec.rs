@@ -1,5 +1,6 @@
 //! The canonical encoding of messages and stored state. Callers bound the input's size.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -81,4 +82,29 @@ pub(crate) fn deserialize_short_list<T: BorshDeserialize, L: FromIterator<T>>(
     reader: &mut impl io::Read,
 ) -> io::Result<L> {
     (0..u8::deserialize_reader(reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+/// Decodes a `Vec` of at most `LIMIT` items. It refuses a longer one before it reads any item.
+pub(crate) fn deserialize_list<const LIMIT: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > LIMIT {
+        let item_type = std::any::type_name::<T>();
+        let cause = format!("a list has {count} items of {item_type}; the limit is {LIMIT}");
+        return Err(io::Error::other(cause));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+/// Like [`deserialize_list`], for a set, whose items must ascend.
+pub(crate) fn deserialize_set<const LIMIT: usize, T: BorshDeserialize + Ord>(
+    reader: &mut impl io::Read,
+) -> io::Result<BTreeSet<T>> {
+    let items = deserialize_list::<LIMIT, T>(reader)?;
+    if !items.is_sorted_by(|left, right| left < right) {
+        let item_type = std::any::type_name::<T>();
+        return Err(io::Error::other(format!("a set of {item_type} is not in ascending order")));
+    }
+    Ok(items.into_iter().collect())
 }

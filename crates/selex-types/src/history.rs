@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::history_tree::compute_leaf;
-use crate::limits::SYNC_CHUNK_BYTES;
+use crate::limits::{MAX_FORMER_DATASET_COUNT, SYNC_CHUNK_BYTES};
 use crate::{
     Certificate, DecodeError, Digest, EncodedOutcome, EncodedRequest, HistoryRecord,
     HistoryRefusals, Manifest, Membership, Sequence, Snapshot, SnapshotError, StableCheckpoint,
@@ -346,7 +346,9 @@ pub struct HistoryInventory {
     pub first: Sequence,
     pub last: Sequence,
     /// The epochs of its [`HistoryItem::EpochCheckpoint`] items.
-    #[borsh(deserialize_with = "decode_epochs")]
+    #[borsh(
+        deserialize_with = "crate::deserialize_set::<{ HistoryInventory::MAX_EPOCH_COUNT }, _>"
+    )]
     pub epochs: BTreeSet<u64>,
     /// The position of the [`crate::UnnamedArchiver`], or once there can be none, of the slowest archiver.
     pub archived_sequence: Option<Sequence>,
@@ -362,23 +364,8 @@ pub struct HistoryInventory {
     /// See [`HistoryMetadata::origin_sequence`].
     pub origin_sequence: Option<Sequence>,
     /// The numbers of the [`crate::DatasetTable::former_versions`] that none of its workers has.
+    #[borsh(deserialize_with = "crate::deserialize_list::<{ MAX_FORMER_DATASET_COUNT }, _>")]
     pub missing_datasets: Vec<u32>,
-}
-
-fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {
-    let (count, limit) =
-        (u32::deserialize_reader(reader)? as usize, HistoryInventory::MAX_EPOCH_COUNT);
-    if count > limit {
-        return Err(std::io::Error::other(format!(
-            "the inventory has {count} epochs; the limit is {limit}"
-        )));
-    }
-    let epochs: Vec<u64> =
-        (0..count).map(|_| u64::deserialize_reader(reader)).collect::<Result<_, _>>()?;
-    if !epochs.is_sorted_by(|left, right| left < right) {
-        return Err(std::io::Error::other("the inventory's epochs are not in ascending order"));
-    }
-    Ok(epochs.into_iter().collect())
 }
 
 impl HistoryInventory {

@@ -11,7 +11,10 @@ use crate::ClientId;
 pub struct HistoryRefusals {
     /// Records that the archiver lacks fill the history, so all clients are refused.
     pub is_full: bool,
-    /// The clients that have exceeded their shares.
+    /// The clients that have exceeded their shares. Only one replica's list is sent to others.
+    #[borsh(
+        deserialize_with = "crate::deserialize_set::<{ HistoryRefusals::MAX_CLIENT_COUNT }, _>"
+    )]
     pub clients: BTreeSet<ClientId>,
 }
 

@@ -18,6 +18,8 @@ pub const PAGE_BYTES: usize = 8 << 10;
 pub const MAX_OBJECT_BYTES: usize = 8 << 20;
 /// Every replica maintains a shared object, so only a repair or a backup fetches it whole.
 pub const MAX_SHARED_OBJECT_BYTES: usize = 24 << 20;
+/// Pages of any object.
+pub const MAX_PAGE_COUNT: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES;
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 10;
 pub const MAX_REPLY_BYTES: usize = 64 << 10;
 pub const MAX_ACCESS_COUNT: usize = 32;
@@ -53,6 +55,17 @@ pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 /// Largest message that a replica or worker may send, except a response to a fetch.
 pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_OBJECT_BYTES + (1 << 20);
 pub const MAX_FETCH_RESPONSE_BYTES: usize = MAX_SHARED_OBJECT_BYTES + (1 << 20);
+/// Items of one [`crate::PeerMessage::ReceiptQuery`].
+pub const MAX_QUERIED_RECEIPT_COUNT: usize = 8192;
+/// Items of one [`crate::PeerMessage::NoResult`].
+pub const MAX_NO_RESULT_COUNT: usize = 4096;
+/// Items of one [`crate::PeerMessage::CostFactors`].
+pub const MAX_COST_FACTOR_COUNT: usize = 64;
+/// The versions that one replica may search for at a time.
+pub const MAX_SEARCH_COUNT: usize = 256;
+/// Items of one [`crate::PeerMessage::Missing`]. It answers all queries since the sender's last tick,
+/// and a peer's budget pays for a sixth of this at once.
+pub const MAX_MISSING_VERSION_COUNT: usize = 1 << 16;
 /// Largest part of a checkpoint partition or of the history in one response.
 pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
 

@@ -119,8 +119,9 @@ impl BorshDeserialize for Manifest {
                  {oldest_version} to {STATE_VERSION}"
             )));
         };
-        let (position, history_digest, parameters, membership, next_membership, replicas) =
+        let (position, history_digest, parameters, membership, next_membership) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let replicas = crate::deserialize_list::<{ crate::limits::MAX_REPLICA_COUNT }, _>(reader)?;
         let rules = Rules::read_fields(revision, reader)?;
         let (ordered_losses, retired_keys) = match revision.has_retired_keys() {
             true => BorshDeserialize::deserialize_reader(reader)?,

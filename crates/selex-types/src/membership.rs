@@ -24,6 +24,9 @@ pub struct Member {
 pub struct Membership {
     pub epoch: u64,
     pub first_height: Height,
+    #[borsh(
+        deserialize_with = "crate::deserialize_list::<{ crate::limits::MAX_REPLICA_COUNT }, _>"
+    )]
     pub members: Vec<Member>,
 }
 

@@ -376,7 +376,14 @@ pub enum WorkerEvent {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FetchMessage {
     /// `base` has the pages of the requester's older version, if any.
-    Request { fetch_id: u64, key: ObjectVersion, base: Vec<crate::BasePage> },
+    Request {
+        fetch_id: u64,
+        key: ObjectVersion,
+        #[borsh(
+            deserialize_with = "crate::deserialize_list::<{ crate::limits::MAX_PAGE_COUNT }, _>"
+        )]
+        base: Vec<crate::BasePage>,
+    },
     /// `delta` is `None` if the sender does not have the version, or is too busy.
     Response { fetch_id: u64, delta: Option<ObjectDelta> },
 }

@@ -16,6 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use selex_types::limits::MAX_SEARCH_COUNT;
 use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT};
 use selex_types::{
     Backoff, BucketId, Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion,
@@ -34,8 +35,6 @@ use crate::PeerError;
 const SEARCH_TIMEOUT: Duration = GRACE_PERIOD.saturating_mul(2);
 /// A replica ignores a query until it knows the version's digest, which the sender may have just learned.
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-/// The versions that one replica may search for at a time.
-const MAX_SEARCH_COUNT: usize = 256;
 
 /// This replica's search for a version on all replicas.
 struct Search {

@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use selex_agreement::{BAN_DURATION, PEER_QUEUE_BYTES};
 use selex_protocol::PeerError;
-use selex_types::{LocalTime, PeerMessage, RateLimit, RateLimiter, decode};
+use selex_types::{
+    Digest, LocalTime, Manifest, PeerMessage, RateLimit, RateLimiter, SyncResponse, decode,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a queued message counts for besides its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
-/// Its items are receipts.
+/// The bytes of a message's lists that count as one item. Decoding them is slower than copying them.
+const BYTES_PER_ITEM: usize = 16;
+/// [`count_items`] defines its items.
 const PEER_LIMIT: RateLimit = RateLimit {
     messages_per_s: 50_000,
     items_per_s: 1_000_000,
@@ -83,20 +87,55 @@ impl PeerIngress {
         let message = decode(bytes).map_err(PeerError::Malformed)?;
         if let PeerMessage::Receipts(batch) = &message {
             batch.validate().map_err(PeerError::Malformed)?;
-            self.rate.charge_cost(
-                now,
-                PEER_LIMIT.compute_cost(0, batch.get_receipt_count() as usize, 0),
-            );
         }
+        let item_count = count_items(&message, bytes.len());
+        self.rate.charge_cost(now, PEER_LIMIT.compute_cost(0, item_count, 0));
         Ok(message)
     }
 }
 
+/// Returns the work of decoding `message` from `byte_count` bytes, beyond copying them.
+fn count_items(message: &PeerMessage, byte_count: usize) -> usize {
+    let count_digest_bytes = |manifest: &Manifest| manifest.partitions.len() * size_of::<Digest>();
+    let copied_bytes = match message {
+        PeerMessage::Receipts(batch) => return batch.get_receipt_count() as usize,
+        PeerMessage::HistoryResponse { chunks, .. } => {
+            chunks.iter().map(|chunk| chunk.records.len()).sum()
+        }
+        PeerMessage::SyncResponse(SyncResponse::Chunk { bytes: Some(bytes), .. }) => bytes.len(),
+        PeerMessage::SyncResponse(SyncResponse::Checkpoint { manifest, .. }) => {
+            count_digest_bytes(manifest)
+        }
+        PeerMessage::HistoryCheckpoint(header) => count_digest_bytes(&header.manifest),
+        _ => 0,
+    };
+    // The cost of a message covers a short one.
+    (byte_count - copied_bytes).saturating_sub(MESSAGE_OVERHEAD_BYTES) / BYTES_PER_ITEM
+}
+
 #[cfg(test)]
 mod tests {
-    use selex_types::{Heartbeat, encode};
+    use selex_types::{ChunkId, Heartbeat, Height, HistoryInventory, decode_prefix, encode};
 
     use super::*;
+
+    #[test]
+    fn message_with_many_entries_costs_more_than_one_with_as_many_bulk_bytes() {
+        let count_admitted = |message: PeerMessage| {
+            let (mut ingress, frame) = (PeerIngress::new(), encode(&message));
+            (0..)
+                .take_while(|_| {
+                    matches!(ingress.decode_frame(LocalTime(1 << 40), &frame), Some(Ok(_)))
+                })
+                .count()
+        };
+        let mut inventory: HistoryInventory = decode_prefix(&mut &[0; 1024][..]).unwrap();
+        inventory.epochs.extend(0..HistoryInventory::MAX_EPOCH_COUNT as u64);
+        let id = ChunkId { height: Height(1), partition: 0, offset: 0 };
+        let chunk = SyncResponse::Chunk { id, bytes: Some(encode(&inventory)) };
+        assert!(count_admitted(PeerMessage::HistoryInventory(inventory)) < 100);
+        assert!(count_admitted(PeerMessage::SyncResponse(chunk)) > 1000);
+    }
 
     #[test]
     fn full_queue_refuses_frames_until_a_permit_is_released() {

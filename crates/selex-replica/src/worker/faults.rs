@@ -27,8 +27,10 @@ impl FaultInjector {
 
     /// Treats a chunk of a dataset like a page of an object. Returns it with its delay.
     pub fn rewrite_chunk(&self, recipient: Option<ReplicaId>, chunk: Bytes) -> (Bytes, Duration) {
-        let (faults, delta) =
-            (self.switch.get_faults(), ObjectDelta { pages: vec![Some(chunk.into())] });
+        let (faults, delta) = (
+            self.switch.get_faults(),
+            ObjectDelta { pages: vec![Some(selex_types::ChangedPage::Whole(chunk))] },
+        );
         let context = FaultContext { faults, sender: self.replica, now: WallTime::now() };
         let message = FetchMessage::Response { fetch_id: 0, delta: Some(delta) };
         match context.rewrite_fetch_message(recipient, message) {

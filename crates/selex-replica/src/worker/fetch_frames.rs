@@ -31,7 +31,7 @@ impl FrameBuilder {
         self.frame.reserve(get_encoded_length(message));
         append_encoded(&mut self.frame, message);
         self.message_count += 1;
-        if self.message_count == MAX_MESSAGE_COUNT || self.frame.len() >= FULL_FRAME_BYTES {
+        if is_frame_full(self.message_count, self.frame.len()) {
             self.flush();
         }
     }
@@ -44,21 +44,27 @@ impl FrameBuilder {
     }
 }
 
-/// Fails unless `frame` has 1 to [`MAX_MESSAGE_COUNT`] messages.
-pub fn decode_frame(mut frame: &[u8]) -> io::Result<Vec<FetchMessage>> {
-    let mut messages = Vec::new();
-    while messages.len() < MAX_MESSAGE_COUNT {
-        messages.push(FetchMessage::deserialize(&mut frame)?);
-        if frame.is_empty() {
+fn is_frame_full(message_count: usize, byte_count: usize) -> bool {
+    message_count == MAX_MESSAGE_COUNT || byte_count >= FULL_FRAME_BYTES
+}
+
+/// Fails if `frame` is empty, or continues where a [`FrameBuilder`] would have ended it.
+pub fn decode_frame(frame: &[u8]) -> io::Result<Vec<FetchMessage>> {
+    let (mut messages, mut remaining) = (Vec::new(), frame);
+    while !is_frame_full(messages.len(), frame.len() - remaining.len()) {
+        messages.push(FetchMessage::deserialize(&mut remaining)?);
+        if remaining.is_empty() {
             return Ok(messages);
         }
     }
-    Err(io::Error::other(format!("a frame has more than {MAX_MESSAGE_COUNT} fetch messages")))
+    Err(io::Error::other(format!(
+        "a frame continues after {MAX_MESSAGE_COUNT} fetch messages or {FULL_FRAME_BYTES} bytes"
+    )))
 }
 
 #[cfg(test)]
 mod tests {
-    use selex_types::encode;
+    use selex_types::{ObjectDelta, encode};
 
     use super::*;
 
@@ -70,5 +76,16 @@ mod tests {
         assert_eq!(count_messages(&message.repeat(MAX_MESSAGE_COUNT + 1)), None);
         assert_eq!(count_messages(&message.repeat(2)[..message.len() + 1]), None);
         assert_eq!(count_messages(&[]), None);
+    }
+
+    #[test]
+    fn no_message_follows_the_one_that_fills_a_frame() {
+        let create_message = |byte_count| {
+            let delta = Some(ObjectDelta { pages: vec![Some(vec![1; byte_count].into())] });
+            encode(&FetchMessage::Response { fetch_id: 7, delta })
+        };
+        let page_bytes = FULL_FRAME_BYTES - create_message(0).len();
+        let is_valid = |byte_count| decode_frame(&create_message(byte_count).repeat(2)).is_ok();
+        assert_eq!([page_bytes - 1, page_bytes].map(is_valid), [true, false]);
     }
 }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::delta_encoding::trim_page;
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use crate::{Digest, Object, ObjectError, Page};
 
@@ -15,6 +16,8 @@ pub struct ObjectDelta {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangedPage {
     Whole(Bytes),
+    /// The start of a full page whose other bytes are zeros. Only applying it allocates those.
+    Trimmed(Bytes),
     /// The first `kept_bytes` of the base's page, then `suffix`, then zeros if it `is_full`.
     Appended {
         kept_bytes: u16,
@@ -43,21 +46,26 @@ impl BasePage {
 
 impl<T: Into<Bytes>> From<T> for ChangedPage {
     fn from(bytes: T) -> Self {
-        Self::Whole(bytes.into())
+        let bytes = bytes.into();
+        match trim_page(&bytes) {
+            Some(start) => Self::Trimmed(bytes.slice_ref(start)),
+            None => Self::Whole(bytes),
+        }
     }
 }
 
 impl ChangedPage {
     /// Returns the bytes that the delta has.
     pub fn get_bytes(&self) -> &Bytes {
-        let (Self::Whole(bytes) | Self::Appended { suffix: bytes, .. }) = self;
+        let (Self::Whole(bytes) | Self::Trimmed(bytes) | Self::Appended { suffix: bytes, .. }) =
+            self;
         bytes
     }
 
     /// Returns how many bytes of the base's page it uses.
     pub fn get_kept_bytes(&self) -> usize {
         match *self {
-            Self::Whole(_) => 0,
+            Self::Whole(_) | Self::Trimmed(_) => 0,
             Self::Appended { kept_bytes, .. } => kept_bytes.into(),
         }
     }
@@ -84,24 +92,25 @@ impl ChangedPage {
                 let suffix = bytes.slice(usize::from(kept_bytes)..page.get_used_bytes().into());
                 Self::Appended { kept_bytes, suffix, is_full }
             }
-            None => Self::Whole(bytes.clone()),
+            None => bytes.clone().into(),
         }
     }
 
     /// Returns the page's contents, or `None` if `base` is too short for them.
     pub(crate) fn apply_to(self, base: Option<&Page>) -> Option<Bytes> {
-        match self {
-            Self::Whole(bytes) => Some(bytes),
+        let (start, suffix, is_full) = match self {
+            Self::Whole(bytes) => return Some(bytes),
+            Self::Trimmed(bytes) => (&[][..], bytes, true),
             Self::Appended { kept_bytes, suffix, is_full } => {
-                let start = base?.bytes().get(..kept_bytes.into())?;
-                let byte_count = if is_full { PAGE_BYTES } else { start.len() + suffix.len() };
-                let mut bytes = Vec::with_capacity(byte_count);
-                bytes.extend_from_slice(start);
-                bytes.extend_from_slice(&suffix);
-                bytes.resize(byte_count, 0);
-                Some(bytes.into())
+                (base?.bytes().get(..kept_bytes.into())?, suffix, is_full)
             }
-        }
+        };
+        let byte_count = if is_full { PAGE_BYTES } else { start.len() + suffix.len() };
+        let mut bytes = Vec::with_capacity(byte_count);
+        bytes.extend_from_slice(start);
+        bytes.extend_from_slice(&suffix);
+        bytes.resize(byte_count, 0);
+        Some(bytes.into())
     }
 }
 
@@ -110,9 +119,13 @@ impl ObjectDelta {
         self.pages.iter().flatten()
     }
 
-    /// Returns how many bytes of pages it has.
+    /// Returns how many bytes of pages it has, with the zeros of the trimmed ones.
     pub fn count_bytes(&self) -> usize {
-        self.iter_changed_pages().map(|page| page.get_bytes().len()).sum()
+        let count_page_bytes = |page: &ChangedPage| match page {
+            ChangedPage::Trimmed(_) => PAGE_BYTES,
+            page => page.get_bytes().len(),
+        };
+        self.iter_changed_pages().map(count_page_bytes).sum()
     }
 }
 

@@ -5,11 +5,10 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use crate::{ChangedPage, ObjectDelta, ObjectError};
+use crate::limits::{MAX_PAGE_COUNT, PAGE_BYTES};
+use crate::{ChangedPage, ObjectDelta, deserialize_list};
 
-/// A page is trimmed in steps of this size, and keeps at least one. So decoding expands a message at
-/// most 32 times.
+/// A page is trimmed in steps of this size, and keeps at least one.
 const STEP_BYTES: usize = PAGE_BYTES / 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -21,7 +20,7 @@ enum EncodedPage<B> {
 }
 
 /// Returns `page` without its trailing zeros, if it is full and has any to omit.
-fn trim_page(page: &[u8]) -> Option<&[u8]> {
+pub(super) fn trim_page(page: &[u8]) -> Option<&[u8]> {
     let last_step = page.chunks(STEP_BYTES).rposition(|step| step != [0; STEP_BYTES]);
     let byte_count = (last_step.unwrap_or(0) + 1) * STEP_BYTES;
     (page.len() == PAGE_BYTES && byte_count < PAGE_BYTES).then(|| &page[..byte_count])
@@ -36,6 +35,7 @@ impl BorshSerialize for ObjectDelta {
                 Some(ChangedPage::Whole(page)) => {
                     trim_page(page).map_or(EncodedPage::Whole(&page[..]), EncodedPage::Trimmed)
                 }
+                Some(ChangedPage::Trimmed(start)) => EncodedPage::Trimmed(&start[..]),
                 &Some(ChangedPage::Appended { kept_bytes, ref suffix, is_full }) => {
                     EncodedPage::Appended { kept_bytes, suffix: &suffix[..], is_full }
                 }
@@ -46,36 +46,29 @@ impl BorshSerialize for ObjectDelta {
 }
 
 impl BorshDeserialize for ObjectDelta {
-    /// Checks the page count first, because a page takes 32 times more memory than its encoding may.
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let page_count = u32::deserialize_reader(reader)? as usize;
-        if page_count > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
-            let byte_count = page_count.saturating_mul(PAGE_BYTES);
-            return Err(io::Error::other(ObjectError::TooLarge { byte_count }));
-        }
-        let pages = (0..page_count).map(|_| decode_page(reader));
-        Ok(Self { pages: pages.collect::<io::Result<_>>()? })
+        let pages = deserialize_list::<MAX_PAGE_COUNT, EncodedPage<Vec<u8>>>(reader)?;
+        Ok(Self { pages: pages.into_iter().map(decode_page).collect::<io::Result<_>>()? })
     }
 }
 
-fn decode_page(reader: &mut impl Read) -> io::Result<Option<ChangedPage>> {
-    let (page, trimmed_bytes) = match EncodedPage::<Vec<u8>>::deserialize_reader(reader)? {
+/// Rejects any other encoding of the page than that of [`trim_page`].
+fn decode_page(page: EncodedPage<Vec<u8>>) -> io::Result<Option<ChangedPage>> {
+    let is_trimmed = |start: &[u8]| match start.as_chunks::<STEP_BYTES>() {
+        ([_], []) => true,
+        ([.., last], []) => start.len() < PAGE_BYTES && *last != [0; STEP_BYTES],
+        _ => false,
+    };
+    Ok(Some(match page {
         EncodedPage::Unchanged => return Ok(None),
         EncodedPage::Appended { kept_bytes, suffix, is_full } => {
-            return Ok(Some(ChangedPage::Appended { kept_bytes, suffix: suffix.into(), is_full }));
+            ChangedPage::Appended { kept_bytes, suffix: suffix.into(), is_full }
         }
-        EncodedPage::Whole(page) => (page, None),
-        EncodedPage::Trimmed(mut page) => {
-            let byte_count = page.len();
-            page.reserve_exact(PAGE_BYTES.saturating_sub(byte_count));
-            page.resize(PAGE_BYTES, 0);
-            (page, Some(byte_count))
+        EncodedPage::Whole(page) if trim_page(&page).is_none() => ChangedPage::Whole(page.into()),
+        EncodedPage::Trimmed(start) if is_trimmed(&start) => ChangedPage::Trimmed(start.into()),
+        _ => {
+            let cause = "a page of the delta is not trimmed to its last nonzero step";
+            return Err(io::Error::other(cause));
         }
-    };
-    if trim_page(&page).map(<[u8]>::len) != trimmed_bytes {
-        return Err(io::Error::other(
-            "a page of the delta is not trimmed to its last nonzero step",
-        ));
-    }
-    Ok(Some(page.into()))
+    }))
 }

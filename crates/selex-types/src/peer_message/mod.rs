@@ -3,13 +3,19 @@
 
 mod receipt;
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::limits::{
+    MAX_COST_FACTOR_COUNT, MAX_MISSING_VERSION_COUNT, MAX_NO_RESULT_COUNT,
+    MAX_QUERIED_RECEIPT_COUNT, MAX_SEARCH_COUNT, MAX_WORKER_COUNT,
+};
 use crate::{
     AbortVote, BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Height,
     HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Report,
-    Sequence, Signed, WorkerInfo,
+    Sequence, Signed, WorkerInfo, deserialize_list,
 };
 
 pub use receipt::*;
@@ -19,14 +25,21 @@ pub enum PeerMessage {
     Heartbeat(Heartbeat),
     Receipts(ReceiptBatch),
     /// Asks for a receipt for each of these requests whose outcome the recipient trusts.
-    ReceiptQuery(Vec<Sequence>),
+    ReceiptQuery(
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_QUERIED_RECEIPT_COUNT }, _>")]
+        Vec<Sequence>,
+    ),
     /// The requests for which the sender cannot get a result.
-    NoResult(Vec<(Sequence, NoResultCause)>),
+    NoResult(
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_NO_RESULT_COUNT }, _>")]
+        Vec<(Sequence, NoResultCause)>,
+    ),
     CheckpointVote(Signed<CheckpointVote>),
     Report(Signed<Report>),
     /// The sender's current membership and live workers.
     Announcement {
         membership: Membership,
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_WORKER_COUNT }, _>")]
         workers: Vec<WorkerInfo>,
     },
     SyncRequest(SyncRequest),
@@ -54,16 +67,23 @@ pub enum PeerMessage {
     },
     /// The clients whose recent requests cost the sender several times what they declared, each
     /// with that factor. It replaces the sender's previous list.
-    CostFactors(Vec<(ClientId, u32)>),
+    CostFactors(
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_COST_FACTOR_COUNT }, _>")]
+        Vec<(ClientId, u32)>,
+    ),
     /// Asks which of these versions the recipient lacks.
-    MissingQuery(Vec<ObjectVersion>),
+    MissingQuery(
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_SEARCH_COUNT }, _>")]
+        Vec<ObjectVersion>,
+    ),
     /// None of the sender's workers has these versions.
     Missing {
         stable_height: Height,
         applied_sequence: Sequence,
+        #[borsh(deserialize_with = "deserialize_list::<{ MAX_MISSING_VERSION_COUNT }, _>")]
         versions: Vec<ObjectVersion>,
     },
-    AbortVote(Signed<AbortVote>),
+    AbortVote(#[borsh(deserialize_with = "deserialize_abort_vote")] Signed<AbortVote>),
     /// The buckets of an overdue checkpoint that lack f + 1 holders among the votes that the sender
     /// has. It replaces the sender's previous list.
     MissingHolders {
@@ -73,6 +93,15 @@ pub enum PeerMessage {
     /// The buckets of which the sender is no holder. It is repeated while those are others than the
     /// ones that the sender does not maintain.
     AbsentBuckets(BucketSet),
+}
+
+/// The vote's own decoder has no limits, since a final block of release 0.5 may have a larger one.
+fn deserialize_abort_vote(reader: &mut impl Read) -> io::Result<Signed<AbortVote>> {
+    let vote = Signed::<AbortVote>::deserialize_reader(&mut reader.take(AbortVote::MAX_BYTES))?;
+    match vote.body.is_within_limits() {
+        true => Ok(vote),
+        false => Err(io::Error::other("an abort vote has more statements than its limit")),
+    }
 }
 
 /// A replica's unverified claim about its progress.

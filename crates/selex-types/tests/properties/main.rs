@@ -1,5 +1,6 @@
 //! Property tests. The seed is fixed; set `PROPTEST_RNG_SEED` to explore other cases.
 
+mod allocation;
 mod certificate;
 mod decoding;
 mod history;

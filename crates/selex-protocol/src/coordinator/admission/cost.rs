@@ -28,7 +28,7 @@ const AVERAGE_LENGTH: f64 = 16.0;
 /// A lower factor counts as 1, so that the table which every request reads is usually empty.
 const MIN_APPLIED_FACTOR: f64 = 1.25;
 const MIN_STATED_FACTOR: f64 = 2.0;
-const MAX_STATED_CLIENT_COUNT: usize = 64;
+const MAX_STATED_CLIENT_COUNT: usize = selex_types::limits::MAX_COST_FACTOR_COUNT;
 
 #[derive(Default)]
 pub(super) struct CostModel {

@@ -4,6 +4,7 @@
 //! refused only after its signature check, and is never answered as invalid.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 
 use selex_service::Service;
 use selex_types::timing::STALL_TIMEOUT;
@@ -32,16 +33,16 @@ pub(crate) struct Route {
 /// The forwarded requests whose replies a connection has asked for.
 struct ReplyFilter {
     address: ReplyAddress,
-    keys: Vec<PublicKey>,
+    /// [`Forwarder::hash_key`] of each key, in ascending order. Any connection can subscribe, so a key
+    /// takes only 8 bytes. A collision would only add a reply that the client ignores.
+    key_hashes: Vec<u64>,
 }
 
 #[derive(Default)]
 pub(super) struct Forwarder {
     connections: RandomHashMap<ReplyAddress, ConnectionId>,
     filters: RandomHashMap<ConnectionId, ReplyFilter>,
-    /// The contents of `filters`, so that a request needs one lookup.
-    subscribers: RandomHashMap<(ReplyAddress, PublicKey), ConnectionId>,
-    /// Counts the changes of `subscribers`.
+    /// Counts the changes of `filters`.
     version: u64,
     /// The requests for the next batch, each with its number if it is an arrival.
     queue: Vec<(SharedRequest, ReplyAddress, Option<ArrivalNumber>)>,
@@ -62,10 +63,9 @@ impl Forwarder {
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(ReplyFilter { address, keys }) = self.filters.remove(&connection) {
+        if let Some(ReplyFilter { address, .. }) = self.filters.remove(&connection) {
             self.version += 1;
             self.connections.remove(&address);
-            keys.into_iter().for_each(|key| _ = self.subscribers.remove(&(address, key)));
         }
     }
 
@@ -79,7 +79,28 @@ impl Forwarder {
             self.remove_connection(earlier);
         }
         self.connections.insert(address, connection);
-        self.filters.insert(connection, ReplyFilter { address, keys: Vec::new() });
+        self.filters.insert(connection, ReplyFilter { address, key_hashes: Vec::new() });
+    }
+
+    /// Its seed is random, so nobody can choose a key with the hash of another.
+    fn hash_key(&self, key: PublicKey) -> u64 {
+        self.filters.hasher().hash_one(key)
+    }
+
+    /// Adds `keys` up to the limit, and returns how many `connection` then has, if it has an address.
+    fn add_keys(&mut self, connection: ConnectionId, keys: &[PublicKey]) -> Option<usize> {
+        let keys = keys.iter().take(ReplySubscription::MAX_KEY_COUNT);
+        let added = Vec::from_iter(keys.map(|&key| self.hash_key(key)));
+        let hashes = &mut self.filters.get_mut(&connection)?.key_hashes;
+        for hash in added {
+            if hashes.len() < ReplySubscription::MAX_KEY_COUNT
+                && let Err(index) = hashes.binary_search(&hash)
+            {
+                hashes.insert(index, hash);
+            }
+        }
+        self.version += 1;
+        Some(hashes.len())
     }
 
     /// Returns the subscriber of a forwarded `request`, and remembers it in the request's `session`.
@@ -101,7 +122,9 @@ impl Forwarder {
     }
 
     fn find_connection(&self, request: &PlannedRequest) -> Option<ConnectionId> {
-        self.subscribers.get(&(request.route?.reply_address, request.request.body.key)).copied()
+        let connection = *self.connections.get(&request.route?.reply_address)?;
+        let hash = self.hash_key(request.request.body.key);
+        self.filters.get(&connection)?.key_hashes.binary_search(&hash).is_ok().then_some(connection)
     }
 }
 
@@ -152,20 +175,10 @@ impl Admission {
             };
             self.forwarder.assign_address(connection, address);
         }
-        self.forwarder.version += 1;
-        let Forwarder { filters, subscribers, .. } = &mut self.forwarder;
-        let Some(ReplyFilter { address, keys }) = filters.get_mut(&connection) else {
-            return;
-        };
-        for &key in subscription.keys.iter().take(ReplySubscription::MAX_KEY_COUNT) {
-            if keys.len() < ReplySubscription::MAX_KEY_COUNT
-                && subscribers.insert((*address, key), connection).is_none()
-            {
-                keys.push(key);
-            }
+        if let Some(key_count) = self.forwarder.add_keys(connection, &subscription.keys) {
+            let message = ServerMessage::Subscribed { key_count: key_count as u32 };
+            outbox.send_to_client(connection, message);
         }
-        let key_count = keys.len() as u32;
-        outbox.send_to_client(connection, ServerMessage::Subscribed { key_count });
     }
 
     pub fn handle_closed_connection(&mut self, connection: ConnectionId) {

@@ -24,6 +24,7 @@ const MAX_PROPOSED_REQUEST_COUNT: usize = 8192;
 /// block that includes it removes it from the pools, but voters that lack it count it as padding. So
 /// a proposer stays below their limit.
 const MAX_PROPOSED_INEFFECTIVE_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES;
+/// For the reports, and the other fields of a block whose size does not depend on its requests' accesses.
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
 /// The backlog at which a proposer stops taking one kind of request.
@@ -53,6 +54,8 @@ pub(super) struct Limits {
     pub light_time_ns: Option<u64>,
     pub max_cost_us: u64,
     pub open_bytes: usize,
+    /// The length of the block's abort votes.
+    pub abort_vote_bytes: usize,
     /// Those of the window.
     pub scale: f64,
     pub speed: f64,
@@ -129,7 +132,8 @@ impl Selection {
             || (class != Class::Administration && backlog.get_cost_us() > limits.max_cost_us)
             || self.builder.requests.len() == MAX_PROPOSED_REQUEST_COUNT
             || self.byte_count >= limits.open_bytes
-            || self.byte_count + block_bytes > MAX_BLOCK_BYTES - REPORT_BYTES_RESERVE
+            || self.byte_count + block_bytes + limits.abort_vote_bytes
+                > MAX_BLOCK_BYTES - REPORT_BYTES_RESERVE
         {
             return Visit::Stop;
         }

@@ -1,6 +1,7 @@
 //! Admission alone, on a cluster that needs 1 ms for each request.
 
 mod arrivals;
+mod bounds;
 mod replays;
 
 use std::ops::Range;

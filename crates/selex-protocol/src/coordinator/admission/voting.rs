@@ -91,16 +91,20 @@ impl Admission {
 /// Applies the rules on which all correct replicas agree. They do not apply to final blocks, some of
 /// which release 0.1 has ordered.
 fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String> {
-    let replica_count = context.quorums.replica_count;
+    let (replica_count, request_count) = (context.quorums.replica_count, block.requests.len());
     for (name, count, limit) in [
         ("load corrections", block.hints.load_corrections_us.len(), replica_count),
-        ("size classes", block.hints.size_classes.len(), block.requests.len() * MAX_ACCESS_COUNT),
+        ("size classes", block.hints.size_classes.len(), request_count * MAX_ACCESS_COUNT),
+        ("chain segments", block.hints.chain_segments.len(), request_count),
         ("start nonces", block.start_nonces.len(), replica_count),
         ("abort votes", block.abort_votes.len(), replica_count * AbortVote::MAX_COUNT_PER_VOTER),
     ] {
         if count > limit {
             return Err(format!("the block has {count} {name}; the limit is {limit}"));
         }
+    }
+    if !block.abort_votes.iter().all(|vote| vote.body.is_within_limits()) {
+        return Err("an abort vote of the block has more statements than its limit".into());
     }
     if !block.hints.full_nodes.is_sorted_by(|left, right| left < right) {
         return Err("the block's full table nodes are not in ascending order".into());

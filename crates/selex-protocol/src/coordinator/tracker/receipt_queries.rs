@@ -8,7 +8,7 @@ use super::RequestLog;
 use crate::coordinator::repeat_window::RepeatKind;
 use crate::coordinator::{Context, Outbox};
 
-pub(super) const MAX_QUERY_LENGTH: usize = 8192;
+pub(super) const MAX_QUERY_LENGTH: usize = selex_types::limits::MAX_QUERIED_RECEIPT_COUNT;
 /// About the size of a full receipt without its reply.
 const RECEIPT_OVERHEAD_BYTES: usize = 128;
 

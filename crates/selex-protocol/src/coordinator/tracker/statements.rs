@@ -9,7 +9,7 @@ use super::{RequestLog, RequestTracker};
 use crate::PeerError;
 use crate::coordinator::{Context, Outbox};
 
-const MAX_STATEMENTS_PER_MESSAGE: usize = 4096;
+const MAX_STATEMENTS_PER_MESSAGE: usize = selex_types::limits::MAX_NO_RESULT_COUNT;
 
 #[derive(Default)]
 pub(super) struct Statements {

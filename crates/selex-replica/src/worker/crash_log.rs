@@ -8,7 +8,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use selex_filesystem::{read_durable_file, replace_durable_file};
 use selex_types::{Attempt, AttemptHistory, AttemptRecord, Digest, Task, TaskInput, TaskMode};
@@ -19,6 +20,8 @@ use crate::layout::RUNNING_TASKS_FILE;
 const RECORD_MASK: u64 = 7;
 /// The upper half of the fingerprint of every tentative job.
 const TENTATIVE_PREFIX: u64 = u32::from_be_bytes(*b"tent") as u64;
+/// A process must survive this long without any execution before its end is attributed to a task.
+const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 pub struct CrashLog {
     files: Arc<CrashFiles>,
@@ -34,9 +37,17 @@ pub struct CrashLog {
 pub struct CrashFiles {
     log: File,
     pub running_tasks: RunningTasks,
+    idle_period: Once,
 }
 
 impl CrashFiles {
+    /// Precedes the exclusive execution of a task in which an earlier process has ended, while no other
+    /// task can run. A cause outside the task, such as a supervisor that kills each process soon after
+    /// its start, then ends this one before the task is noted.
+    pub fn wait_for_idle_period(&self) {
+        self.idle_period.call_once(|| std::thread::sleep(IDLE_DURATION));
+    }
+
     /// Appends an entry durably. It is async-signal-safe.
     pub fn append_entry(&self, entry: u64) -> io::Result<()> {
         (&self.log).write_all(&entry.to_le_bytes())
@@ -56,7 +67,7 @@ impl CrashLog {
         let log = File::options().append(true).custom_flags(libc::O_DSYNC).open(path)?;
         let (running_tasks, ended) = RunningTasks::open(&path.with_file_name(RUNNING_TASKS_FILE))?;
         let mut log = Self {
-            files: Arc::new(CrashFiles { log, running_tasks }),
+            files: Arc::new(CrashFiles { log, running_tasks, idle_period: Once::new() }),
             histories: HashMap::new(),
             suspects: ended.iter().map(|task| task.fingerprint).collect(),
             follows_tentative_job: false,
@@ -194,6 +205,8 @@ fn truncate_digest(digest: Digest) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use selex_types::Sequence;
 
     use super::*;
@@ -269,6 +282,27 @@ mod tests {
             log.files.running_tasks.set_task(0, running);
         }
         assert!(CrashLog::open(&path).unwrap().get_history(&task).is_refused(&task.mode));
+    }
+
+    #[test]
+    fn task_is_not_blamed_for_kills_that_follow_each_start() {
+        const PROCESS_LIFETIME: Duration = Duration::from_secs(1);
+        let directory = tempfile::tempdir().unwrap();
+        let (path, task) = (directory.path().join(CRASH_LOG_FILE), create_task(1));
+        let task = Task { mode: TaskMode::Repeat, ..task };
+        let mut log = CrashLog::open(&path).unwrap();
+        for _ in 0..2 {
+            let (attempt, started_at) = (log.begin_attempt(&task), Instant::now());
+            let guard = ExecutionGuard::new(log.get_files(), 0, false);
+            // Opening the log during the execution reads what a kill at that time would leave.
+            let open_if_alive = || {
+                let is_alive = !attempt.is_exclusive || started_at.elapsed() < PROCESS_LIFETIME;
+                is_alive.then(|| CrashLog::open(&path).unwrap())
+            };
+            let next_log = guard.run_task(&task, attempt, open_if_alive);
+            log = next_log.unwrap_or_else(|| CrashLog::open(&path).unwrap());
+        }
+        assert!(log.is_empty());
     }
 
     #[test]

@@ -62,6 +62,9 @@ impl ExecutionGuard {
         {
             crash_handlers::abort_with_message(&format!("cannot append to the crash log: {error}"));
         }
+        if attempt.is_exclusive && task.mode != TaskMode::Retry {
+            self.files.wait_for_idle_period();
+        }
         let set_running_task = |task| {
             if !is_first {
                 self.files.running_tasks.set_task(self.thread_index, task);

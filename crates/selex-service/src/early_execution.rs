@@ -7,9 +7,10 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use selex_types::Outcome;
+use selex_types::{Access, AccessMode, IdempotencyKey, Outcome};
 
 use crate::inputs::Inputs;
+use crate::key_slots::get_index_slot;
 use crate::retention_table::Namespace;
 use crate::run::{recover_service_plan, run_request_with};
 use crate::{
@@ -86,7 +87,7 @@ impl EarlyExecution {
         call: impl FnOnce(&mut [ObjectView]) -> Result<Vec<u8>, String>,
     ) -> Option<Self> {
         let accesses = &recover_service_plan(service, context, payload, inputs.plan).accesses;
-        let create_view = |&access: &crate::Access| {
+        let create_view = |&access: &Access| {
             if !access.object.is_key_table() {
                 return inputs.create_view(access);
             }
@@ -145,6 +146,18 @@ impl EarlyExecution {
         });
         is_valid.then_some(execution)
     }
+}
+
+/// Returns whether `node`, a version of the key index node `id`, lists the idempotency key of `context`.
+/// The service is not called for such a request, so it must get no early execution either: that may
+/// be the repeat of a call that was aborted because it crashes the service.
+pub fn is_key_listed(context: &Context, id: ObjectId, node: &Object) -> bool {
+    context.idempotency_key.is_some_and(|key| {
+        let slot = get_index_slot(context.caller.client, IdempotencyKey(key));
+        let access = Access { object: id, mode: AccessMode::Read };
+        let view = ObjectView::for_revision(access, node.clone(), context.revision);
+        slot.get_namespace().iter_values(&view, slot.key, context.running_time).next().is_some()
+    })
 }
 
 /// Returns the objects other than tables that [`Service::predict_writes`] expects `payload` to write,

@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub use clients::{FindClient, resolve_clients};
 pub use compaction::plan_compaction;
 pub use disclosure::{ReadableObjects, may_read_objects, may_read_result};
-pub use early_execution::{EarlyExecution, predict_outputs};
+pub use early_execution::{EarlyExecution, is_key_listed, predict_outputs};
 pub use growing_table::{find_last_node, resolve_tables};
 pub use idempotency::{compute_operation_fingerprint, insert_unresolved_key, rebuild_key_index};
 pub use key_slots::{add_key_tables, add_unindexed_key_tables, restrict_to_key_tables};

@@ -7,6 +7,7 @@
 //! | `speculation` | keeps the outputs of tasks whose block is not final |
 //! | `prediction` | executes chained tasks early, on predicted inputs |
 //! | `prediction_depth` | bounds the executions that wrong predictions waste |
+//! | `key_lookup` | keeps the repeat of an idempotency key from an early execution |
 //! | `tentative` | the jobs of `prediction` for the execution threads |
 //! | `result_batch` | reports the results of such tasks together |
 //! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
@@ -23,6 +24,7 @@
 mod acquisition;
 mod budget;
 mod interface;
+mod key_lookup;
 mod memory;
 mod missing_inputs;
 mod outbox;
@@ -122,6 +124,11 @@ impl Worker {
         }
     }
 
+    /// Records that a request has ended a process, so that no repeat of its key is executed early.
+    pub fn record_crash(&mut self) {
+        self.predictor.keys.follows_crash = true;
+    }
+
     pub fn handle(&mut self, now: LocalTime, input: Input) {
         self.context.now = now;
         let context = &mut self.context;
@@ -215,6 +222,10 @@ impl Worker {
                     None => self.scheduler.cancel_task(sequence),
                 }
             }
+            WorkerCommand::Interrupt(sequence) => {
+                self.predictor.keys.require_version(sequence);
+                self.record_crash();
+            }
             WorkerCommand::Ping => context.outbox.report_event(WorkerEvent::Pong),
             WorkerCommand::Probe { source, entry } => {
                 while self.probes.pop_expired(context.now, &mut self.fetcher).is_some() {}
@@ -254,7 +265,6 @@ impl Worker {
             WorkerCommand::Predict(_)
             | WorkerCommand::Scrub { .. }
             | WorkerCommand::Datasets(_)
-            | WorkerCommand::Interrupt(_)
             | WorkerCommand::QueryAttempts(_) => {}
             WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),
             WorkerCommand::Release { bucket, sequence } => {

@@ -12,6 +12,7 @@ use selex_service::EarlyExecution;
 use selex_types::{Digest, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskMode};
 
 use super::acquisition::ObjectFetcher;
+use super::key_lookup::KeyLookup;
 use super::memory::count_added_bytes;
 use super::prediction_depth::DepthLimits;
 use super::tentative::{Step, TentativeJob, TentativeOutput, TentativeResult, iter_object_inputs};
@@ -67,6 +68,7 @@ pub struct Predictor {
     prediction_queue: BTreeSet<Sequence>,
     execution_queue: BTreeSet<Sequence>,
     depth_limits: DepthLimits,
+    pub keys: KeyLookup,
     /// One job predicts at a time, so a predictor that hangs blocks only one thread.
     is_predicting: bool,
     job_count: u64,
@@ -138,6 +140,7 @@ impl Predictor {
     }
 
     pub fn remove_requests_through(&mut self, context: &mut Context, last: Sequence) {
+        self.keys.require_version(last);
         while let Some((&oldest, _)) = self.requests.range(..=last).next() {
             self.remove_request(context, oldest);
         }
@@ -266,9 +269,14 @@ impl Predictor {
             let is_reliable = |key: ObjectVersion| self.depth_limits.is_reliable(key.object);
             if self.is_within_depth_limit(&step.task)
                 && (has_idle_thread || self.iter_predicted(&step.task).all(is_reliable))
+                && let Some(is_key_used) = self.keys.is_key_used(&context.memory, &step.task)
             {
-                self.job_count += 1;
                 let request = self.requests.get_mut(&sequence).expect("the request has a step");
+                if is_key_used {
+                    request.early_state = EarlyState::Unneeded;
+                    continue;
+                }
+                self.job_count += 1;
                 request.early_state = EarlyState::Running(self.job_count);
                 context.outbox.counters.early_execution_count += 1;
                 let job =

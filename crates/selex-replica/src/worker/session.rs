@@ -68,8 +68,13 @@ impl<'a> Session<'a> {
                  worker executes each chain of writes serially until it is restarted"
             );
         }
+        let mut worker =
+            Worker::new(driver.config.clone(), driver.service.clone(), allows_prediction);
+        if !driver.crash_log.is_empty() {
+            worker.record_crash();
+        }
         Ok(Self {
-            worker: Worker::new(driver.config.clone(), driver.service.clone(), allows_prediction),
+            worker,
             coordinator,
             executor: executor.context("cannot start the execution threads")?,
             disk: driver.disk.create_client(driver.faults.clone()),

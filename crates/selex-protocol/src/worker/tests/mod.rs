@@ -1,5 +1,6 @@
 //! Scenarios for one worker of a four-replica cluster. The test plays the coordinator and the peers.
 
+mod abandoned_blocks;
 mod fetching;
 mod persistence;
 mod prediction;

@@ -7,13 +7,13 @@ use super::*;
 const OBJECT: ObjectId = ObjectId(7);
 
 /// Predicts an increment, and two for the request `wrong_sequence`.
-struct PredictingService {
-    wrong_sequence: u64,
+pub(super) struct PredictingService {
+    pub wrong_sequence: u64,
 }
 
 impl Service for PredictingService {
-    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
-        SERVICE.plan(payload)
+    fn plan(&self, _: &[u8]) -> Result<Plan, String> {
+        Ok(create_increment_task(1, OBJECT, TaskInput::Absent, 4000).plan)
     }
 
     fn execute(
@@ -128,5 +128,82 @@ fn prediction_of_other_executors_output_is_used_only_with_the_trusted_digest() {
         assert_eq!(harness.respond_to_all(|_| Some(2)).len(), fetch_count);
         assert_eq!(harness.run_executions().len(), 2 * fetch_count);
         harness.assert_reported(3..=4);
+    }
+}
+
+/// Returns a write of `OBJECT` with an idempotency key, whose index node has `index_input`.
+fn create_keyed_task(sequence: u64, index_input: TaskInput) -> Task {
+    let input = TaskInput::Version { version: Sequence(sequence - 1), location: None };
+    let mut task = create_increment_task(sequence, OBJECT, input, 4000);
+    let key = IdempotencyKey(Digest::ZERO);
+    selex_service::add_key_tables(&mut task.plan, task.caller.client, key, task.revision).unwrap();
+    selex_service::resolve_tables(&mut task.plan, |_| false, |_| false);
+    task.idempotency_key = Some(key.0);
+    task.inputs.extend([TaskInput::Absent, index_input]);
+    task
+}
+
+/// Returns the key's index node, and its version after the abort of the key's first use.
+fn create_index_node() -> (ObjectId, Object) {
+    let task = create_keyed_task(1, TaskInput::Absent);
+    let (context, inputs) = (Context::from_task(&task), vec![Object::default(); 3]);
+    let (_, mut outputs) = selex_service::abort_request(
+        &PredictingService { wrong_sequence: 0 },
+        &context,
+        &[],
+        &task.plan,
+        &inputs,
+        Failure::Aborted,
+    );
+    (task.plan.accesses[2].object, outputs.remove(2))
+}
+
+/// Adds the keyed request 11 behind a running write, and returns whether it is executed early.
+fn is_executed_early(mut harness: Harness, index_input: TaskInput) -> bool {
+    let input =
+        TaskInput::Version { version: Sequence(0), location: Some(create_location(0, &[])) };
+    harness.disk.insert(create_key(OBJECT.0, 0), create_object(0));
+    harness.send_command(create_task(10, OBJECT, input));
+    harness.send_command(WorkerCommand::Execute(create_keyed_task(11, index_input)));
+    harness.run_tentative_jobs(0);
+    harness.worker.get_counters().early_execution_count > 0
+}
+
+#[test]
+fn keyed_request_is_executed_early_only_if_its_index_node_lacks_the_key() {
+    let (node, used) = create_index_node();
+    for (object, is_on_disk, expected) in
+        [(Object::default(), true, true), (used.clone(), true, false), (used, false, false)]
+    {
+        let mut harness = Harness::with_prediction(8, true);
+        let location = Some(Location { digest: object.digest(), producers: Default::default() });
+        harness.disk.extend(is_on_disk.then_some((create_key(node.0, 5), object)));
+        let input = TaskInput::Version { version: Sequence(5), location };
+        assert_eq!(is_executed_early(harness, input), expected, "on disk: {is_on_disk}");
+    }
+    assert!(is_executed_early(Harness::with_prediction(8, true), TaskInput::Absent));
+}
+
+#[test]
+fn after_a_crash_a_pending_index_node_needs_a_version_after_the_last_checkpoint_and_abort() {
+    let (node, used) = create_index_node();
+    let empty = Some(Object::default());
+    for (cached, stable, interrupted, expected) in [
+        (None, 4, None, true),
+        (Some(used.clone()), 6, None, false),
+        (None, 4, Some(2), false),
+        (Some(used), 4, Some(2), false),
+        (empty.clone(), 4, Some(2), true),
+        (empty.clone(), 6, Some(2), false),
+        (empty, 4, Some(6), false),
+    ] {
+        let mut harness = Harness::with_prediction(8, true);
+        if let Some(cached) = cached {
+            harness.worker.context.memory.insert_cached(create_key(node.0, 5), cached);
+        }
+        harness.stabilize(stable, &[]);
+        harness.send_commands(interrupted.map(Sequence).map(WorkerCommand::Interrupt));
+        let input = TaskInput::Version { version: Sequence(9), location: None };
+        assert_eq!(is_executed_early(harness, input), expected, "{stable}, {interrupted:?}");
     }
 }

@@ -8,8 +8,8 @@ use selex_faults::Delivery;
 use selex_protocol::coordinator::{ConnectionId, Input, TICK_INTERVAL};
 use selex_protocol::worker::Peer;
 use selex_types::{
-    FetchMessage, PeerMessage, ReplicaId, ServerMessage, SyncResponse, WorkerAddress, WorkerId,
-    get_encoded_length,
+    FetchMessage, PeerMessage, ReplicaId, ReplicaSet, ServerMessage, SyncResponse, WorkerAddress,
+    WorkerId, get_encoded_length,
 };
 
 use crate::Cluster;
@@ -32,6 +32,8 @@ pub struct Conditions {
     pub log_write_delay: Duration,
     /// The time that a chunk of checkpoint tables takes, as on a throttled link.
     pub chunk_delay: Duration,
+    /// Checkpoint votes and certificates to these replicas are lost.
+    pub misses_checkpoints: ReplicaSet,
 }
 
 impl Default for Conditions {
@@ -44,6 +46,7 @@ impl Default for Conditions {
             max_disk_delay: Duration::from_millis(4),
             log_write_delay: Duration::ZERO,
             chunk_delay: Duration::ZERO,
+            misses_checkpoints: ReplicaSet::EMPTY,
         }
     }
 }
@@ -81,6 +84,11 @@ impl Cluster {
             behavior.rewrite_peer_message(sender, recipient, message)
         });
         let Some(Delivery { message, mut delay }) = delivery else { return };
+        if self.conditions.misses_checkpoints.contains(recipient)
+            && matches!(message, PeerMessage::CheckpointVote(_) | PeerMessage::SyncResponse(_))
+        {
+            return;
+        }
         if !is_urgent {
             delay += self.draw_delay(TICK_INTERVAL);
         }

@@ -263,6 +263,7 @@ impl Cluster {
             max_disk_delay: Duration::from_millis(draw_value([4, 4, 50, 500])),
             log_write_delay: Duration::ZERO,
             chunk_delay: Duration::from_millis(draw_value([0, 0, 200, 1500])),
+            ..Conditions::default()
         }
     }
 }

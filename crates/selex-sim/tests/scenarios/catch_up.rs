@@ -299,3 +299,23 @@ fn recovery_after_a_long_outage_is_quick() {
     cluster.crash_replica(LAGGARD, DataLoss::None);
     assert!(measure_max_latency(&mut cluster, 2 * SECOND) < SECOND);
 }
+
+#[test]
+fn expired_checkpoint_becomes_stable_if_the_peers_have_no_later_one() {
+    let mut cluster = start_cluster(1);
+    let misses_checkpoints = ReplicaSet::single(LAGGARD);
+    cluster.set_conditions(Conditions { misses_checkpoints, ..Conditions::default() });
+    cluster.run_workload(10 * SECOND, 20);
+    cluster.set_history_stalled(true);
+    cluster.run_workload(70 * SECOND, 20);
+    let expected = cluster.get_stable_snapshot().position().height;
+    assert!(cluster.get_status(LAGGARD).stable_height < expected);
+    cluster.set_conditions(Conditions::default());
+    cluster.run_for(10 * SECOND);
+    let status = cluster.get_status(LAGGARD);
+    // An install would discard the outcomes after the checkpoint.
+    assert_eq!((status.stable_height, status.counters.state_sync_count), (expected, 0));
+    cluster.set_history_stalled(false);
+    cluster.run_workload(5 * SECOND, 20);
+    assert!(cluster.get_status(LAGGARD).stable_height > expected);
+}

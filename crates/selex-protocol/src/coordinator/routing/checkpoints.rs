@@ -74,7 +74,9 @@ impl TrackingHalf {
     pub(crate) fn handle_checkpoint_saved(&mut self) {
         let PreparedCheckpoint { checkpoint, changes, client_tables } =
             self.checkpointer.finish_save();
-        match client_tables {
+        // Installing a checkpoint that this replica has built would discard every outcome after it.
+        let built_height = self.checkpointer.get_latest_snapshot().position().height;
+        match client_tables.filter(|_| checkpoint.certificate.height > built_height) {
             None => self.stabilize_checkpoint(checkpoint, changes),
             Some(client_tables) => self.install_checkpoint(checkpoint, changes, client_tables),
         }

@@ -139,7 +139,7 @@ impl StateSync {
         if is_replaceable
             && !is_installing
             && !is_awaiting_blocks
-            && let Some(target) = self.select_candidate(local)
+            && let Some(target) = self.select_candidate(context, local)
         {
             let previous = self.transfer.take();
             let find_local = |index: usize, info| {
@@ -163,10 +163,15 @@ impl StateSync {
     }
 
     /// Returns the newest other checkpoint of the peers that have had the fewest transfers.
-    fn select_candidate(&mut self, local: &Snapshot) -> Option<Target> {
+    fn select_candidate(&mut self, context: &Context, local: &Snapshot) -> Option<Target> {
+        // This replica may have discarded a checkpoint that it has built. It needs that one only if no
+        // later one becomes stable.
+        let timeout = GRACE_PERIOD + context.quorum_delay;
+        let is_overdue = self.first_candidate_at.is_some_and(|time| context.now > time + timeout);
+        let known = if is_overdue { &*context.state.base } else { local };
         let current_height = self.transfer.as_ref().map(|transfer| transfer.target.height());
         let others = self.candidates.iter().filter(|(_, target)| {
-            Some(target.height()) != current_height && target.height() > local.position().height
+            Some(target.height()) != current_height && target.height() > known.position().height
         });
         let (&peer, target) = others.min_by_key(|(peer, target)| {
             (self.transfer_counts.get(peer), Reverse(target.height()))

@@ -1,6 +1,6 @@
 # holders-3: no call is accepted for 30 s after a long outage of some buckets
 
-**Found by** the [release's figures](../release-0.5-figures.md#single-runs). Open, and not diagnosed.
+**Found by** the [release's figures](../release-0.5-figures.md#single-runs). [limits-2](limits-2-holders-3-K71-replays-after-an-outage.md) has the causes that were found at a lower rate, and their fixes.
 
 **Symptom.** 78 buckets of four replicas had no holder for 300 s, under `trading_day` at 15,000 requests/s. From about 6 to 31 s after one holder's restart, the whole cluster accepted nothing.
 The coordinators then had 3.5 million stored requests, and checkpoints caught up after 45 s. All 3,739,329 accepted replies were right.

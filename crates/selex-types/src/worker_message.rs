@@ -320,7 +320,7 @@ pub enum WorkerEvent {
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
-    /// The same for a version that only persist jobs need.
+    /// The same for a version that only persist jobs need, or that is on the disk of a slow source.
     UnavailableForJobs(ObjectVersion),
     Pong,
     Persisted(Vec<PersistJobId>),

@@ -641,6 +641,10 @@ impl ObjectFetcher {
 
     /// Takes over a request for a patch that has timed out, so that its response still counts.
     pub fn adopt_request(&mut self, fetch_id: u64, request: SentRequest) {
+        // The patch has the base on disk, and a running acquisition may have another or none yet.
+        if let Some(acquisition) = self.acquisitions.get_mut(&request.key) {
+            acquisition.first_fetch_id = acquisition.first_fetch_id.max(fetch_id + 1);
+        }
         self.requests.insert(fetch_id, request);
     }
 
@@ -683,6 +687,13 @@ impl ObjectFetcher {
         self.acquisitions.get(&key).is_some_and(|acquisition| {
             acquisition.has_skipped_broadcast || !acquisition.asked.is_empty()
         })
+    }
+
+    /// Returns whether a source has yet to answer the acquisition of `key`.
+    pub fn has_unanswered_request(&self, key: ObjectVersion) -> bool {
+        let acquisition = self.acquisitions.get(&key).into_iter();
+        let mut fetch_ids = acquisition.flat_map(|acquisition| acquisition.fetch_ids.values());
+        fetch_ids.any(|&fetch_id| self.requests.get(fetch_id).is_some())
     }
 
     fn end_stage(

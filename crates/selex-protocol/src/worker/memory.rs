@@ -57,6 +57,7 @@ pub struct Memory {
     output_limit_bytes: u64,
     reported_percent: u64,
     stable_sequence: Sequence,
+    released_through: Sequence,
     caches: Caches,
 }
 
@@ -98,6 +99,7 @@ impl Memory {
             output_limit_bytes: cache_bytes.max(MIN_OUTPUT_LIMIT_BYTES),
             reported_percent: 0,
             stable_sequence: Sequence(0),
+            released_through: Sequence(0),
             caches: Caches { ordinary, shared, cache_bytes },
         }
     }
@@ -157,8 +159,14 @@ impl Memory {
         }
     }
 
+    /// Returns whether the outputs of `version` were unpinned ahead of their stable checkpoint.
+    pub fn is_released_early(&self, version: Sequence) -> bool {
+        self.stable_sequence < version && version <= self.released_through
+    }
+
     /// Unpins the outputs up to `sequence`.
     pub fn release_outputs_through(&mut self, sequence: Sequence) {
+        self.released_through = self.released_through.max(sequence);
         // The table would otherwise keep the size of the longest wait for a checkpoint.
         self.outputs.shrink_to(2 * self.outputs.len());
         let released = self.outputs.extract_if(|key, _| key.version <= sequence);

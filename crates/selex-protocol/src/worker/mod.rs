@@ -416,17 +416,25 @@ impl Worker {
                 Progress::NewBase(key, object) => {
                     self.persister.store_base(&mut self.context, key, object)
                 }
-                Progress::Unavailable(key) if self.scheduler.is_waiting_for(key) => {
-                    self.context.outbox.report_event(WorkerEvent::Unavailable(key));
+                Progress::Unavailable(key) if !self.is_needed(key) => {
+                    self.fetcher.cancel_acquisition(key)
                 }
-                Progress::Unavailable(key) if self.is_needed(key) => {
-                    self.context.outbox.report_event(WorkerEvent::UnavailableForJobs(key));
+                // Its maintainers have it on disk, and a rebuild would need its released inputs too.
+                Progress::Unavailable(key)
+                    if self.context.memory.is_released_early(key.version) => {}
+                Progress::Unavailable(key) => {
+                    self.report_unavailable(key, self.scheduler.is_waiting_for(key))
                 }
-                Progress::Unavailable(key) => self.fetcher.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
                     // A postponed entry starts again with a first round, which does not broadcast,
                     // and ignores the responses to its earlier requests.
                     if !self.fetcher.has_remaining_sources(key) {
+                        if self.context.memory.is_released_early(key.version) && self.is_needed(key)
+                        {
+                            let is_urgent = self.scheduler.is_waiting_for(key)
+                                && !self.fetcher.has_unanswered_request(key);
+                            self.report_unavailable(key, is_urgent);
+                        }
                         self.persister.postpone_entries(key);
                     }
                     if self.is_needed(key) {
@@ -437,6 +445,14 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// The coordinator rebuilds the version at once if that `is_urgent`, and else after a later report.
+    fn report_unavailable(&mut self, key: ObjectVersion, is_urgent: bool) {
+        self.context.outbox.report_event(match is_urgent {
+            true => WorkerEvent::Unavailable(key),
+            false => WorkerEvent::UnavailableForJobs(key),
+        });
     }
 
     fn supply_version(&mut self, key: ObjectVersion, object: &Object, acquired_bytes: usize) {

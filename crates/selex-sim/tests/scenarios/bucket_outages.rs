@@ -5,12 +5,16 @@ use selex_types::{Access, AccessMode};
 
 use crate::*;
 
-fn start_cluster_with_workers() -> Cluster {
+fn create_options_with_workers() -> Options {
     let mut options =
         Options { worker_count: 4, object_count: 1000, max_standby_count: 0, ..Options::new(1) };
     // As with many changes, a checkpoint's jobs are spread over half of the interval.
     options.tuning.persist_batch_entry_count = 1;
-    let mut cluster = Cluster::start(options);
+    options
+}
+
+fn start_cluster_with_workers() -> Cluster {
+    let mut cluster = Cluster::start(create_options_with_workers());
     cluster.wait_until_healthy();
     cluster
 }
@@ -84,8 +88,7 @@ fn requests_that_waited_for_a_holder_are_not_executed_again() {
             cluster.run_for(25 * MILLISECOND);
         }
         cluster.wait_for_all_answers();
-        let replay_count = cluster.sum_statuses(|status| status.counters.replayed_request_count);
-        assert_eq!(replay_count, 0, "after an outage of {outage_ms} ms");
+        assert_eq!(count_replays(&cluster), 0, "after an outage of {outage_ms} ms");
     }
 }
 
@@ -130,8 +133,7 @@ pub fn assert_request_passes_shared_writes(has_keys: bool) {
         };
     }
     cluster.run_for(5 * SECOND);
-    let mut operation = Operation::write(objects[0]);
-    operation.accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
+    let operation = read_shared_object(Operation::write(objects[0]));
     let request = cluster.submit_operation(OTHER_CLIENT, operation);
     cluster.run_for(10 * SECOND);
     let is_answered = cluster.get_submission(request).accepted.is_some();
@@ -141,4 +143,143 @@ pub fn assert_request_passes_shared_writes(has_keys: bool) {
 #[test]
 fn shared_writes_without_keys_block_no_request() {
     assert_request_passes_shared_writes(false);
+}
+
+fn read_shared_object(mut operation: Operation) -> Operation {
+    operation.accesses.push(Access { object: SHARED_OBJECT, mode: AccessMode::Read });
+    operation
+}
+
+/// Writes one of `objects` every 10 ms, and [`SHARED_OBJECT`], which those requests read, every 100 ms.
+fn send_writes(cluster: &mut Cluster, objects: &[ObjectId], duration: Duration) {
+    for step in 0..duration.as_millis() / 10 {
+        let object = objects[cluster.get_submissions().len() % objects.len()];
+        let operation = Operation { cost_us: 5000, ..Operation::write(object) };
+        cluster.submit_operation(OTHER_CLIENT, read_shared_object(operation));
+        if step % 10 == 0 {
+            cluster.submit_operation(ADMINISTRATOR, Operation::write(SHARED_OBJECT));
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+}
+
+fn count_replays(cluster: &Cluster) -> u64 {
+    cluster.sum_statuses(|status| status.counters.replayed_request_count)
+}
+
+#[test]
+fn slow_requests_stay_in_the_window_while_a_bucket_has_no_holder() {
+    let mut cluster = start_cluster_with_workers();
+    let (objects, holder) = (list_other_objects(&cluster), crash_holders(&mut cluster));
+    send_writes(&mut cluster, &objects, 3 * SECOND);
+    let replicas = cluster.get_replicas();
+    replicas.iter().for_each(|replica| cluster.set_execution_slowdown(replica, 1000));
+    let count_uncertified_after = |duration| {
+        send_writes(&mut cluster, &objects, duration);
+        cluster.get_status(holder).uncertified_request_count
+    };
+    let [earlier, later] = [2 * SECOND, 8 * SECOND].map(count_uncertified_after);
+    assert!(later <= earlier, "the uncertified requests grew from {earlier} to {later}");
+    replicas.iter().for_each(|replica| cluster.set_execution_slowdown(replica, 1));
+    send_writes(&mut cluster, &objects, 10 * SECOND);
+    cluster.resume_replica(holder);
+    send_writes(&mut cluster, &objects, 3 * SECOND);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    assert_eq!(count_replays(&cluster), 0);
+}
+
+#[test]
+fn inputs_of_requests_that_wait_for_a_holder_are_not_rebuilt() {
+    let mut cluster = start_cluster_with_workers();
+    let objects = list_other_objects(&cluster);
+    cluster.wait_for_checkpoint();
+    let holder = crash_holders(&mut cluster);
+    // Each reads another version of the shared object, which is not the last one of its cut.
+    for &object in &objects[..5] {
+        cluster
+            .submit_operation(CLIENT, Operation { cost_us: 50, ..Operation::write(SHARED_OBJECT) });
+        let transfer = Operation { cost_us: 50, ..create_transfer(OBJECT, object) };
+        cluster.submit_operation(CLIENT, read_shared_object(transfer));
+    }
+    send_writes(&mut cluster, &objects[5..], 6 * SECOND);
+    assert_eq!(cluster.get_status(holder).uncertified_request_count.min(5), 5);
+    cluster.resume_replica(holder);
+    send_writes(&mut cluster, &objects[5..], 3 * SECOND);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    assert_eq!(count_replays(&cluster), 0);
+}
+
+#[test]
+fn outputs_are_released_after_the_return_of_a_holder_while_checkpoints_lag() {
+    // A worker's outputs reach their limit with about 500 of these objects.
+    let sizes = Options { mean_object_bytes: Some(2_000_000), ..create_options_with_workers() };
+    let mut cluster = Cluster::start(sizes);
+    cluster.wait_until_healthy();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let is_other = |&object: &ObjectId| cluster.get_maintainers(object) != maintainers;
+    let objects = Vec::from_iter((0..1000).map(ObjectId).filter(is_other));
+    let holder = crash_holders(&mut cluster);
+    let waiting = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    send_writes(&mut cluster, &objects, 5 * SECOND);
+    cluster.set_history_stalled(true);
+    cluster.resume_replica(holder);
+    send_writes(&mut cluster, &objects, 10 * SECOND);
+    assert!(cluster.get_submission(waiting).accepted.is_some());
+    let percent = cluster.get_status(holder).checkpoint_backlog_percent;
+    assert!(percent < 20, "the backlog is {percent}%");
+    cluster.set_history_stalled(false);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn keys_of_a_blocked_index_node_block_no_further_objects() {
+    let mut cluster = start_cluster_with_workers();
+    let (objects, holder) = (list_other_objects(&cluster), crash_holders(&mut cluster));
+    // Each blocks one of the client's 256 tables of keys.
+    for index in 0..30 {
+        let write = Operation { cost_us: 50, ..Operation::write(OBJECT) };
+        cluster.submit_with_key(CLIENT, write, &format!("early {index}"));
+    }
+    cluster.run_for(3 * SECOND);
+    let blocked_count = cluster.get_status(holder).uncertified_request_count;
+    assert!(blocked_count >= 20, "{blocked_count} requests are ordered");
+    for (index, &object) in objects.iter().enumerate() {
+        cluster.submit_with_key(CLIENT, Operation::write(object), &format!("late {index}"));
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(holder).uncertified_request_count, blocked_count);
+    cluster.resume_replica(holder);
+    cluster.wait_for_all_answers();
+}
+
+#[test]
+fn rebuild_of_a_released_version_does_not_go_back_through_the_outage() {
+    for age_ms in [20_100, 20_400, 20_700] {
+        assert_rebuild_stays_in_its_cut(age_ms * MILLISECOND);
+    }
+}
+
+/// Loses the output of a request that is ordered `outage_age` into an outage.
+fn assert_rebuild_stays_in_its_cut(outage_age: Duration) {
+    let mut cluster = Cluster::start(Options { cache_bytes: 1, ..create_options_with_workers() });
+    cluster.wait_until_healthy();
+    let objects = list_other_objects(&cluster);
+    let maintainers = cluster.get_maintainers(objects[0]);
+    maintainers.iter().for_each(|replica| cluster.back_up(replica));
+    let holder = crash_holders(&mut cluster);
+    cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    send_writes(&mut cluster, &objects[1..], outage_age);
+    cluster.submit_operation(CLIENT, read_shared_object(Operation::write(objects[0])));
+    send_writes(&mut cluster, &objects[1..], 5 * SECOND);
+    // Only the stable version stays intact.
+    cluster.lose_object(objects[0]);
+    maintainers.iter().for_each(|replica| cluster.restore_object(replica, objects[0]));
+    cluster.call_operation(CLIENT, Operation::read(objects[0])).unwrap();
+    // A cut has ten writes of the shared object, and up to four replicas rebuild them.
+    let replay_count = count_replays(&cluster);
+    assert!((1..=4 * 12).contains(&replay_count), "{replay_count} replays");
+    cluster.resume_replica(holder);
+    cluster.wait_for_checkpoint();
 }

@@ -3,17 +3,20 @@
 //! That takes more than f faults in one bucket. An ordered request for it can be neither executed nor
 //! withdrawn, and neither can the later ones for the objects that it writes. So admission refuses all
 //! of those, and the few that were ordered before leave its window. This decides no outcome.
+//!
+//! A request that is only slow is not blocked, or an overload would empty the window and admit more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
 use selex_types::{
-    BucketId, BucketSet, LocalTime, ObjectId, PeerMessage, Placement, Plan, ReplicaId, ReplicaSet,
-    Sequence,
+    Access, BucketId, BucketSet, LocalTime, ObjectId, PeerMessage, Placement, Plan, ReplicaId,
+    ReplicaSet, Sequence,
 };
 
-use super::stranded::StrandedVersions;
+use super::stranded::{BlockedRebuilds, StrandedVersions};
+use crate::coordinator::tracker::StoredRequest;
 use crate::coordinator::{Context, Outbox, RequestLog};
 
 /// What waits for a holder to return. It is empty while every bucket has one.
@@ -34,11 +37,13 @@ impl Blocked {
     /// Returns whether a request with `plan` would wait.
     pub fn blocks_plan(&self, placement: &Placement, plan: &Plan) -> bool {
         let Some(buckets) = &self.buckets else { return false };
-        let mut objects = plan.accesses.iter().map(|access| access.object);
-        objects.any(|object| {
-            !object.is_shared()
-                && (buckets.contains(placement.get_bucket(object))
-                    || self.objects.contains(&object))
+        plan.accesses.iter().any(|&Access { object, .. }| {
+            lacks_holder(buckets, placement, object)
+                || match object.is_table_node() {
+                    // A declared plan names the deepest possible node in place of those that exist.
+                    true => object.iter_table_path().any(|node| self.objects.contains(&node)),
+                    false => self.objects.contains(&object),
+                }
         })
     }
 
@@ -56,22 +61,33 @@ impl Blocked {
         buckets: BucketSet,
         stranded: &StrandedVersions,
     ) -> Self {
+        let iter_uncertified = || log.iter_open().filter(|stored| !stored.tally.is_certified());
+        let is_overdue =
+            |stored: &&StoredRequest| context.block_clock > stored.block_time + GRACE_PERIOD;
+        let overdue = iter_uncertified().take_while(is_overdue);
+        let rebuilds = BlockedRebuilds::find(context, log, &buckets, overdue);
         let mut blocked = Self { buckets: Some(buckets), ..Self::default() };
-        for stored in log.iter_open().filter(|stored| !stored.tally.is_certified()) {
-            let plan = &stored.request.plan;
-            if blocked.blocks_plan(&context.state.placement, plan) || stranded.has_input(stored) {
-                blocked.objects.extend(plan.iter_writes());
-            } else if context.block_clock > stored.block_time + GRACE_PERIOD {
-                // Only the missing workers had one of its inputs, which a request for their buckets wrote.
-                blocked.objects.extend(plan.accesses.iter().map(|access| access.object));
-            } else {
-                continue;
+        for stored in iter_uncertified() {
+            let (plan, is_overdue) = (&stored.request.plan, is_overdue(&stored));
+            if is_overdue {
+                let inputs = stored.iter_inputs().filter(|input| rebuilds.contains(input.version));
+                blocked.objects.extend(inputs.map(|input| input.object));
             }
-            blocked.requests.insert(stored.sequence);
+            if blocked.blocks_plan(&context.state.placement, plan) || stranded.has_input(stored) {
+                // Most workers have the other inputs of a shared write, on which all requests depend.
+                let writes = plan.iter_writes().filter(|object| is_overdue || !object.is_shared());
+                blocked.objects.extend(writes);
+                blocked.requests.insert(stored.sequence);
+            }
         }
         blocked.objects.extend(stranded.iter_objects());
         blocked
     }
+}
+
+/// Every worker keeps the shared objects in memory.
+pub(super) fn lacks_holder(buckets: &BucketSet, placement: &Placement, object: ObjectId) -> bool {
+    !object.is_shared() && buckets.contains(placement.get_bucket(object))
 }
 
 #[derive(Default)]
@@ -126,10 +142,10 @@ impl HolderMonitor {
             Some((absent, _)) => !absent.contains(bucket),
             None => is_maintainer(peer, bucket),
         };
-        let lacks_holder = |&bucket: &BucketId| {
+        let has_no_holder = |&bucket: &BucketId| {
             absent.contains(bucket) && !running.iter().any(|peer| is_holder(peer, bucket))
         };
-        let buckets: BucketSet = placement.iter_buckets().filter(lacks_holder).collect();
+        let buckets: BucketSet = placement.iter_buckets().filter(has_no_holder).collect();
         if buckets.is_empty() {
             self.stranded = StrandedVersions::default();
             return Arc::default();

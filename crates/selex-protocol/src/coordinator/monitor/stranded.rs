@@ -3,12 +3,16 @@
 //! A request for a bucket without a holder may have written objects of other buckets just before its
 //! executors failed. A later request for one of those would be ordered, wait, and block all other objects
 //! that it writes. Some worker may have a copy after all, so this only limits admission.
+//!
+//! [`StrandedVersions`] predicts them from the producers of recent requests. [`BlockedRebuilds`] has the
+//! others, once a worker has failed to fetch them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::timing::GRACE_PERIOD;
 use selex_types::{BucketSet, ObjectId, Sequence, WorkerAddress};
 
+use super::holders::lacks_holder;
 use crate::coordinator::tracker::StoredRequest;
 use crate::coordinator::{Context, RequestLog};
 
@@ -66,12 +70,51 @@ impl StrandedVersions {
             context.peers.is_running(replica, context.now)
                 && context.peers.get_workers(replica).iter().any(|info| info.id == worker)
         };
-        let lacks_holder =
-            |object| self.buckets.contains(context.state.placement.get_bucket(object));
         let producers = stored.tally.get_producers();
         !producers.is_empty()
             && !producers.iter().any(is_running)
-            && (stored.iter_inputs().any(|input| lacks_holder(input.object))
-                || self.has_input(stored))
+            && (has_input_without_holder(context, &self.buckets, stored) || self.has_input(stored))
+    }
+}
+
+fn has_input_without_holder(
+    context: &Context,
+    buckets: &BucketSet,
+    stored: &StoredRequest,
+) -> bool {
+    stored.iter_inputs().any(|input| lacks_holder(buckets, &context.state.placement, input.object))
+}
+
+/// The certified requests that this replica is executing, and that need a bucket without a holder, or
+/// the output of another such request.
+pub(super) struct BlockedRebuilds(BTreeSet<Sequence>);
+
+impl BlockedRebuilds {
+    /// Searches the requests on which `dependents` depend.
+    pub fn find<'a>(
+        context: &Context,
+        log: &RequestLog,
+        buckets: &BucketSet,
+        dependents: impl Iterator<Item = &'a StoredRequest>,
+    ) -> Self {
+        let is_rebuilding = |version| {
+            log.get(version)
+                .is_some_and(|stored| stored.tally.is_certified() && stored.is_running())
+        };
+        let inputs = dependents.flat_map(|stored| stored.iter_inputs());
+        let mut blocked = Self(BTreeSet::new());
+        for version in log.find_producers(inputs.map(|input| input.version), is_rebuilding) {
+            let stored = &log[version];
+            if has_input_without_holder(context, buckets, stored)
+                || stored.iter_inputs().any(|input| blocked.contains(input.version))
+            {
+                blocked.0.insert(version);
+            }
+        }
+        blocked
+    }
+
+    pub fn contains(&self, version: Sequence) -> bool {
+        self.0.contains(&version)
     }
 }

@@ -15,7 +15,6 @@ use std::time::Duration;
 use selex_types::timing::REPEAT_INTERVAL;
 use selex_types::{
     BucketId, BucketSet, Height, LocalTime, PeerMessage, PersistPriority, ReplicaId, ReplicaSet,
-    WorkerCommand,
 };
 
 use super::Replicator;
@@ -272,9 +271,8 @@ impl Replicator {
                 .all(|vote| vote.holds_changes.is_superset(&self.maintained[vote.voter.index()]))
         {
             self.released_height = position.height;
-            for worker in context.workers.iter_ids() {
-                outbox.send_to_worker(worker, WorkerCommand::ReleaseOutputs(position.sequence));
-            }
+            self.outputs.record_written_cut(context, position.sequence);
+            self.outputs.release_through(context, outbox, position.sequence);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `flush` | writes pending checkpoints, and tells the checkpointer what a vote may claim |
 //! | `write_ahead` | writes changes while a bucket without a holder stops the checkpoints |
+//! | `outputs` | which of the workers' outputs are released ahead of a stable checkpoint |
 //! | `dispatch` | sends persist jobs to the workers, spread over time |
 //! | `standby` | fills in outdated copies, and deletes them on a full disk |
 //! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
@@ -19,6 +20,7 @@ mod dispatch;
 mod flush;
 mod holdings;
 mod inventory;
+mod outputs;
 mod redundancy;
 mod repair;
 mod retention;
@@ -54,6 +56,7 @@ pub(super) struct Replicator {
     sent_jobs: BTreeMap<PersistJobId, dispatch::OpenJob>,
     /// The workers may evict their outputs up to this checkpoint.
     released_height: Height,
+    pub outputs: outputs::ReleasedOutputs,
     /// How much of its limit for unwritten outputs each worker uses.
     output_percents: BTreeMap<WorkerId, u16>,
     repair_queue: VecDeque<BucketId>,
@@ -88,6 +91,7 @@ impl Replicator {
             queued_jobs: VecDeque::new(),
             sent_jobs: BTreeMap::new(),
             released_height: Height(0),
+            outputs: outputs::ReleasedOutputs::default(),
             output_percents: BTreeMap::new(),
             repair_queue: VecDeque::new(),
             last_repair_at: context.now,

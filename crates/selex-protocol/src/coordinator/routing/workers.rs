@@ -19,6 +19,7 @@ impl TrackingHalf {
         self.context.workers.insert(info);
         self.set_expected_workers(self.context.config.expected_workers.clone());
         self.replicator.add_worker(worker);
+        self.replicator.outputs.inform_worker(&self.context, &mut self.outbox, worker);
         self.update_dataset_holders();
         self.handle_worker_change(BucketSet::default());
         self.scrubs.handle_worker_joined(&self.context, &mut self.outbox, worker);
@@ -144,7 +145,8 @@ impl TrackingHalf {
                 if matches!(event, WorkerEvent::Unavailable(_))
                     || tracker.is_rebuild_due(context, key.version)
                 {
-                    tracker.rebuild_version(context, outbox, worker, key.version)
+                    let cut = replicator.outputs.find_preceding_cut(key.version);
+                    tracker.rebuild_version(context, outbox, worker, key.version, cut)
                 }
             }
             WorkerEvent::Refused { sequence, history } => {

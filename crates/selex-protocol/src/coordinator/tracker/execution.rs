@@ -372,13 +372,15 @@ impl RequestTracker {
     /// Executes the request that wrote `version` again, for a worker that cannot fetch its output.
     ///
     /// Its inputs may be unavailable too, and finding that out takes a round of fetches. So each
-    /// further round executes twice as many of the requests that it depends on.
+    /// further round executes twice as many of the requests that it depends on, back to `written_cut`.
+    /// That cut's versions are on disk, and the inputs of their requests may not be.
     pub fn rebuild_version(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         worker: WorkerId,
         version: Sequence,
+        written_cut: Sequence,
     ) {
         let is_idle = |version| self.log.get(version).is_some_and(|stored| !stored.is_running());
         if !is_idle(version) {
@@ -401,7 +403,7 @@ impl RequestTracker {
         {
             producers.push(producer);
             let inputs = self.log[producer].iter_inputs().map(|input| input.version);
-            remaining.extend(inputs.filter(|&input| is_idle(input)));
+            remaining.extend(inputs.filter(|&input| input > written_cut && is_idle(input)));
         }
         for producer in remaining {
             self.log[producer].exceptions.get_mut().rebuild_count = count.saturating_mul(2);

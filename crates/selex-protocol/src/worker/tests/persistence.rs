@@ -453,3 +453,24 @@ fn refill_asks_a_second_source_only_after_a_period_without_progress() {
     harness.advance_ms(150);
     assert_ne!(harness.take_only_request().source, first.source);
 }
+
+#[test]
+fn late_patch_is_not_wrong_for_an_acquisition_that_is_still_loading_its_base() {
+    let (mut harness, key) = (Harness::new(), create_key(1, 2));
+    harness.disk.insert(create_key(1, 1), create_object(1));
+    // The test withholds the result of the task's load.
+    let location = Some(create_location(2, &[1]));
+    let task = create_task(10, key.object, TaskInput::Version { version: key.version, location });
+    let mut actions = Vec::new();
+    harness.worker.handle(harness.now, Input::Command(task));
+    harness.worker.poll_actions(harness.now, &mut actions);
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[key]));
+    let patch_request = harness.take_only_request();
+    harness.advance_ms(200);
+    harness.respond(&patch_request, Some(2));
+    assert_eq!(harness.events, []);
+    let inputs = actions.into_iter().filter_map(|action| harness.run_action(action)).collect();
+    harness.handle_inputs(inputs);
+    harness.respond_to_all(get_correct_value);
+    harness.assert_executions(&[(10, 3)]);
+}

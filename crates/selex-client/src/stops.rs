@@ -18,13 +18,15 @@ pub enum Stop {
     Replicas(ReplicaSet),
     /// One worker, which uses none, since the other workers of its replica have all its data.
     Worker(ReplicaId, WorkerId),
+    /// The same for good, so that its disk may be erased at any later time.
+    RemovedWorker(ReplicaId, WorkerId),
 }
 
 impl fmt::Display for Stop {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Replicas(replicas) => formatter.write_str(&name_replicas(*replicas)),
-            Self::Worker(replica, worker) => {
+            Self::Worker(replica, worker) | Self::RemovedWorker(replica, worker) => {
                 write!(formatter, "worker {worker} of replica {replica}")
             }
         }
@@ -74,6 +76,9 @@ pub enum StopRefusal {
     /// The other workers may lack data that this one has.
     #[error("its replica is repairing, and may lack data that it has")]
     Repairing,
+    /// A removed worker could take buckets again until its coordinator closes its link.
+    #[error("it is still connected, as a coordinator of release 0.5 leaves it; stop it first")]
+    Connected,
 }
 
 impl ClusterStatus {
@@ -81,7 +86,8 @@ impl ClusterStatus {
     pub fn check_stop(&self, stop: Stop) -> Result<(), StopRefusal> {
         match stop {
             Stop::Replicas(stopped) => self.check_replica_stop(stopped),
-            Stop::Worker(replica, worker) => self.check_worker_stop(replica, worker),
+            Stop::Worker(replica, worker) => self.check_worker_stop(replica, worker, false),
+            Stop::RemovedWorker(replica, worker) => self.check_worker_stop(replica, worker, true),
         }
     }
 
@@ -96,7 +102,12 @@ impl ClusterStatus {
         Err(StopRefusal::NoTolerance { stopped, faulty: faulty.difference(stopped), draining })
     }
 
-    fn check_worker_stop(&self, replica: ReplicaId, worker: WorkerId) -> Result<(), StopRefusal> {
+    fn check_worker_stop(
+        &self,
+        replica: ReplicaId,
+        worker: WorkerId,
+        is_removed: bool,
+    ) -> Result<(), StopRefusal> {
         let own = self.replicas.get(replica.index()).and_then(|report| report.status.as_ref());
         let own = own.ok_or(StopRefusal::Unknown)?;
         let connected_count = usize::from(own.worker_count);
@@ -105,6 +116,7 @@ impl ClusterStatus {
             Some(_) if connected_count <= own.draining_workers.len() => {
                 Err(StopRefusal::NoSuccessor)
             }
+            Some(_) if is_removed => Err(StopRefusal::Connected),
             Some(&(_, count @ 1..)) => Err(StopRefusal::HasData(count as usize)),
             // A coordinator of release 0.5 reports a missing dataset only in this way.
             Some(_) => unrecovered_count.map(drop).ok_or(StopRefusal::Repairing),
@@ -127,8 +139,13 @@ fn select_replicas(
     reports.iter().filter(|report| is_selected(report)).map(|report| report.replica).collect()
 }
 
+/// Returns the replicas whose coordinator, or each of whose connected workers, may stop at any time.
 pub(crate) fn list_draining_replicas(reports: &[ReplicaReport]) -> ReplicaSet {
-    select_replicas(reports, |report| report.status.as_ref().is_some_and(|own| own.is_draining))
+    select_replicas(reports, |report| {
+        report.status.as_ref().is_some_and(|own| {
+            own.is_draining || (1..=own.draining_workers.len()).contains(&own.worker_count.into())
+        })
+    })
 }
 
 /// Returns the replicas that are faulty for all buckets.

@@ -44,8 +44,9 @@ pub fn run_command(Arguments { cluster, replica, worker }: Arguments) -> anyhow:
         };
         wait_until_unneeded(&connection, stop).await.with_context(describe_refusal)?;
         directory.save_replica(replica, &settings)?;
-        // Until the save, a restart of the worker could end its drain.
-        if let Err(refusal) = wait_until_unneeded(&connection, stop).await {
+        // Until its link is closed, the worker's drain can end, and it can take buckets again.
+        let removal = Stop::RemovedWorker(replica, worker);
+        if let Err(refusal) = wait_until_unneeded(&connection, removal).await {
             directory.save_replica(replica, &previous)?;
             return Err(refusal).with_context(describe_refusal);
         }

@@ -12,7 +12,7 @@ use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
 use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{LocalTime, PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
 use super::worker_timeout::WorkerTimeout;
@@ -126,6 +126,8 @@ pub(super) struct WorkerAcceptor {
     replica: ReplicaId,
     min_timeout: Duration,
     timeouts: Arc<Mutex<BTreeMap<WorkerId, WorkerTimeout>>>,
+    /// The keys in the settings, sent at each reading that equals the previous one.
+    configured_keys: watch::Sender<Vec<PublicKey>>,
     events: EventSender,
     generation: u64,
 }
@@ -133,7 +135,8 @@ pub(super) struct WorkerAcceptor {
 impl WorkerAcceptor {
     pub fn new(process: &Process, min_timeout: Duration, events: EventSender) -> Self {
         let (directory, replica) = (process.directory.clone(), process.id.replica);
-        Self { directory, replica, min_timeout, timeouts: Arc::default(), events, generation: 0 }
+        let (timeouts, configured_keys) = Default::default();
+        Self { directory, replica, min_timeout, timeouts, configured_keys, events, generation: 0 }
     }
 
     /// Rereads the settings, so that a worker can be removed without a restart. It never returns.
@@ -141,11 +144,14 @@ impl WorkerAcceptor {
         let mut previous = None;
         loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
-            let workers =
-                self.load_settings().await.ok().map(|settings| settings.list_worker_ids());
+            let workers = self.load_settings().await.ok().map(|settings| {
+                let keys = Vec::from_iter(settings.workers.iter().map(|worker| worker.key));
+                (settings.list_worker_ids(), keys)
+            });
             // A file that is being written may lack workers, so a list counts at its second reading.
             let is_unchanged = std::mem::replace(&mut previous, workers.clone()) == workers;
-            if let Some(workers) = workers.filter(|_| is_unchanged) {
+            if let Some((workers, keys)) = workers.filter(|_| is_unchanged) {
+                self.configured_keys.send_replace(keys);
                 self.events
                     .send_control_event(ControlEvent::Input(Input::WorkersConfigured(workers)));
             }
@@ -199,6 +205,20 @@ impl WorkerAcceptor {
         tokio::select! {
             result = send_commands(sender, batches) => result,
             result = self.receive_events(link, receiver) => result,
+            error = self.wait_for_removal(key) => Err(error),
+        }
+    }
+
+    /// Returns once the settings no longer have `key`. No vote may then count on that worker's disk.
+    async fn wait_for_removal(&self, key: PublicKey) -> anyhow::Error {
+        let mut keys = self.configured_keys.subscribe();
+        loop {
+            keys.changed().await.expect("this has the sender");
+            // The reading may have preceded the worker's addition.
+            let is_absent = !keys.borrow_and_update().contains(&key);
+            if is_absent && let Err(error) = self.authorize_key(Some(key)).await {
+                return error;
+            }
         }
     }
 

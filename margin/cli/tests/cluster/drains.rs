@@ -38,6 +38,19 @@ fn drain_of_a_worker_outlasts_its_link_and_ends_with_its_process() {
     workspace.run_command("drain --replica 0 --worker 1 --timeout 60");
     workspace.run_command(removal);
     assert_eq!(count_workers(), 1);
+    assert_eq!(workspace.get_status()["replicas"][0]["status"]["worker_count"], 1);
+}
+
+#[test]
+fn replica_whose_only_worker_is_drained_uses_a_tolerated_fault() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let mut cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    workspace.run_command("drain --replica 0 --worker 1 --timeout 60");
+    cluster.kill(get_worker(0, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1]);
+    workspace.wait_until_healthy();
+    workspace.assert_error("drain --replica 1", "replicas [0] are draining");
 }
 
 #[test]

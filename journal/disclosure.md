@@ -47,3 +47,8 @@ Two firms that share their signatures can still test guesses that way, until the
 | A limited key uses an idempotency key first | Refuse its forbidden calls before ordering | It can use an allowed one, such as `get_market`. Before revision 5 this is all that is possible, and it applies to every key, since any may have lost roles |
 | | Separate idempotency keys per set of roles | A repeat with another signing key would take effect twice |
 | | **Append the use with further roles to the same entry** | Chosen. A lookup reads the same pages, and each operation keeps its outcome |
+| Which of its rejections bind the others | None of the service's | My first version. [A rejected call then took effect](bugs/access3-1-access3-2-access3-3-limited-keys.md) |
+| | **All that its roles have not caused** | Chosen |
+
+A `firm` key of a client with `clearing_house` can still test guesses of that client's keyed withdrawals from other owners' portfolios, by a conflict against an unknown outcome. Hiding that needs
+the guess executed, and an audit would then execute a request that may have been aborted.

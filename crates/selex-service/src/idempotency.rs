@@ -44,16 +44,7 @@ pub(crate) fn execute_once(
     let slots = iter_unindexed_slots(service_plan, context.caller.client, request.key);
     let failure = match request.find_evidence(slots.chain([index])) {
         Ok((_, evidence)) if request.is_reserved_by(&evidence) => None,
-        Ok((slot, evidence)) if request.has_fingerprint(&evidence.fingerprint) => {
-            Some(request.repeat_result(slot, evidence))
-        }
-        Ok((slot, Evidence { sequence, .. })) => {
-            // Releases 0.2 and 0.3 gave some notations of one operation different fingerprints.
-            Some(match slot.table.is_table_node() && request.is_indexed(index) {
-                true => Failure::IdempotencyKeyConflict { sequence },
-                false => Failure::IdempotencyKeyUnresolved { sequence },
-            })
-        }
+        Ok((slot, evidence)) => Some(request.answer_from_evidence(slot, index, evidence)),
         Err(lost_sequence) => {
             lost_sequence.map(|sequence| Failure::IdempotencyKeyUnresolved { sequence })
         }
@@ -157,13 +148,49 @@ impl<'a> KeyedRequest<'a> {
         uses
     }
 
-    /// A key without one of the caller's roles binds it only by an operation that must not take effect twice.
+    /// A key without one of the caller's roles binds it only by the same operation, unless it was denied that.
     fn is_bound_by(&self, evidence: &Evidence) -> bool {
-        let caller = self.context.caller;
         let Some(roles) = evidence.get_limited_roles() else { return true };
-        has_roles(self.service, Caller { roles, ..caller }, caller.roles)
-            || !matches!(evidence.result, Err(Failure::Service(_)))
-                && self.has_fingerprint(&evidence.fingerprint)
+        let sender = Caller { roles, ..self.context.caller };
+        let is_denied = || match &evidence.result {
+            Err(Failure::Service(error)) => self.lacks_role(sender) || self.is_access_denial(error),
+            Err(failure) => !failure.is_from_execution() && self.lacks_role(sender),
+            Ok(_) => false,
+        };
+        has_roles(self.service, sender, self.context.caller.roles)
+            || self.has_fingerprint(&evidence.fingerprint) && !is_denied()
+    }
+
+    /// Returns whether `caller` could not send the operation even without its restrictions.
+    fn lacks_role(&self, caller: Caller) -> bool {
+        let caller =
+            Caller { roles: caller.roles & !self.service.get_restriction_roles(), ..caller };
+        call_service(|| self.service.authorize(caller, self.payload)).is_err()
+    }
+
+    fn is_access_denial(&self, error: &str) -> bool {
+        call_service(|| Ok(self.service.is_access_denial(self.context.caller, error))) == Ok(true)
+    }
+
+    /// Returns the outcome of a request whose key has `evidence` in `slot`. `index` is the key's slot in the index.
+    fn answer_from_evidence(&self, slot: Slot, index: Slot, evidence: Evidence) -> Failure {
+        let (Context { caller, key_use, .. }, sequence) = (*self.context, evidence.sequence);
+        // A conflict would let such a key test guesses of another key's operation.
+        let is_hidden = key_use.has_fewer_roles
+            && evidence.sender.is_none_or(|sender| !has_roles(self.service, caller, sender.roles))
+            && self.lacks_role(caller);
+        let failure = if self.has_fingerprint(&evidence.fingerprint) {
+            self.repeat_result(slot, evidence)
+        } else if slot.table.is_table_node() && self.is_indexed(index) {
+            Failure::IdempotencyKeyConflict { sequence }
+        } else {
+            // Releases 0.2 and 0.3 gave some notations of one operation different fingerprints.
+            Failure::IdempotencyKeyUnresolved { sequence }
+        };
+        match is_hidden && !matches!(failure, Failure::Repeated { .. }) {
+            true => Failure::IdempotencyKeyUnresolved { sequence },
+            false => failure,
+        }
     }
 
     pub fn is_indexed(&self, index: Slot) -> bool {
@@ -266,9 +293,7 @@ impl<'a> KeyedRequest<'a> {
             | Failure::TableNodeFull(_)
             | Failure::EarlierCallsUnresolved => true,
             Failure::Service(error) => {
-                let is_denial = || Ok(self.service.is_access_denial(self.context.caller, error));
-                self.service_plan.iter_writes().next().is_none()
-                    && call_service(is_denial) == Ok(true)
+                self.service_plan.iter_writes().next().is_none() && self.is_access_denial(error)
             }
             _ => false,
         }

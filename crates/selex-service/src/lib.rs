@@ -87,7 +87,8 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Refuses a request that `caller` may not send whatever the state, before it costs an
-    /// execution. This only saves work: a faulty leader can skip it, so `execute` must check too.
+    /// execution. A faulty leader can skip it, so `execute` must check too. It also decides whose use of an
+    /// idempotency key binds whom, so like a plan, it is the same in every build that accepts the payload.
     fn authorize(&self, _caller: Caller, _payload: &[u8]) -> Result<(), String> {
         Ok(())
     }
@@ -119,16 +120,15 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Returns whether `error` from [`Self::execute`] says that an object is not `caller`'s to read.
-    /// Such a read leaves its idempotency key unused, so it makes no replica store anything. Like a
-    /// plan, the answer is the same in every build.
+    /// Such a read leaves its idempotency key unused, so it makes no replica store anything. Such a write
+    /// does not use it up for a signing key with further roles. Like a plan, the answer is the same in every build.
     fn is_access_denial(&self, _caller: Caller, _error: &str) -> bool {
         false
     }
 
     /// Refuses to show `caller` the result that its client got for `payload`, perhaps with another key or with
     /// other roles. That is `reply`, or else an error or the outcome of an engine's command. Proofs and the repeats
-    /// of idempotency keys ask it. Like a plan, this is the same in every build, and so is [`Self::authorize`]
-    /// while it is the default.
+    /// of idempotency keys ask it. Like a plan, this is the same in every build.
     fn authorize_result(
         &self,
         caller: Caller,

@@ -840,7 +840,7 @@ fn repeat_shows_a_result_only_to_a_key_that_may_read_it_from_revision_5_on() {
 }
 
 #[test]
-fn key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_successful_operation() {
+fn key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_operation() {
     let get_sequence = |result| match result {
         Err(Failure::Repeated { sequence, .. }) => Ok(sequence.0),
         Err(Failure::IdempotencyKeyUnresolved { .. }) => Err("unresolved"),
@@ -861,10 +861,49 @@ fn key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_successful_
         }
         assert_eq!(server.count_appended_bytes(), 2);
     }
-    let mut server = Server::new(ObjectId(7), 8);
-    let results = [1, 1, 3, 3].map(|roles| server.call_with_roles(roles, b"fail"));
-    let expected = [1, 1, 3, 3].map(|it| Err(Failure::Service(format!("failed at {it}"))));
-    assert_eq!(results, expected);
+}
+
+#[test]
+fn rejection_for_a_key_with_fewer_roles_binds_other_keys_unless_those_roles_caused_it() {
+    let unknown_object = Some(Failure::UnknownObject(ObjectId(7)));
+    for (payload, failure, is_binding) in [
+        (&b"fail"[..], None, true),
+        (b"a", unknown_object.clone(), true),
+        (b"secret", unknown_object, false),
+        (b"a", Some(Failure::Service("denied".into())), false),
+    ] {
+        let mut server = Server::new(ObjectId(7), 8);
+        server.failure = failure;
+        let rejection = server.call_with_roles(1, payload);
+        server.failure = None;
+        assert!(rejection.is_err());
+        assert_eq!(server.call_with_roles(1, payload), rejection);
+        let result = server.call_with_roles(3, payload);
+        assert!(
+            if is_binding { result == rejection } else { result.is_ok() },
+            "{rejection:?}, then {result:?}"
+        );
+    }
+}
+
+#[test]
+fn key_without_the_role_for_an_operation_cannot_tell_whether_it_was_the_first() {
+    let unknown_object = Some(Failure::UnknownObject(ObjectId(7)));
+    for (first, failure) in [(&b"secret"[..], None), (b"secret", unknown_object), (b"a", None)] {
+        let mut server = Server::new(ObjectId(7), 8);
+        server.failure = failure;
+        server.call_with_roles(3, first).ok();
+        server.failure = None;
+        let sequence = Sequence(1);
+        assert_eq!(
+            server.call_with_roles(1, b"secret"),
+            Err(Failure::IdempotencyKeyUnresolved { sequence })
+        );
+        assert_eq!(
+            server.call_with_roles(1, b"b"),
+            Err(Failure::IdempotencyKeyConflict { sequence })
+        );
+    }
 }
 
 #[test]

@@ -71,6 +71,8 @@ def is_read(operation: Json) -> bool:
 def describe_change(model: Model, operation: Json, reply: Json) -> Json | None:
     """Returns the modeled fields of what the feed of `OWNER` shows for the model's `reply`."""
     name = operation["operation"].replace("report_settlement", "settle_portfolio")
+    if name == "start_settlement" and reply.get("status") == "applied":
+        return {"operation": name, "trade_id": None, "portfolios": []}
     if name == "open_portfolio" and "code" not in reply:
         margins = [None]
     elif reply.get("status") == "applied":

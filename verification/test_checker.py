@@ -143,6 +143,7 @@ def test_only_a_key_keeps_a_rejection_whose_cause_is_gone(
     finish = {"operation": "finish_settlement", "settlement_id": 1}
     append_record(history, finish, error="unknown settlement")
     reply = model.execute_operation(start, HOUSE, 0) | {"sequence": append_record(history, start)}
+    append_change(history, model, start, reply)
     sequence = append_record(history, finish, error="unknown settlement")
     history.calls = [
         Call("python", HOUSE, start, 2, 2.5, 1, [reply]),

@@ -117,6 +117,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
             print("healthy after the wipes")
             await asyncio.gather(*traffic.tasks)
 
+    await cluster.administer_cluster("upgrade", "activate", 5)
     sender.cancel()
     return await record_history(cluster, options, wipe_replicas, History(traffic.calls))
 

@@ -294,7 +294,10 @@ class FinishSettlement(Operation[replies.SettlementStatusReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class ExpireInstruments(Operation[replies.PricesReply]):
-    """For the clearing house: sets final prices, which ends positions and trading."""
+    """For the clearing house: sets final prices, which ends positions and trading.
+
+    `confirm` accepts prices outside their band, and instruments before their expiry date.
+    """
 
     prices: Sequence[PriceUpdate]
     confirm: bool = False

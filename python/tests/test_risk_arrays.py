@@ -64,7 +64,8 @@ def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
         booked = house.call(selex.GetTrade(portfolio="NTC-HOUSE-01", trade_id=1)).trade
         assert booked and booked.legs[1] == selex.TradeLeg("NEW", 2, Decimal(2))
 
-        house.call(selex.ExpireInstruments(prices=[selex.PriceUpdate(instrument="NEW", price=3)]))
+        final_prices = [selex.PriceUpdate(instrument="NEW", price=3)]
+        house.call(selex.ExpireInstruments(prices=final_prices, confirm=True))
         instrument = house.call(selex.GetInstrument(instrument="NEW"))
         assert (instrument.is_option, instrument.is_expired, instrument.expiry) == (
             True,

@@ -199,6 +199,27 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Like [`Self::describe_changes`], for a service whose descriptions differ between revisions.
+    fn describe_changes_for_revision(
+        &self,
+        payload: &[u8],
+        reply: &[u8],
+        _revision: Revision,
+    ) -> Vec<(ClientId, String)> {
+        self.describe_changes(payload, reply)
+    }
+
+    /// Returns a JSON value on one line that every client's feed gets, for a write to a shared object
+    /// that changes all clients' objects. It is asked only about a write without any other description.
+    fn describe_shared_change(
+        &self,
+        _payload: &[u8],
+        _reply: &[u8],
+        _revision: Revision,
+    ) -> Option<String> {
+        None
+    }
+
     /// Refuses a `caller` whose current roles do not allow it to follow its changes. It then gets
     /// none, earlier ones included, until it is allowed again.
     fn authorize_watch(&self, _caller: Caller) -> Result<(), String> {

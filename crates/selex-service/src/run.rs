@@ -200,18 +200,31 @@ pub fn find_loss_failure(
     lost_objects.min_by_key(|object| !is_preferred(object)).map(Failure::ObjectLost)
 }
 
-/// Returns [`Service::describe_changes`] for a record of a successful write, one per client.
-pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(ClientId, String)> {
-    let (Command::Service(payload), Outcome { result: Ok(reply), write_digests, .. }) =
-        (&record.request.body.command, &record.outcome)
+/// Returns the descriptions of a record of a successful write: one per client, or one without a client
+/// that is for all of them.
+pub fn describe_changes(
+    service: &dyn Service,
+    record: &HistoryRecord,
+) -> Vec<(Option<ClientId>, String)> {
+    let (Command::Service(payload), Outcome { result: Ok(reply), write_digests, .. }, Ok(revision)) =
+        (&record.request.body.command, &record.outcome, record.get_revision())
     else {
         return Vec::new();
     };
     if write_digests.is_empty() {
         return Vec::new();
     }
-    let mut changes =
-        call_service(|| Ok(service.describe_changes(payload, reply))).unwrap_or_default();
+    let describe = || {
+        let changes = service.describe_changes_for_revision(payload, reply, revision);
+        Ok(if changes.is_empty() {
+            Vec::from_iter(
+                service.describe_shared_change(payload, reply, revision).map(|json| (None, json)),
+            )
+        } else {
+            changes.into_iter().map(|(client, json)| (Some(client), json)).collect()
+        })
+    };
+    let mut changes = call_service(describe).unwrap_or_default();
     // A client resumes after a sequence number, so it must get all of a request's changes at once.
     changes.sort_by_key(|&(client, _)| client);
     changes.dedup_by_key(|&mut (client, _)| client);

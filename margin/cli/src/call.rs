@@ -285,7 +285,7 @@ pub enum OperationArguments {
 pub struct Prices {
     #[arg(required = true, value_name = "INSTRUMENT=PRICE", value_parser = parse_price_update)]
     prices: Vec<PriceUpdate>,
-    /// Accept prices outside their band
+    /// Accept prices outside their band, and in expire_instruments an expiry date in the future
     #[arg(long)]
     confirm: bool,
 }

@@ -14,11 +14,19 @@ pub struct Omissions {
     /// Whether a client had more than one key. A manifest of release 0.5 does not say.
     #[serde(default)]
     pub additional_keys: bool,
+    /// Whether a portfolio had a position in a removed instrument, whose final price is lost.
+    #[serde(default)]
+    pub unusable_portfolios: bool,
 }
 
 impl Default for Omissions {
     fn default() -> Self {
-        Self { idempotency_keys: true, reservations: true, additional_keys: false }
+        Self {
+            idempotency_keys: true,
+            reservations: true,
+            additional_keys: false,
+            unusable_portfolios: false,
+        }
     }
 }
 

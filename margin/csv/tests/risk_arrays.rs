@@ -36,6 +36,13 @@ fn file_as_people_save_it_reads_like_a_clean_one() {
 }
 
 #[test]
+fn negative_price_of_an_option_is_refused() {
+    let prices = PRICES.replace("1,250", "1,-250");
+    let files = [("prices.csv", prices.as_bytes()), ("risk_arrays.csv", ARRAYS.as_bytes())];
+    assert_error(import_files(&files), "an option's price must not be negative");
+}
+
+#[test]
 fn every_truncation_is_refused() {
     for length in 0..ARRAYS.len() {
         assert_error(import_arrays(&ARRAYS.as_bytes()[..length]), "risk_arrays.csv");

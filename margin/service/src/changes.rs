@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::ClientId;
+use selex_types::{ClientId, Revision};
 use serde::Serialize;
 
+use crate::revision::MarginRevision;
 use crate::{Decimal, Leg, Margin, Name, Operation, Reply, ReplyBody, Status};
 
 /// The fields that an operation does not have are left out.
@@ -20,6 +21,8 @@ struct Terms<'a> {
     instrument: Option<&'a Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
     price: Option<Decimal>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settlement_id: Option<u32>,
 }
 
 /// One portfolio's part.
@@ -31,7 +34,7 @@ struct Side<'a> {
     quantity: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     legs: Option<SignedLegs<'a>>,
-    /// What its collateral gained.
+    /// What its collateral gained, which for a report was at the settlement's start.
     #[serde(skip_serializing_if = "Option::is_none")]
     amount: Option<Decimal>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -60,12 +63,37 @@ struct Description<'a> {
     portfolios: Vec<Side<'a>>,
 }
 
+impl Description<'_> {
+    fn format_json(&self) -> String {
+        serde_json::to_string(self).expect("a description has only text keys")
+    }
+}
+
+/// Returns the description of a settlement's start, which changes every firm's collateral.
+pub(crate) fn describe_shared_change(reply: &Reply, revision: Revision) -> Option<String> {
+    let ReplyBody::StartSettlement { status: Status::Applied, settlement_id } = reply.body else {
+        return None;
+    };
+    let settlement_id = Some(settlement_id);
+    let terms = Terms { operation: "start_settlement", settlement_id, ..Terms::default() };
+    revision
+        .describes_settlements()
+        .then(|| Description { terms, portfolios: Vec::new() }.format_json())
+}
+
 /// Returns each owner's description of a write, or nothing if it changed no portfolio.
-pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(ClientId, String)> {
+pub(crate) fn describe_changes(
+    operation: &Operation,
+    reply: &Reply,
+    revision: Revision,
+) -> Vec<(ClientId, String)> {
     let is_applied = reply.body.get_status() == Some(Status::Applied);
-    let Some((terms, sides)) = split_operation(operation).filter(|_| is_applied) else {
+    let Some((mut terms, sides)) = split_operation(operation).filter(|_| is_applied) else {
         return Vec::new();
     };
+    if let Operation::ReportSettlement { settlement_id, .. } = *operation {
+        terms.settlement_id = revision.describes_settlements().then_some(settlement_id);
+    }
     let mut owner_sides: BTreeMap<u32, Vec<Side>> = BTreeMap::new();
     let portfolios = operation.list_portfolios().into_iter().zip(&reply.owners);
     for ((portfolio, &owner), (side, margin)) in
@@ -84,10 +112,8 @@ pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(Cli
             ..side
         });
     }
-    let describe = |(owner, portfolios)| {
-        let json = serde_json::to_string(&Description { terms, portfolios });
-        (ClientId(owner), json.expect("a description has only text keys"))
-    };
+    let describe =
+        |(owner, portfolios)| (ClientId(owner), Description { terms, portfolios }.format_json());
     owner_sides.into_iter().map(describe).collect()
 }
 
@@ -98,6 +124,7 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         trade_id: operation.get_trade_id(),
         instrument,
         price,
+        settlement_id: None,
     };
     let create_side = |quantity, order_id| Side { quantity, order_id, ..Side::default() };
     let create_sides = |quantity: i64, [first, second]: [_; 2]| {

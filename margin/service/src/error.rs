@@ -10,7 +10,10 @@ use crate::limits::{
     MAX_IMPORTED_RECORD_COUNT, MAX_MULTIPLIER, MAX_MULTIPLIER_SCALE, MAX_NAME_BYTES,
     MAX_PRICE_SCALE, MAX_RESERVATION_COUNT, RISK_CLASS_COUNT,
 };
-use crate::{Decimal, Name};
+use crate::{Decimal, ExpiryDate, Name};
+
+const REMOVED_POSITION_CAUSE: &str = "has a position in a removed instrument, because 8 settlements \
+    were confirmed without its report; restore the cluster to a request before the last of them";
 
 /// No message has data of a portfolio that the caller may not access.
 ///
@@ -112,16 +115,20 @@ pub enum MarginError {
         "the trade's instrument has expired and was removed; correct its amount with adjust_collateral"
     )]
     RemovedInstrument,
-    #[error(
-        "portfolio {0} has a position in a removed instrument, because 8 settlements were confirmed \
-         without its report; restore the cluster to a request before the last of them"
-    )]
+    #[error("portfolio {0} {REMOVED_POSITION_CAUSE}")]
     RemovedPosition(Name),
 
     #[error("expiry is {0:?}; expected a date from 1970 to 2148, such as 2027-03-19")]
     InvalidExpiry(String),
     #[error("instrument {instrument} has expired at the final price {price}, which cannot change")]
     FinalPrice { instrument: Name, price: Decimal },
+    #[error(
+        "instrument {instrument} is traded until {expiry}, and an expiry cannot be undone; pass \
+         confirm to expire it early"
+    )]
+    EarlyExpiry { instrument: Name, expiry: ExpiryDate },
+    #[error("price is {price}, but {instrument} is an option, whose price must not be negative")]
+    NegativeOptionPrice { instrument: Name, price: Decimal },
     #[error("an option needs risk arrays; run `selex logic set 3` first")]
     OptionWithoutArrays,
     #[error(
@@ -235,6 +242,11 @@ pub enum MarginError {
          use another portfolio"
     )]
     LostOrderTable(Name),
+    #[error(
+        "portfolio {portfolio} has no open order {order_id} that the trade fills, but has another \
+         with its instruments and sides; correct the order identifier, or omit it if the order has ended"
+    )]
+    UnmatchedOrder { portfolio: Name, order_id: Name },
     #[error("portfolio {0} has {MAX_RESERVATION_COUNT} reservations; release one")]
     TooManyReservations(Name),
     #[error("the trade was cleared between two portfolios; counterparty must name the other one")]
@@ -280,6 +292,13 @@ pub enum MarginError {
     MissingRole { client: ClientId, role: &'static str },
     #[error("client {0} is suspended")]
     Suspended(ClientId),
+}
+
+impl MarginError {
+    /// Returns whether `message` is that of [`Self::RemovedPosition`], for any portfolio.
+    pub fn is_removed_position(message: &str) -> bool {
+        message.ends_with(REMOVED_POSITION_CAUSE)
+    }
 }
 
 pub(crate) fn check_range<T: PartialOrd + Display>(

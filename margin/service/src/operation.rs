@@ -88,7 +88,8 @@ pub enum Operation {
         order_id: Name,
         instrument: Name,
         quantity: i64,
-        /// The worst price at which the order may fill. Defaults to the market price.
+        /// The worst price at which the order may fill, within its risk class's band. Defaults to the
+        /// market price.
         price: Option<Decimal>,
         #[serde(default = "get_default_duration")]
         duration_ms: u32,
@@ -209,7 +210,7 @@ pub enum Operation {
     /// the clearing-house role.
     ExpireInstruments {
         prices: Vec<PriceUpdate>,
-        /// Accepts prices outside their risk class's band.
+        /// Accepts prices outside their risk class's band, and instruments before their expiry date.
         #[serde(default)]
         confirm: bool,
     },

@@ -56,4 +56,20 @@ define_predicates! {
     plans_risk_arrays: R4,
     /// Access is denied before any error about a portfolio's positions.
     checks_access_first: R5,
+    /// Each side of a trade gets its own order's table, also if both portfolios share a growing table.
+    assigns_order_tables_by_key: R5,
+    /// A closing trade needs no earlier margin, and no order without a risk array prevents it.
+    accepts_unvalued_closing_trades: R5,
+    /// An instrument expires before its expiry date only with `confirm`.
+    confirms_early_expiry: R5,
+    /// A repeated expiry does not restart the count of settlements until the removal.
+    keeps_expiry_counts: R5,
+    /// A trade fails if it would fill another order than the one that it names.
+    checks_order_ids: R5,
+    /// A reservation's prices must be within their bands.
+    checks_reservation_bands: R5,
+    /// An option's price must not be negative.
+    refuses_negative_option_prices: R5,
+    /// The change feed has a settlement's start, and a report names its settlement.
+    describes_settlements: R5,
 }

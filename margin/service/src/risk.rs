@@ -137,6 +137,15 @@ impl Balance {
         Self { funds: Funds { cost_basis: exposure.market_value, ..Funds::default() }, exposure }
     }
 
+    /// Returns a copy without the orders that have a leg in an option without an array.
+    pub fn omit_unvalued_orders(&self, market: &MarketView) -> Self {
+        let is_unvalued = |leg: &Reservation| market.is_unvalued(leg.instrument);
+        let orders = iter_open_orders(&self.funds.reservations, market);
+        let reservations = orders.filter(|legs| !legs.iter().any(is_unvalued)).flatten().copied();
+        let funds = Funds { reservations: reservations.collect(), ..self.funds };
+        Self { funds, exposure: self.exposure.clone() }
+    }
+
     pub fn compute_valuation(
         &self,
         market: &MarketView,

@@ -10,7 +10,7 @@ use selex_service::{
 use crate::authorization::{
     check_reply_access, check_roles, check_suspension, check_watch_roles, is_clearing_house,
 };
-use crate::changes::describe_changes;
+use crate::changes::{describe_changes, describe_shared_change};
 use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
 use crate::owner::{convert_owner, resolve_owner};
@@ -223,10 +223,28 @@ impl Service for MarginService {
     }
 
     fn describe_changes(&self, payload: &[u8], reply: &[u8]) -> Vec<(ClientId, String)> {
+        self.describe_changes_for_revision(payload, reply, Revision::CURRENT)
+    }
+
+    fn describe_changes_for_revision(
+        &self,
+        payload: &[u8],
+        reply: &[u8],
+        revision: Revision,
+    ) -> Vec<(ClientId, String)> {
         match (Operation::decode(payload), Reply::decode_for_payload(payload, reply)) {
-            (Ok(operation), Ok(reply)) => describe_changes(&operation, &reply),
+            (Ok(operation), Ok(reply)) => describe_changes(&operation, &reply, revision),
             _ => Vec::new(),
         }
+    }
+
+    fn describe_shared_change(
+        &self,
+        payload: &[u8],
+        reply: &[u8],
+        revision: Revision,
+    ) -> Option<String> {
+        describe_shared_change(&Reply::decode_for_payload(payload, reply).ok()?, revision)
     }
 
     fn get_max_logic_version(&self) -> LogicVersion {

@@ -8,15 +8,18 @@ pub enum Omission {
     IdempotencyKeys,
     Reservations,
     AdditionalKeys,
+    UnusablePortfolios,
 }
 
 impl Omission {
     fn list_from(omissions: Omissions) -> impl Iterator<Item = Self> {
-        let Omissions { idempotency_keys, reservations, additional_keys } = omissions;
+        let Omissions { idempotency_keys, reservations, additional_keys, unusable_portfolios } =
+            omissions;
         let flags = [
             (idempotency_keys, Self::IdempotencyKeys),
             (reservations, Self::Reservations),
             (additional_keys, Self::AdditionalKeys),
+            (unusable_portfolios, Self::UnusablePortfolios),
         ];
         flags.into_iter().filter_map(|(is_omitted, omission)| is_omitted.then_some(omission))
     }
@@ -36,6 +39,10 @@ impl Omission {
             }
             Self::AdditionalKeys => {
                 "each client's keys beyond its first, so they are refused until `selex client add-key`"
+            }
+            Self::UnusablePortfolios => {
+                "the portfolios with a position in a removed instrument, including their collateral and \
+                 their other positions"
             }
         }
     }

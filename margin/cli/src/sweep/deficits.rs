@@ -9,7 +9,7 @@ use selex_cli::runtime::block_on_until_signal;
 use selex_margin::{Name, Operation, Reply, ReplyBody};
 
 use super::portfolios::is_owner_missing;
-use super::{Arguments, Sweep, check_failure_count, list_book};
+use super::{Arguments, Sweep, list_book};
 
 #[derive(clap::Args)]
 pub struct DeficitArguments {
@@ -60,7 +60,7 @@ pub fn run_command(DeficitArguments { arguments, owner }: DeficitArguments) -> a
             print_row([name, owner, &margin.excess, &margin.equity, &margin.requirement])?;
         }
     }
-    let failure_count =
+    let failures =
         result?.context("interrupted before the last portfolio; run the command again")?;
     let prices = match (price_versions.first(), price_versions.last()) {
         (Some(first), Some(last)) if first != last => {
@@ -71,7 +71,7 @@ pub fn run_command(DeficitArguments { arguments, owner }: DeficitArguments) -> a
     };
     let (deficit_count, duration) = (deficits.len(), started_at.elapsed());
     eprintln!("{deficit_count} in deficit of {reply_count} portfolios{prices}, in {duration:.1?}.");
-    check_failure_count(failure_count)
+    failures.check_counts()
 }
 
 fn print_row(cells: [&dyn ToString; 5]) -> anyhow::Result<()> {

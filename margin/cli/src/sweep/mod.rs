@@ -17,9 +17,9 @@ use selex_cli::output::escape_invisible_characters;
 use selex_cli::progress::Progress;
 use selex_client::{CallError, Identity, Rejection};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey};
-use selex_margin::{Name, Operation, Reply};
+use selex_margin::{MarginError, Name, Operation, Reply};
 use selex_operations::RemoteCluster;
-use selex_types::{RequestOptions, RequestPriority, Sequence};
+use selex_types::{Failure, RequestOptions, RequestPriority, Sequence};
 
 use crate::DEFAULT_CALLER;
 
@@ -86,14 +86,14 @@ impl Sweep {
     }
 
     /// Passes the reply of each of `portfolios` to `handle_reply`. Prints the error of each failed
-    /// request, and returns their count.
+    /// request.
     async fn call_portfolios(
         &self,
         portfolios: Vec<Name>,
         concurrency: u16,
         create_operation: impl Fn(Name) -> Operation,
         mut handle_reply: impl FnMut(Reply) -> anyhow::Result<()>,
-    ) -> anyhow::Result<usize> {
+    ) -> anyhow::Result<FailureCounts> {
         let total_count = portfolios.len() as u64;
         let options = RequestOptions { priority: RequestPriority::Low, ..Default::default() };
         let calls = portfolios.into_iter().map(|portfolio| {
@@ -108,14 +108,12 @@ impl Sweep {
         });
         let mut results = futures::stream::iter(calls).buffer_unordered(concurrency.into());
         let progress = Progress::new("portfolios");
-        let (mut done_count, mut failure_count) = (0, 0);
+        let (mut done_count, mut failures) = (0, FailureCounts::default());
         while let Some(result) = results.next().await {
             match result? {
                 (_, Ok(accepted)) => handle_reply(Reply::decode(&accepted.reply)?)?,
                 (portfolio, Err(CallError::Rejected(Rejection::Failed { failure, .. }))) => {
-                    let line = format!("error: portfolio {portfolio}: {failure}");
-                    eprintln!("{}", escape_invisible_characters(line));
-                    failure_count += 1;
+                    failures.add_failure(&portfolio, &failure)
                 }
                 (_, Err(error)) => return Err(error.into()),
             }
@@ -123,13 +121,43 @@ impl Sweep {
             progress.set_counts(done_count, total_count);
         }
         self.connection.close_sessions(&self.identity).await;
-        Ok(failure_count)
+        Ok(failures)
     }
 }
 
-fn check_failure_count(failure_count: usize) -> anyhow::Result<()> {
-    anyhow::ensure!(failure_count == 0, "the totals omit {failure_count} portfolios that failed");
-    Ok(())
+/// The portfolios that a sweep omits.
+#[derive(Default)]
+struct FailureCounts {
+    /// Those with a position in a removed instrument, which fail in every later sweep too.
+    unusable_count: usize,
+    other_count: usize,
+}
+
+impl FailureCounts {
+    /// Also prints `failure`.
+    fn add_failure(&mut self, portfolio: &Name, failure: &Failure) {
+        let line = match failure {
+            Failure::Service(message) if MarginError::is_removed_position(message) => {
+                self.unusable_count += 1;
+                format!("warning: {message}")
+            }
+            _ => {
+                self.other_count += 1;
+                format!("error: portfolio {portfolio}: {failure}")
+            }
+        };
+        eprintln!("{}", escape_invisible_characters(line));
+    }
+
+    /// Fails if a repeat of the sweep could be more complete.
+    fn check_counts(&self) -> anyhow::Result<()> {
+        let Self { unusable_count, other_count } = *self;
+        if unusable_count > 0 {
+            eprintln!("warning: the totals omit {unusable_count} unusable portfolios");
+        }
+        anyhow::ensure!(other_count == 0, "the totals omit {other_count} portfolios that failed");
+        Ok(())
+    }
 }
 
 /// Returns the numbers of all portfolios that exist at `min_sequence`.

@@ -17,10 +17,10 @@ use selex_margin::{
     Status,
 };
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::Sequence;
+use selex_types::{Failure, Sequence};
 use serde_json::json;
 
-use super::{Sweep, check_failure_count, list_book};
+use super::{FailureCounts, Sweep, list_book};
 
 #[derive(clap::Args)]
 pub struct SettlementArguments {
@@ -103,11 +103,11 @@ async fn run_settlement(
         _ => anyhow::bail!("unexpected reply to report_settlement: {reply:?}"),
     };
     let portfolios = list_book(cluster, Sequence(start.sequence)).await?;
-    let failure_count =
+    let failures =
         sweep.call_portfolios(portfolios, concurrency, create_operation, handle_reply).await?;
     report.print_totals("Settled", settlement_id, start.price_version)?;
     // Finish last: until one run has printed everything, the next must repeat this settlement.
-    check_failure_count(failure_count)?;
+    failures.check_counts()?;
     eprintln!(
         "`selex settle --id {settlement_id}` prints these amounts again. Each later settlement needs its own --id."
     );
@@ -134,8 +134,15 @@ async fn preview_settlement(
     let (_, market) = objects.try_next().await?.context("the checkpoint has no market data")?;
     let preview = SettlementPreview::new(market, id)?;
     let Settlement { id, price_version, .. } = preview.settlement;
+    let mut failures = FailureCounts::default();
     while let Some((entry, object)) = objects.try_next().await? {
-        let (portfolio, amount) = preview.compute_amount(entry.object, object)?;
+        let (portfolio, amount) = match preview.compute_amount(entry.object, object) {
+            Ok(result) => result,
+            Err(error) => {
+                failures.add_failure(&entry.object.0.into(), &Failure::Service(error.to_string()));
+                continue;
+            }
+        };
         let json_line = json!({
             "settlement_id": id,
             "price_version": price_version,
@@ -146,7 +153,8 @@ async fn preview_settlement(
         progress.set_counts(report.portfolio_count, total_count);
     }
     drop(progress);
-    report.print_totals("Would settle", id, price_version)
+    report.print_totals("Would settle", id, price_version)?;
+    failures.check_counts()
 }
 
 /// Prints and sums the amounts.

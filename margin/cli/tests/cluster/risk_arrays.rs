@@ -168,7 +168,8 @@ fn options_book_survives_new_arrays_a_restore_and_an_export() {
     assert_eq!(read_requirement(), json!([2, "211179.00"]));
 
     assert_eq!(workspace.call_operation(&format!("clear_legs {SPREAD}"))["status"], "applied");
-    workspace.call_operation("expire_instruments CLZ35-C75=0");
+    workspace.assert_error("call expire_instruments CLZ35-C75=0", "is traded until 2035-");
+    workspace.call_operation("expire_instruments CLZ35-C75=0 --confirm");
     for id in 1..=8 {
         workspace.run_command(&format!("settle --id {id}"));
     }

@@ -248,3 +248,32 @@ fn reservation_is_no_deficit() {
     assert!(reply["margin"]["excess"].as_str().unwrap().starts_with('-'), "{reply}");
     assert_eq!(workspace.run_command("deficits"), "");
 }
+
+#[test]
+fn unusable_portfolio_is_named_and_stops_neither_a_settlement_nor_an_export() {
+    let workspace = create_balanced_book();
+    let _cluster = workspace.start_cluster();
+    for operation in [
+        "list_instrument OLD --type future --currency USD --price 7.5 --multiplier 10 --risk-class EQ_INDEX",
+        "book_trade P0 --trade-id 1 --instrument OLD --quantity 1 --price 7.5",
+        "expire_instruments OLD=7.6",
+    ] {
+        workspace.call_operation(operation);
+    }
+    for id in 1..=8 {
+        workspace.call_operation(&format!("start_settlement --settlement-id {id}"));
+        workspace.call_operation(&format!("finish_settlement --settlement-id {id} --confirm"));
+    }
+    for command in ["settle --dry-run", "settle --id 9", "settle --id 10", "export --output export"]
+    {
+        let output = workspace.create_command(command).output().unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{command}: {errors}");
+        assert!(errors.contains("portfolio P0 has a position in a removed instrument"), "{errors}");
+    }
+    let import = "init --replicas 4 --cluster copy --import export";
+    workspace.assert_error(import, "--discard unusable-portfolios");
+    workspace.run_command(&format!("{import} --discard unusable-portfolios"));
+    let rows = std::fs::read_to_string(workspace.get_path("export/portfolios.csv")).unwrap();
+    assert_eq!(rows.lines().skip(1).count(), PORTFOLIO_COUNT - 1);
+}

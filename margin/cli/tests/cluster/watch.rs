@@ -54,6 +54,24 @@ fn read_changes(workspace: &Workspace, firm: u32, first: &Value, last: &Value) -
 }
 
 #[test]
+fn every_firm_sees_the_start_of_a_settlement_once_among_its_own_changes() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let first = make_deposit(&workspace, 0);
+    let start =
+        || workspace.call_operation("start_settlement --settlement-id 1")["sequence"].take();
+    let (started, _repeated) = (start(), start());
+    let last = make_deposit(&workspace, 0);
+    let read_sequences = |firm, first: u64| {
+        let changes = read_changes(&workspace, firm, &first.into(), &last.into());
+        Value::from_iter(changes.iter().map(|line| line["sequence"].clone()))
+    };
+    assert_eq!(read_sequences(100, first), json!([first, started, last]));
+    assert_eq!(read_sequences(101, first), json!([started]));
+    assert_eq!(read_sequences(100, started.as_u64().unwrap() + 1), json!([last]));
+}
+
+#[test]
 fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

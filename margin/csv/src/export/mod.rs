@@ -51,6 +51,7 @@ struct ObjectFiles {
     warnings: ErrorReport,
     incomplete_tables: BTreeSet<TableRoot>,
     has_reservations: bool,
+    has_unusable_portfolios: bool,
 }
 
 impl ObjectFiles {
@@ -64,7 +65,13 @@ impl ObjectFiles {
                  warning,
                  incomplete_table,
                  has_reservations,
+                 unusable_error,
              }| {
+                if let Some(error) = unusable_error {
+                    self.has_unusable_portfolios = true;
+                    let message = format!("a row is omitted: {error}");
+                    self.warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), &error, message);
+                }
                 self.has_reservations |= has_reservations;
                 self.incomplete_tables.extend(incomplete_table);
                 if let Some(message) = warning {
@@ -114,6 +121,7 @@ impl<'a> Exporter<'a> {
                 warnings: ErrorReport::default(),
                 incomplete_tables: BTreeSet::new(),
                 has_reservations: false,
+                has_unusable_portfolios: false,
             },
         })
     }
@@ -160,6 +168,7 @@ impl<'a> Exporter<'a> {
             warnings,
             incomplete_tables,
             has_reservations,
+            has_unusable_portfolios,
             ..
         } = self.files;
         let mut row_counts = BTreeMap::from([
@@ -197,6 +206,7 @@ impl<'a> Exporter<'a> {
             omitted: Omissions {
                 idempotency_keys: may_have_idempotency_keys(snapshot),
                 reservations: has_reservations,
+                unusable_portfolios: has_unusable_portfolios,
                 additional_keys: (self.clients.values())
                     .any(|record| !record.is_revoked && !record.additional_keys.is_empty()),
             },
@@ -220,6 +230,8 @@ struct ObjectRows {
     warning: Option<String>,
     incomplete_table: Option<TableRoot>,
     has_reservations: bool,
+    /// Why the object's portfolio has no rows.
+    unusable_error: Option<MarginError>,
 }
 
 struct ObjectFormatter<'a> {
@@ -259,7 +271,12 @@ impl<'a> ObjectFormatter<'a> {
     }
 
     fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
-        let portfolio = Portfolio::decode(id, object, &self.view)?;
+        let portfolio = match Portfolio::decode(id, object, &self.view) {
+            Err(error @ MarginError::RemovedPosition(_)) => {
+                return Ok(ObjectRows { unusable_error: Some(error), ..ObjectRows::default() });
+            }
+            result => result?,
+        };
         let margin =
             portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0);
         let Portfolio { name, owner, collateral, settled_profit, pending_credit, .. } = portfolio;

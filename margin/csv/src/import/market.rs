@@ -98,16 +98,22 @@ impl Market {
         let currency = currency.flatten();
         let (mut rows, mut lacks_multiplier, mut lacks_floor) = (Vec::new(), false, false);
         let today = Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
-        let earliest = if source.is_export() { Date::MIN } else { today };
+        let is_export = source.is_export();
+        let earliest = if is_export { Date::MIN } else { today };
         let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
-                let [name_cell, _, _, multiplier, floor, ..] = cells;
+                let [name_cell, price, _, multiplier, floor, ..] = cells;
                 let name = name_cell.parse_name()?;
                 lacks_multiplier |= multiplier.is_empty();
                 lacks_floor |= floor.is_empty();
                 let parsed = parse_instrument(&name, cells, unit, &scenarios, earliest).filter(
                     |(_, row)| {
+                        let Instrument { terms, price: number, .. } = row.instrument;
+                        if terms.is_option && number.get_mantissa() < 0 && !is_export {
+                            price.reject::<()>("an option's price must not be negative");
+                            return false;
+                        }
                         is_currency_valid
                             && name_cell
                                 .check_result(row.instrument.validate(currency.as_ref()))

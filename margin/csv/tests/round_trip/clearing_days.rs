@@ -216,7 +216,12 @@ fn export_names_the_filled_orders_and_the_keys_that_it_omits() {
     let key = SecretKey::generate().public_key();
     let keys = vec![AdditionalKey { key, roles: None, is_read_only: true }];
     assert!(read_omissions(export_with_keys(&source, keys)).additional_keys);
-    let none = Omissions { idempotency_keys: false, reservations: false, additional_keys: false };
+    let none = Omissions {
+        idempotency_keys: false,
+        reservations: false,
+        additional_keys: false,
+        unusable_portfolios: false,
+    };
     assert_eq!(read_omissions(export_files(&source)), none);
 
     let order = json!({"portfolio": 2, "order_id": 1, "instrument": "CLG7", "quantity": 5});

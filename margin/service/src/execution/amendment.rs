@@ -30,8 +30,8 @@ impl Execution<'_> {
             true => Status::UnknownTrade,
             false => self.amend_sides(accounts, &mut balances, trade_id, &sides, correction)?,
         };
-        let margin = self.compute_margin(&balances[0])?;
-        let counterparty_margin = balances.get(1).map(|other| self.compute_margin(other));
+        let margin = self.compute_reported_margin(&balances[0])?;
+        let counterparty_margin = balances.get(1).map(|other| self.compute_reported_margin(other));
         Ok((status, margin, counterparty_margin.transpose()?))
     }
 
@@ -57,6 +57,7 @@ impl Execution<'_> {
             })
         });
         let corrected: Result<Vec<Order>, MarginError> = corrected.collect();
+        corrected.iter().try_for_each(|legs| self.check_price_signs(legs))?;
         if corrected.iter().flatten().any(|&order| self.is_outside_band(order)) {
             return Ok(Status::OutsideBand);
         }

@@ -54,13 +54,15 @@ pub(super) fn execute_operation(
             if is_strict {
                 check_distinct_instruments(prices)?;
             }
+            check_price_signs(&market, prices, context.revision)?;
             let (status, outside_band) =
                 update_prices(object, prices, *confirm, Some(context.time), max_bytes)?;
             Ok(ReplyBody::UpdatePrices { status, outside_band })
         }
         Operation::ExpireInstruments { prices, confirm } => {
             check_distinct_instruments(prices)?;
-            let (status, outside_band) = expire_instruments(object, prices, *confirm)?;
+            check_price_signs(&market, prices, context.revision)?;
+            let (status, outside_band) = expire_instruments(object, prices, *confirm, context)?;
             Ok(ReplyBody::ExpireInstruments { status, outside_band })
         }
         Operation::ListInstrument {
@@ -132,11 +134,28 @@ fn check_distinct_instruments(prices: &[PriceUpdate]) -> Result<(), MarginError>
     Ok(())
 }
 
+/// A final price may be repeated, whatever its sign.
+fn check_price_signs(
+    market: &MarketView,
+    prices: &[PriceUpdate],
+    revision: Revision,
+) -> Result<(), MarginError> {
+    for PriceUpdate { instrument, price } in prices.iter().filter(|it| it.price.get_mantissa() < 0)
+    {
+        let terms = market.find_instrument(instrument).map(|index| market.get_terms(index));
+        if let Some(terms) = terms.ok().filter(|terms| !terms.is_expired) {
+            terms.check_price_sign(*price, revision, || instrument.clone())?;
+        }
+    }
+    Ok(())
+}
+
 /// The positions keep their lots at the final price, so the next settlement pays their profit.
 fn expire_instruments(
     object: &mut ObjectView,
     prices: &[PriceUpdate],
     is_confirmed: bool,
+    context: &Context,
 ) -> Result<(Status, Vec<Name>), MarginError> {
     let market = MarketView::from_view(object)?;
     let indexes = prices.iter().map(|update| market.find_instrument(&update.instrument));
@@ -147,6 +166,13 @@ fn expire_instruments(
     if indexes.iter().zip(prices).all(is_repeat) {
         return Ok((Status::Unchanged, Vec::new()));
     }
+    if context.revision.keeps_expiry_counts() {
+        indexes.retain(|&index| !market.is_expired(index));
+    }
+    // This precedes the check of the bands, which the same `confirm` overrides.
+    if !is_confirmed && context.revision.confirms_early_expiry() {
+        indexes.iter().try_for_each(|&index| check_expiry_date(&market, index, context.time))?;
+    }
     let result = update_prices(object, prices, is_confirmed, None, MAX_SHARED_OBJECT_BYTES)?;
     if result.0 == Status::Applied {
         let mut sections = MarketView::from_view(object)?.load_sections()?;
@@ -156,6 +182,15 @@ fn expire_instruments(
         sections.write_object(object, MAX_SHARED_OBJECT_BYTES)?;
     }
     Ok(result)
+}
+
+fn check_expiry_date(market: &MarketView, index: u32, now: Timestamp) -> Result<(), MarginError> {
+    match market.get_terms(index).expiry.filter(|expiry| expiry.is_future(now)) {
+        Some(expiry) => {
+            Err(MarginError::EarlyExpiry { instrument: market.get_instrument_name(index), expiry })
+        }
+        None => Ok(()),
+    }
 }
 
 /// Also returns the first instruments whose prices are outside their bands.
@@ -291,6 +326,7 @@ fn list_instrument(
         return Ok(if is_same { Status::Unchanged } else { Status::Conflict });
     }
     instrument.name.check_creation("instrument", revision)?;
+    instrument.terms.check_price_sign(instrument.price, revision, || instrument.name.clone())?;
     change_sections(object, max_bytes, |sections| sections.add_instrument(instrument))?;
     Ok(Status::Applied)
 }

@@ -16,6 +16,7 @@ use self::amendment::Correction;
 use self::trading::Booking;
 use crate::authorization::may_access;
 use crate::cost::Filler;
+use crate::order_table::OrderKey;
 use crate::owner::convert_owner;
 use crate::portfolio::{PortfolioView, Summary};
 use crate::reply::{ReplyDetail, may_state_names};
@@ -157,7 +158,7 @@ struct Account<'a> {
     trade_table: Option<&'a mut ObjectView>,
     /// The table in which revision 1 retained that identifier, unless it is `trade_table`.
     legacy_trade_table: Option<&'a ObjectView>,
-    /// The table of the request's order identifier, unless it is `trade_table`.
+    /// The table of the request's order identifier, unless it is `trade_table` or one of the other side.
     order_table: Option<&'a mut ObjectView>,
 }
 
@@ -210,9 +211,17 @@ impl<'m> Execution<'m> {
         let (legacy_tables, order_tables) = others.split_at_mut(table_count.min(others.len()));
         let (mut tables, mut legacy_tables) = (tables.iter_mut(), legacy_tables.iter());
         let mut order_tables = order_tables.iter_mut().peekable();
+        let mut order_ids = operation.list_order_ids().into_iter();
         let accounts = names.into_iter().zip(portfolios).map(|(name, object)| {
+            let (id, order_id) = (object.id(), order_ids.next().flatten());
+            let is_own_table = |table: &&mut ObjectView| {
+                if !self.revision.assigns_order_tables_by_key() {
+                    return table.id().is_table_node_of(id);
+                }
+                order_id.is_some_and(|it| OrderKey::new(id, it).get_table(id) == table.id())
+            };
             Ok(Account {
-                order_table: order_tables.next_if(|table| table.id().is_table_node_of(object.id())),
+                order_table: order_tables.next_if(is_own_table),
                 portfolio: self.open_portfolio(name, object)?,
                 trade_table: tables.next(),
                 legacy_trade_table: legacy_tables.next(),
@@ -428,6 +437,24 @@ impl<'m> Execution<'m> {
 
     fn compute_margin(&self, balance: &Balance) -> Result<Margin, MarginError> {
         Ok(self.format_margin(&self.compute_valuation(balance)?))
+    }
+
+    /// Like [`Self::compute_margin`], for the reply of a write that checks no margin.
+    fn compute_reported_margin(&self, balance: &Balance) -> Result<Margin, MarginError> {
+        Ok(self.format_margin(&self.compute_closing_valuation(balance)?))
+    }
+
+    /// Omits the orders in options without a risk array, which cannot open a position until an upload
+    /// has the array. Otherwise neither such a position nor such an order could end before the other.
+    fn compute_closing_valuation(&self, balance: &Balance) -> Result<Valuation, MarginError> {
+        match self.compute_valuation(balance) {
+            Err(MarginError::MissingRiskArray(_))
+                if self.revision.accepts_unvalued_closing_trades() =>
+            {
+                self.compute_valuation(&balance.omit_unvalued_orders(&self.market))
+            }
+            result => result,
+        }
     }
 
     fn format_margin(&self, valuation: &Valuation) -> Margin {

@@ -26,6 +26,18 @@ fn find_reservation(balance: &Balance, order_id: &Name) -> Option<Range<usize>> 
     Some(first..first + reservations[first..].iter().take_while(|leg| leg.key == key).count())
 }
 
+/// Returns whether `fills` have the instruments, the sides and the ratio of an open order's `legs`,
+/// which offset each other only in that ratio.
+fn is_filled_by(legs: &[Reservation], fills: &[Order]) -> bool {
+    let is_match = |(leg, fill): (&Reservation, &Order)| {
+        leg.instrument == fill.instrument
+            && leg.quantity.signum() == fill.quantity.signum()
+            && multiply(fill.quantity, legs[0].quantity)
+                == multiply(fills[0].quantity, leg.quantity)
+    };
+    legs.len() == fills.len() && legs.iter().zip(fills).all(is_match)
+}
+
 impl Execution<'_> {
     pub(super) fn is_expired(&self, reservation: &Reservation) -> bool {
         reservation.is_expired(self.now, self.running_time)
@@ -35,6 +47,27 @@ impl Execution<'_> {
     fn may_change(&self, reservation: &Reservation) -> bool {
         is_clearing_house(self.caller)
             || !reservation.origin.is_some_and(|origin| origin.is_clearing_house)
+    }
+
+    /// An order that has ended leaves no record, so its identifier cannot be told from a mistyped one.
+    /// This therefore fails only if a reservation for `fills` would remain beside their positions.
+    pub(super) fn check_order_id(
+        &self,
+        account: &Account,
+        order_id: &Name,
+        fills: &[Order],
+    ) -> Result<(), MarginError> {
+        let (summary, key) = (&account.portfolio.summary, compute_key(order_id));
+        let orders = summary.funds.reservations.chunk_by(|left, right| left.key == right.key);
+        let mut matches = orders.filter(|legs| is_filled_by(legs, fills)).map(|legs| &legs[0]);
+        if self.revision.checks_order_ids()
+            && matches.clone().all(|order| order.key != key)
+            && matches.any(|order| self.may_change(order))
+        {
+            let (portfolio, order_id) = (summary.name.clone(), order_id.clone());
+            return Err(MarginError::UnmatchedOrder { portfolio, order_id });
+        }
+        Ok(())
     }
 
     /// Deducts `fills` from the reservation of `order_id`, if that has their instruments, sides and ratio
@@ -48,17 +81,7 @@ impl Execution<'_> {
         let indexes = find_reservation(balance, order_id)?;
         let legs = &mut balance.funds.reservations[indexes.clone()];
         let first = legs[0];
-        // The legs offset each other only in the reserved ratio.
-        let is_match = |(leg, fill): (&Reservation, &Order)| {
-            leg.instrument == fill.instrument
-                && leg.quantity.signum() == fill.quantity.signum()
-                && multiply(fill.quantity, first.quantity)
-                    == multiply(fills[0].quantity, leg.quantity)
-        };
-        if legs.len() != fills.len()
-            || !legs.iter().zip(fills).all(is_match)
-            || !self.may_change(&first)
-        {
+        if !is_filled_by(legs, fills) || !self.may_change(&first) {
             return None;
         }
         let mut is_covered = true;
@@ -92,6 +115,12 @@ impl Execution<'_> {
         let table = account.order_table.as_mut().or(account.trade_table.as_mut());
         let table = table.expect("the plan names the order's table");
         let key = OrderKey::new(account.portfolio.get_id(), order_id);
+        // The other side has the view of a node that both plan, so `balance` retains the order.
+        if self.revision.assigns_order_tables_by_key()
+            && table.id() != key.get_table(account.portfolio.get_id())
+        {
+            return Ok(());
+        }
         let result = key.insert_order(table, reservations.drain(indexes), self.running_time);
         result.map_err(|_| MarginError::RetentionFull(account.portfolio.summary.name.clone()))
     }
@@ -165,6 +194,7 @@ impl Execution<'_> {
         }
         order_id.check_creation("order_id", self.revision)?;
         let orders = Vec::from_iter(legs.iter().map(|&(order, _)| order));
+        self.check_price_signs(&orders)?;
         let is_reduce_only = is_reduce_only(self.caller);
         let may_raise_requirement = is_reduce_only
             && self.revision.has_strict_reduce_only()
@@ -196,6 +226,10 @@ impl Execution<'_> {
         let positions = orders.iter().map(|order| order.get_position());
         let status = if orders.iter().any(|order| self.is_past_trading(order.instrument)) {
             Status::Expired
+        } else if self.revision.checks_reservation_bands()
+            && orders.iter().any(|&order| self.is_outside_band(order))
+        {
+            Status::OutsideBand
         } else if !self.has_space(account, orders.len())
             || (self.is_full(account) && !account.portfolio.is_reduced_by(positions))
         {
@@ -221,7 +255,7 @@ impl Execution<'_> {
         let indexes = find_reservation(&balance, order_id);
         let Some(indexes) = indexes.filter(|it| balance.funds.reservations[it.start].quantity != 0)
         else {
-            let margin = self.compute_margin(&balance)?;
+            let margin = self.compute_reported_margin(&balance)?;
             return Ok(ReplyBody::ReleaseMargin { status: Status::Unchanged, margin });
         };
         let first = &balance.funds.reservations[indexes.start];
@@ -235,7 +269,7 @@ impl Execution<'_> {
             return Err(MarginError::UnknownReservationOrigin(order_id.clone()));
         }
         balance.funds.reservations.drain(indexes);
-        let margin = self.compute_margin(&balance)?;
+        let margin = self.compute_reported_margin(&balance)?;
         self.write_changes(account, balance, &[]);
         Ok(ReplyBody::ReleaseMargin { status: Status::Applied, margin })
     }

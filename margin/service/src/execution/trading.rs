@@ -164,6 +164,15 @@ impl Execution<'_> {
             && order.quote.is_outside_band(order.value, band_bp)
     }
 
+    /// A position can always move at the market price, even if an earlier revision made that negative.
+    pub(super) fn check_price_signs(&self, legs: &[Order]) -> Result<(), MarginError> {
+        let mut negative = legs.iter().filter(|leg| leg.value < 0 && leg.value != leg.quote.value);
+        negative.try_for_each(|&Order { instrument, price, .. }| {
+            let get_name = || self.market.get_instrument_name(instrument);
+            self.market.get_terms(instrument).check_price_sign(price, self.revision, get_name)
+        })
+    }
+
     /// The clearing house may still book the last day's trades, until it sets the final price.
     pub(super) fn is_past_trading(&self, instrument: u32) -> bool {
         let terms = self.market.get_terms(instrument);
@@ -301,13 +310,22 @@ impl Execution<'_> {
 
     fn decide_booking(&self, account: &Account, booking: Booking) -> Result<Decision, MarginError> {
         let Booking { legs, order_id, allows_deficit } = booking;
+        self.check_price_signs(legs)?;
+        order_id.iter().try_for_each(|order_id| self.check_order_id(account, order_id, legs))?;
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
         let reservation = order_id.and_then(|id| self.consume_reservation(&mut balance, id, legs));
         legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, leg.compute_contract_credit()));
-        let valuation = self.compute_valuation(&balance)?;
         let is_reducing =
             || account.portfolio.is_reduced_by(legs.iter().map(|leg| leg.get_position()));
+        let valuation = match self.compute_valuation(&balance) {
+            Err(_) if is_reducing() => self.compute_closing_valuation(&balance),
+            result => result,
+        }?;
+        let is_improved = |compare: &dyn Fn(&Valuation) -> bool| {
+            let before = self.compute_baseline(&previous, legs)?;
+            Ok::<_, MarginError>(before.map_or_else(is_reducing, |before| compare(&before)))
+        };
 
         let status = if legs.iter().any(|leg| self.is_past_trading(leg.instrument)) {
             Status::Expired
@@ -318,17 +336,18 @@ impl Execution<'_> {
         } else if let Some(reservation) = reservation {
             let is_refused = is_reduce_only(self.caller)
                 && reservation.limits.is_some_and(|limits| limits.is_reduce_only)
-                && valuation.get_requirement()
-                    >= self.compute_valuation(&previous)?.get_requirement();
+                && !is_improved(&|before| valuation.get_requirement() < before.get_requirement())?;
             if is_refused { Status::ReduceOnly } else { Status::Applied }
         } else if self.is_full(account) && !is_reducing() {
             Status::PortfolioFull
-        } else if is_reduce_only(self.caller) && !self.is_risk_lowered(&previous, &valuation)? {
+        } else if is_reduce_only(self.caller)
+            && !is_improved(&|before| self.is_risk_lowered(before, &valuation))?
+        {
             Status::ReduceOnly
         } else if valuation.is_covered()
             || allows_deficit
             || (is_clearing_house(self.caller) && is_reducing())
-            || valuation.get_exact_excess() > self.compute_valuation(&previous)?.get_exact_excess()
+            || is_improved(&|before| valuation.get_exact_excess() > before.get_exact_excess())?
         {
             Status::Applied
         } else {
@@ -337,16 +356,38 @@ impl Execution<'_> {
         Ok(Decision { status, balance, margin: self.format_margin(&valuation) })
     }
 
+    /// Returns the valuation that a trade of `legs` must improve, or `None` if it need only reduce its
+    /// positions. Closing an option without a risk array is always an improvement, so any other legs
+    /// must improve on that.
+    fn compute_baseline(
+        &self,
+        previous: &Balance,
+        legs: &[Order],
+    ) -> Result<Option<Valuation>, MarginError> {
+        match self.compute_closing_valuation(previous) {
+            Err(_) if self.revision.accepts_unvalued_closing_trades() => {}
+            result => return result.map(Some),
+        }
+        let is_unvalued = |leg: &&Order| self.market.is_unvalued(leg.instrument);
+        if legs.iter().all(|leg| is_unvalued(&leg)) {
+            return Ok(None);
+        }
+        let mut closed = previous.clone();
+        for &leg in legs.iter().filter(is_unvalued) {
+            self.add_leg(&mut closed, leg, leg.compute_contract_credit());
+        }
+        Ok(self.compute_closing_valuation(&closed).ok())
+    }
+
     /// From revision 3, the requirement must fall without the open orders too, which may be released.
-    fn is_risk_lowered(&self, previous: &Balance, after: &Valuation) -> Result<bool, MarginError> {
-        let before = self.compute_valuation(previous)?;
-        Ok(after.get_committed() < before.get_committed()
+    fn is_risk_lowered(&self, before: &Valuation, after: &Valuation) -> bool {
+        after.get_committed() < before.get_committed()
             && (!self.revision.has_strict_reduce_only()
-                || after.get_requirement() < before.get_requirement()))
+                || after.get_requirement() < before.get_requirement())
     }
 
     pub(super) fn compute_current_margin(&self, account: &Account) -> Result<Margin, MarginError> {
-        self.compute_margin(&self.compute_balance(account))
+        self.compute_reported_margin(&self.compute_balance(account))
     }
 
     /// Returns the status of a trade of `legs` if `trade_id` is in use.

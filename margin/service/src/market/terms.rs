@@ -6,11 +6,12 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::ToSpan;
 use jiff::civil::{Date, date};
-use selex_service::Timestamp;
+use selex_service::{Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::MarginError;
 use crate::limits::MAX_SYMBOL_BYTES;
+use crate::revision::MarginRevision;
+use crate::{Decimal, MarginError, Name};
 
 /// The names and usual abbreviations of instruments whose value is linear in their price.
 pub(crate) const LINEAR_TYPES: [&str; 11] = [
@@ -71,6 +72,21 @@ pub struct ContractTerms {
     pub expiry: Option<ExpiryDate>,
 }
 
+impl ContractTerms {
+    /// Fails for a negative `price` of an option. `get_name` returns the instrument's name.
+    pub(crate) fn check_price_sign(
+        self,
+        price: Decimal,
+        revision: Revision,
+        get_name: impl FnOnce() -> Name,
+    ) -> Result<(), MarginError> {
+        if self.is_option && price.get_mantissa() < 0 && revision.refuses_negative_option_prices() {
+            return Err(MarginError::NegativeOptionPrice { instrument: get_name(), price });
+        }
+        Ok(())
+    }
+}
+
 /// The days since 1970-01-01. In JSON it is a string such as `2027-03-19`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -81,6 +97,10 @@ pub struct ExpiryDate(u16);
 impl ExpiryDate {
     pub(crate) fn is_past(self, now: Timestamp) -> bool {
         now.0 / MICROSECONDS_PER_DAY > self.0.into()
+    }
+
+    pub(crate) fn is_future(self, now: Timestamp) -> bool {
+        now.0 / MICROSECONDS_PER_DAY < self.0.into()
     }
 }
 

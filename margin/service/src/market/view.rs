@@ -139,6 +139,11 @@ impl<'a> MarketView<'a> {
         }
     }
 
+    /// Returns whether instrument `index` has [`RiskSource::Missing`].
+    pub(crate) fn is_unvalued(&self, index: u32) -> bool {
+        matches!(self.get_risk_source(index), RiskSource::Missing)
+    }
+
     /// Returns whether any instrument may have expired.
     #[inline]
     pub(crate) fn may_have_expired(&self) -> bool {

@@ -65,7 +65,7 @@ impl Fixture {
             objects,
             time,
             running_time: time,
-            revision: Revision::CURRENT,
+            revision: Revision::R5,
             logic_version: LogicVersion::INITIAL,
             table_node_bytes: selex_service::limits::TABLE_NODE_BYTES,
             trade_count: 0,
@@ -122,6 +122,11 @@ impl Fixture {
         let portfolio = Portfolio::new(parse("GSI-HOUSE-01"), FIRM.client, parse("25000000.00"));
         fixture.set_portfolio(&Portfolio { lots: lots.into(), ..portfolio });
         fixture
+    }
+
+    /// Returns a copy in which `revision` is in force.
+    pub fn with_revision(&self, revision: Revision) -> Self {
+        Self { revision, ..self.clone() }
     }
 
     pub fn upload_risk_arrays(&mut self, bytes: Vec<u8>) {

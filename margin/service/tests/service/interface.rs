@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-fn create_payload(name: &str, mut fields: Value) -> bytes::Bytes {
+pub fn create_payload(name: &str, mut fields: Value) -> bytes::Bytes {
     fields["operation"] = name.into();
     serde_json::from_value::<Operation>(fields).unwrap().encode()
 }

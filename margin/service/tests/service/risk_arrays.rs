@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::fixture::*;
 
 /// Instrument 0 and the option `C` have arrays whose 2 worst of 4 scenarios count. 1 and 2 have none.
-fn encode_arrays(names: &[&str]) -> Vec<u8> {
+pub fn encode_arrays(names: &[&str]) -> Vec<u8> {
     let mut encoder = RiskArrayEncoder::new(4, Some(2), None).unwrap();
     for (name, profits) in [("0", [-9, -4, 3, 8]), ("C", [-3, -2, 1, 7])] {
         if names.contains(&name) {
@@ -19,11 +19,11 @@ fn encode_arrays(names: &[&str]) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
-fn create_listing() -> Value {
+pub fn create_listing() -> Value {
     json!({"instrument": "C", "type": "call", "price": 5, "multiplier": 1, "risk_class": "B", "expiry": "2027-01-15"})
 }
 
-fn create_fixture() -> Fixture {
+pub fn create_fixture() -> Fixture {
     let mut fixture = Fixture::with_empty_portfolios();
     fixture.logic_version = LogicVersion(RISK_ARRAYS_LOGIC_VERSION);
     fixture.call(HOUSE, "list_instrument", create_listing());
@@ -31,7 +31,7 @@ fn create_fixture() -> Fixture {
     fixture
 }
 
-fn create_trade(trade_id: u32, instrument: &str, quantity: i64, price: i64) -> Value {
+pub fn create_trade(trade_id: u32, instrument: &str, quantity: i64, price: i64) -> Value {
     json!({"buyer": 1, "seller": 3, "trade_id": trade_id, "instrument": instrument, "quantity": quantity, "price": price})
 }
 
@@ -183,7 +183,7 @@ fn damaged_dataset_is_refused_and_never_panics() {
 }
 
 /// Runs the next settlement with a `confirm`, and returns the amounts of `portfolios`.
-fn settle_book(fixture: &mut Fixture, settlement_id: u32, portfolios: &[u64]) -> Vec<Value> {
+pub fn settle_book(fixture: &mut Fixture, settlement_id: u32, portfolios: &[u64]) -> Vec<Value> {
     fixture.call(HOUSE, "start_settlement", json!({"settlement_id": settlement_id}));
     let amounts = Vec::from_iter(portfolios.iter().map(|portfolio| {
         let report = json!({"portfolio": portfolio, "settlement_id": settlement_id});

@@ -112,6 +112,26 @@ fn porting_and_cancellation_after_the_start_change_no_amount() {
 }
 
 #[test]
+fn feed_has_the_start_and_ties_each_report_to_it_from_revision_5() {
+    let mut fixture = create_book();
+    let start = Operation::StartSettlement { settlement_id: Some(1) }.encode();
+    let report = Operation::ReportSettlement { portfolio: 3.into(), settlement_id: 1 }.encode();
+    let [started, repeated, reported] =
+        [&start, &start, &report].map(|payload| fixture.run_payload(HOUSE, payload).unwrap());
+    let service = &fixture.service;
+    let expected = r#"{"operation":"start_settlement","settlement_id":1,"portfolios":[]}"#;
+    assert_eq!(service.describe_shared_change(&start, &started, Revision::R5).unwrap(), expected);
+    assert_eq!(service.describe_shared_change(&start, &started, Revision::R4), None);
+    assert_eq!(service.describe_shared_change(&start, &repeated, Revision::R5), None);
+    let identifiers = [Revision::R4, Revision::R5].map(|revision| {
+        let (_, json) =
+            service.describe_changes_for_revision(&report, &reported, revision).remove(0);
+        json.parse::<Value>().unwrap().get("settlement_id").cloned()
+    });
+    assert_eq!(identifiers, [None, Some(json!(1))]);
+}
+
+#[test]
 fn export_and_watch_show_the_settlement() {
     let mut fixture = create_book();
     start_settlement(&mut fixture);

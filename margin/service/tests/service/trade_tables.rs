@@ -1,15 +1,18 @@
 //! The objects that retain trade identifiers: their growth, and those of revision 1.
 
+use std::collections::BTreeMap;
+
 use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
 use selex_margin::*;
 use selex_service::{
-    Caller, Digest, ObjectId, Revision, Sequence, TableLoss, plan_compaction, run_request,
+    Caller, Digest, ObjectId, Revision, Sequence, Service, TableLoss, plan_compaction, run_request,
 };
 use selex_types::Failure;
 use serde_json::{Value, json};
 
 use crate::amendments::{cancel_trade, clear_trade, get_trade};
 use crate::fixture::*;
+use crate::interface::create_payload;
 use crate::requests::{Request, create_book, generate_request};
 
 /// Portfolio 1 has booked the identifiers below `trade_count` under `revision`, each with a credit.
@@ -270,4 +273,61 @@ fn trade_source_cannot_get_another_firms_trade_rejected_while_tables_cannot_grow
     _ = trade_ids.into_iter().try_for_each(|id| book_trade(FIRM, portfolio, id));
     let expected = Err(Failure::TableNodeFull(table.get_root_node()).to_string());
     assert_eq!((0..1_000).try_for_each(|id| book_trade(OTHER_FIRM, 3, id)), expected);
+}
+
+/// These two portfolios share a growing table.
+const TABLE_SHARERS: [&str; 2] = ["ACC-034672", "ACC-215460"];
+
+/// Reserves and fills an order of each of [`TABLE_SHARERS`] that has one in `order_ids`.
+fn fill_shared_table_orders(revision: Revision, order_ids: [Option<u64>; 2]) -> Result<(), String> {
+    let mut fixture = Fixture::with_empty_portfolios().with_revision(revision);
+    let mut orders = Vec::new();
+    for ((name, order_id), quantity) in TABLE_SHARERS.into_iter().zip(order_ids).zip([1, -1]) {
+        fixture.set_portfolio(&Portfolio::new(parse(name), FIRM.client, 1_000.into()));
+        orders.extend(order_id.map(|order_id| {
+            json!({"portfolio": name, "order_id": order_id, "instrument": 0, "quantity": quantity})
+        }));
+    }
+    let assert_reservations = |fixture: &mut Fixture, expected| {
+        for order in &orders {
+            assert_fields(
+                &fixture.call(FIRM, "reserve_margin", order.clone()),
+                json!({"status": expected}),
+            );
+        }
+    };
+    assert_reservations(&mut fixture, "applied");
+    let trade = json!({
+        "buyer": TABLE_SHARERS[0], "seller": TABLE_SHARERS[1], "trade_id": 1, "instrument": 0,
+        "quantity": 1, "price": 100, "buyer_order_id": order_ids[0], "seller_order_id": order_ids[1],
+    });
+    let reply = fixture.try_call(HOUSE, "clear_trade", trade)?;
+    assert_eq!([&reply["buyer_margin"]["reserved"], &reply["seller_margin"]["reserved"]], [0, 0]);
+    assert_reservations(&mut fixture, "unchanged");
+    Ok(())
+}
+
+#[test]
+fn portfolios_that_share_a_table_fill_their_own_orders() {
+    let error = fill_shared_table_orders(Revision::R4, [None, Some(1)]).unwrap_err();
+    assert!(error.contains("panicked"), "{error}");
+    for order_ids in [[None, Some(1)], [Some(1), None], [Some(1), Some(1)]] {
+        fill_shared_table_orders(Revision::R5, order_ids).unwrap();
+    }
+}
+
+#[test]
+fn orders_of_both_sides_may_plan_the_same_table_node() {
+    let service = Fixture::with_empty_portfolios().service;
+    let find_node = |portfolio, order_id| {
+        let order =
+            json!({"portfolio": portfolio, "order_id": order_id, "instrument": 0, "quantity": 1});
+        service.plan(&create_payload("reserve_margin", order)).unwrap().accesses[1].object
+    };
+    let buyer_nodes =
+        BTreeMap::from_iter((0..20_000u64).map(|id| (find_node(TABLE_SHARERS[0], id), id)));
+    let find_collision = |id| Some([*buyer_nodes.get(&find_node(TABLE_SHARERS[1], id))?, id]);
+    let order_ids = (0..20_000).find_map(find_collision).unwrap().map(Some);
+    fill_shared_table_orders(Revision::R4, order_ids).unwrap_err();
+    fill_shared_table_orders(Revision::R5, order_ids).unwrap();
 }

@@ -12,11 +12,11 @@ use crate::coordinator::history::index::{HistoryIndex, MAX_BATCH_CHUNK_COUNT};
 /// The cache exceeds this by at most one read.
 pub(super) const MAX_CACHE_BYTES: usize = 128 << 20;
 
-/// The changes in one chunk, by recipient and then in order.
+/// The changes in one chunk, by recipient and then in order. One without a recipient is for all clients.
 #[derive(Debug)]
 pub(in super::super) struct ChunkChanges {
     range: ChunkRange,
-    changes: Vec<(ClientId, Change)>,
+    changes: Vec<(Option<ClientId>, Change)>,
     /// The last write of release 0.1, whose replies do not suffice to describe a change.
     last_legacy_write: Option<Sequence>,
     byte_count: usize,
@@ -40,7 +40,7 @@ impl ChunkChanges {
     }
 
     /// `changes` are in the order of their requests.
-    pub fn new(range: ChunkRange, mut changes: Vec<(ClientId, Change)>) -> Self {
+    pub fn new(range: ChunkRange, mut changes: Vec<(Option<ClientId>, Change)>) -> Self {
         changes.sort_by_key(|&(client, _)| client);
         let change_bytes: usize = changes.iter().map(|(_, change)| get_change_bytes(change)).sum();
         Self {
@@ -52,11 +52,19 @@ impl ChunkChanges {
     }
 
     fn iter_changes(&self, query: ChangeQuery) -> impl Iterator<Item = &Change> {
-        let is_earlier = |(client, change): &(_, Change)| {
-            (*client, change.sequence) <= (query.client, query.after)
-        };
-        let changes = self.changes[self.changes.partition_point(is_earlier)..].iter();
-        changes.map_while(move |(client, change)| (*client == query.client).then_some(change))
+        let [mut own, mut shared] = [Some(query.client), None].map(|recipient| {
+            let is_earlier = |(client, change): &(_, Change)| {
+                (*client, change.sequence) <= (recipient, query.after)
+            };
+            let changes = self.changes[self.changes.partition_point(is_earlier)..].iter();
+            changes
+                .map_while(move |(client, change)| (*client == recipient).then_some(change))
+                .peekable()
+        });
+        std::iter::from_fn(move || {
+            let is_next = |it: &&Change| own.peek().is_none_or(|own| it.sequence < own.sequence);
+            shared.next_if(is_next).or_else(|| own.next())
+        })
     }
 }
 
@@ -171,7 +179,10 @@ mod tests {
                 end: create_position(number),
                 time,
             },
-            changes: vec![(client, Change { sequence: Sequence(number), time, json: "1".into() })],
+            changes: vec![(
+                Some(client),
+                Change { sequence: Sequence(number), time, json: "1".into() },
+            )],
             byte_count: 0,
         });
         let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };

@@ -126,7 +126,7 @@ impl Simulation {
         let create_change = |number| {
             let change =
                 Change { sequence: Sequence(number), time: Timestamp(0), json: json.clone() };
-            (ClientId((number / CHANGE_INTERVAL % CLIENT_COUNT) as u32), change)
+            (Some(ClientId((number / CHANGE_INTERVAL % CLIENT_COUNT) as u32)), change)
         };
         let chunks = entries.iter().map(|entry| {
             let HistorySummary::Chunk(range) = entry.summary else {

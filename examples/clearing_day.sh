@@ -85,7 +85,7 @@ assert_output 0 '^0 in deficit' deficits
 assert_output 0 'as of request' export --output evening
 last_sequence=$(sed -n 's/^sequence = //p' evening/manifest.toml)
 assert_output 1 'omits .* idempotency keys' init --cluster next-day --import evening
-assert_output 0 'collateral +64716500.50' init --cluster next-day --import evening --discard idempotency-keys
+assert_output 0 'collateral +64716500.50' init --cluster next-day --import evening --discard idempotency-keys,reservations
 
 echo "# Audit: execute the whole day again from the morning's backup"
 assert_output 0 "$last_sequence" archive --output archive --until-sequence "$last_sequence"

@@ -22,5 +22,10 @@ Only facts refuse a file, and `confirm` overrides all but the unit and the name,
 
 - A long option loses at most its price. A pricing model's price may be above the market's, so a third more passes if the largest gain is at least the largest loss. A reversed array usually has the larger loss.
 - An array without a gain or without a loss gives one side no margin.
-- An array far below its class's shocks may lack the multiplier, but the class may be the wrong one of the two. So it is only a warning.
+- The market data names no underlying, so the instruments with one multiplier stand for a product. A wrong unit or sign affects a whole product, which shows where one row is plausible.
+- An option is leveraged, so it can lose a twentieth of its price, and a linear instrument moves by a tenth of its class's shock. This was first a warning, for linear instruments only, and options without their multiplier passed (margin3-1).
+  A tighter bound for each row would refuse options deep in the money. So multipliers from 4 are detected by product: no row is too large for one unit.
+- An option gains more than it loses (margin3-10). As a rule for each row, that would refuse decaying options, and calls under skewed scenarios. So it holds for a product's sums, and with a wide margin for each large row.
+- `confirm` overrides all checks, so a correct daily file must not need it. Every option chain has worthless options, whose rows of zeros are therefore only a warning.
+- Not built: a comparison with the active arrays. It would detect a missing multiplier of 2 in an upload, but downloads up to 2 GiB, and the active version may be the wrong one.
 - A dataset under another name is refused only if it has risk arrays. Others get a warning, so that the engine's datasets stay usable in this program.

@@ -8,7 +8,7 @@ use selex_margin_csv::ImportOptions;
 const PRICES: &str =
     "instrument,price,multiplier,type,strike,currency\n0,100,1,future,,USD\n1,250,1,put,90,USD\n";
 const ARRAYS: &str =
-    "instrument,profit_1,profit_2,profit_3\n0,-1200.50,3.00,-2.00\n1,7.00,-1.25,0.00\n";
+    "instrument,profit_1,profit_2,profit_3\n0,-1200.50,3.00,-2.00\n1,700.00,-125.00,0.00\n";
 
 fn import_arrays(bytes: &[u8]) -> Result<Book, String> {
     import_files(&[("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", bytes)])
@@ -26,7 +26,7 @@ fn requirement_is_the_mean_of_the_chosen_number_of_scenarios() {
 
 #[test]
 fn file_as_people_save_it_reads_like_a_clean_one() {
-    let european = "Risk arrays\r\nProfit 3;Symbol;Profit 1;Profit 2\r\n-2,00;0;\"-1.200,50\";3,00\r\n0;1;7;(1,25)\r\n";
+    let european = "Risk arrays\r\nProfit 3;Symbol;Profit 1;Profit 2\r\n-2,00;0;\"-1.200,50\";3,00\r\n0;1;700;(125,00)\r\n";
     let utf16 =
         Vec::from_iter(format!("\u{feff}{ARRAYS}").encode_utf16().flat_map(u16::to_le_bytes));
     let expected = import_arrays(ARRAYS.as_bytes()).unwrap().risk_arrays;
@@ -80,9 +80,9 @@ fn array_that_contradicts_its_instrument_needs_confirmation() {
         ("1,-25000.00,70000.00,0", "loses up to 25000.00"),
         ("1,7.00,1.25,0", "1 loses in no scenario"),
         ("1,0,0,0", "1 gains in no scenario"),
-        ("1,7.00,-1.25,0\nLATER,0,0,0", "LATER gains in no scenario"),
+        ("1,700.00,-125.00,0\nLATER,0,0,0", "LATER gains in no scenario"),
     ] {
-        let arrays = ARRAYS.replace("1,7.00,-1.25,0.00", row);
+        let arrays = ARRAYS.replace("1,700.00,-125.00,0.00", row);
         assert_error(import_arrays(arrays.as_bytes()), expected);
         let files = [("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", arrays.as_bytes())];
         let options = ImportOptions { are_arrays_confirmed: true, ..ImportOptions::default() };
@@ -91,9 +91,9 @@ fn array_that_contradicts_its_instrument_needs_confirmation() {
     let zeros = ARRAYS.replace("-1200.50,3.00,-2.00", "0,0,0");
     assert_error(import_arrays(zeros.as_bytes()), "0 gains in no scenario");
     // A pricing model's price is a little above the market's.
-    import_arrays(ARRAYS.replace("7.00,-1.25", "700.00,-260.00").as_bytes()).unwrap();
+    import_arrays(ARRAYS.replace("-125.00", "-260.00").as_bytes()).unwrap();
     let book = import_arrays(ARRAYS.replace("-1200.50,3.00,-2.00", "-0.32,0.32,0").as_bytes());
-    assert!(book.unwrap().warnings.contains("a profit must include the multiplier"));
+    assert_error(book, "a profit must include the multiplier");
 }
 
 #[test]
@@ -114,22 +114,22 @@ fn arrays_that_are_added_to_an_export_are_checked_and_used() {
         import_export(4, "logic_version = 1", &files)
     };
     assert_eq!(import(ARRAYS).unwrap().margins["9"].requirement.to_string(), "3601.50");
-    assert_error(import(&ARRAYS.replace("-1.25", "-900.00")), "loses up to 900.00");
+    assert_error(import(&ARRAYS.replace("-125.00", "-900.00")), "loses up to 900.00");
 }
 
 #[test]
 fn totals_row_is_verified_and_skipped() {
     let expected = import_arrays(ARRAYS.as_bytes()).unwrap().risk_arrays;
-    let with_total = format!("{ARRAYS}Total,-1193.50,1.75,-2.00\n");
+    let with_total = format!("{ARRAYS}Total,-500.50,-122.00,-2.00\n");
     assert_eq!(import_arrays(with_total.as_bytes()).unwrap().risk_arrays, expected);
     let without_row = with_total.replace("0,-1200.50,3.00,-2.00\n", "");
-    assert_error(import_arrays(without_row.as_bytes()), "but the rows sum to 7.00");
+    assert_error(import_arrays(without_row.as_bytes()), "but the rows sum to 700.00");
 }
 
 #[test]
 fn profit_may_have_the_three_decimals_of_its_currency() {
     let prices = PRICES.replace("USD", "KWD");
-    let arrays = b"instrument,profit_1,profit_2\n0,-12.505,3.000\n1,7.000,-1.250\n";
+    let arrays = b"instrument,profit_1,profit_2\n0,-12.505,3.000\n1,70.000,-31.250\n";
     let book = import_files(&[("prices.csv", prices.as_bytes()), ("risk_arrays.csv", arrays)]);
     assert_eq!(book.unwrap().margins["9"].requirement.to_string(), "37.515");
 }

@@ -94,10 +94,15 @@ impl Import {
         let arrays = source.open_optional_table(&RISK_ARRAYS);
         let market = Market::read(&mut source, prices);
         let risk_arrays = read_risk_arrays(&mut source, arrays, &market, &mut report_progress)?;
+        let can_compare_arrays = source.errors.is_empty();
         let market_object = market.encode_object(&mut source);
         let portfolios = Portfolios::read(&mut source, portfolios, &market);
         if !states_currency && source.errors.is_empty() {
             arrays::check_book_unit(&market.data, &portfolios.portfolios, &mut source);
+        }
+        if can_compare_arrays {
+            let view = risk_arrays.as_ref().and_then(|(_, bytes)| RiskArrays::new(bytes).ok());
+            arrays::report_findings(view.as_ref(), &market.data, &mut source);
         }
         let view = open_market(&market_object)?;
         let parser = PositionParser::new(&market, view.as_ref(), &portfolios, &source);
@@ -342,9 +347,6 @@ fn read_risk_arrays<E: From<CsvError>>(
     }
     let is_exported = source.manifest.as_ref().is_some_and(|it| it.risk_arrays_digest.is_some());
     source.has_new_arrays = bytes.is_some() && !is_exported;
-    if source.errors.is_empty() {
-        arrays::report_findings(view.as_ref(), &market.data, source);
-    }
     let version = source.get_logic_version();
     if bytes.is_some() && version.0 < RISK_ARRAYS_LOGIC_VERSION {
         let message = format_args!(

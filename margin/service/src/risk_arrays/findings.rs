@@ -2,15 +2,9 @@
 
 use std::fmt;
 
+use super::plausibility::{Extremes, ListedArray, check_arrays};
 use super::{RiskArrays, trim_symbol};
-use crate::unit::{Unit, VALUE_PER_AMOUNT};
-use crate::{Decimal, Instrument, MarketData, Name};
-
-const BASIS_POINTS_PER_UNIT: i128 = 10_000;
-/// A pricing model's price may exceed the market's by the latter divided by this.
-const MODEL_PRICE_TOLERANCE_DIVISOR: i128 = 3;
-/// An array this many times smaller than its class's shocks may lack the multiplier.
-const MIN_CLASS_RATIO: i128 = 10;
+use crate::{Decimal, MarketData, Name};
 
 /// Something about one instrument's array that the clearing house must know.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +21,22 @@ pub enum FindingKind {
         loss: Decimal,
         value: Decimal,
     },
+    /// A long option loses more than it gains, by more than the scenarios' skew explains.
+    ReversedSign {
+        loss: Decimal,
+        gain: Decimal,
+    },
+    /// A long option loses only a small part of what one contract is worth.
+    BelowValue {
+        loss: Decimal,
+        value: Decimal,
+    },
     NoLoss,
     NoGain,
+    /// An option with a negligible price gains in no scenario.
+    Worthless,
+    /// The array is unfit for a later listing of its expired instrument's name.
+    Expired,
     MissingLinear,
     /// A linear instrument's largest profit or loss is far below that of its risk class.
     BelowClass {
@@ -40,7 +48,7 @@ pub enum FindingKind {
 impl ArrayFinding {
     /// Returns whether the arrays need the clearing house's confirmation. Otherwise it is a warning.
     pub fn is_doubtful(&self) -> bool {
-        !matches!(self.kind, FindingKind::MissingLinear | FindingKind::BelowClass { .. })
+        !matches!(self.kind, FindingKind::MissingLinear | FindingKind::Worthless)
     }
 
     /// Returns a label that the findings of one kind share.
@@ -48,6 +56,10 @@ impl ArrayFinding {
         match self.kind {
             FindingKind::MissingOption => "missing option",
             FindingKind::ExcessLoss { .. } => "excess loss",
+            FindingKind::ReversedSign { .. } => "reversed sign",
+            FindingKind::BelowValue { .. } => "below value",
+            FindingKind::Worthless => "worthless option",
+            FindingKind::Expired => "expired instrument",
             FindingKind::NoLoss => "no loss",
             FindingKind::NoGain => "no gain",
             FindingKind::MissingLinear => "missing linear instrument",
@@ -68,6 +80,25 @@ impl fmt::Display for ArrayFinding {
                 "a long {name} loses up to {loss}, but the option is worth only {value}; a loss must \
                  be negative, unlike in a SPAN file"
             ),
+            FindingKind::ReversedSign { loss, gain } => write!(
+                formatter,
+                "a long {name} loses up to {loss} and gains at most {gain}, but an option gains more \
+                 than it loses; a loss must be negative, unlike in a SPAN file"
+            ),
+            FindingKind::BelowValue { loss, value } => write!(
+                formatter,
+                "a long {name} loses at most {loss}, but the option is worth {value}; a profit must \
+                 include the multiplier, and have the book's unit"
+            ),
+            FindingKind::Worthless => write!(
+                formatter,
+                "option {name} is worthless in all scenarios, so a short position needs no margin"
+            ),
+            FindingKind::Expired => write!(
+                formatter,
+                "{name} has expired, and a later listing of that name would get too little margin \
+                 from its row; remove the row"
+            ),
             FindingKind::NoLoss => {
                 write!(formatter, "{name} loses in no scenario, so a long position needs no margin")
             }
@@ -83,7 +114,7 @@ impl fmt::Display for ArrayFinding {
             FindingKind::BelowClass { amount, class_amount } => write!(
                 formatter,
                 "{name} moves by at most {amount}, and by {class_amount} in its risk class; a profit \
-                 must include the multiplier"
+                 must include the multiplier, and have the book's unit"
             ),
         }
     }
@@ -93,26 +124,28 @@ impl fmt::Display for ArrayFinding {
 /// are valid.
 pub fn compare_arrays(arrays: Option<&RiskArrays>, market: &MarketData) -> Vec<ArrayFinding> {
     let mut is_listed = vec![false; arrays.map_or(0, |arrays| arrays.symbols.len())];
-    let mut findings = Vec::new();
+    let (mut findings, mut listed) = (Vec::new(), Vec::new());
     for instrument in &market.instruments {
         let symbol = instrument.name.to_string();
         let row = arrays.and_then(|it| Some((it, it.find_index(symbol.as_bytes())?)));
         row.iter().for_each(|&(_, index)| is_listed[index] = true);
         let kind = match row {
-            _ if instrument.terms.is_expired => None,
             Some((arrays, index)) => {
-                check_extremes(arrays.find_extremes(index), instrument, market)
+                listed.extend(ListedArray::new(instrument, arrays.find_extremes(index), market));
+                None
             }
+            None if instrument.terms.is_expired => None,
             None if instrument.terms.is_option => Some(FindingKind::MissingOption),
             None => arrays.map(|_| FindingKind::MissingLinear),
         };
         findings
             .extend(kind.map(|kind| ArrayFinding { instrument: instrument.name.clone(), kind }));
     }
+    findings.extend(check_arrays(&listed, market));
     let Some(arrays) = arrays else { return findings };
     // The terms of a later listing are unknown, but no instrument is without risk.
     let unlisted = (0..is_listed.len()).filter(|&index| !is_listed[index]);
-    for index in unlisted.filter(|&index| arrays.find_extremes(index) == (0, 0)) {
+    for index in unlisted.filter(|&index| arrays.find_extremes(index).get_largest() == 0) {
         let name = String::from_utf8_lossy(trim_symbol(&arrays.symbols[index])).parse().ok();
         findings.extend(name.map(|it| ArrayFinding { instrument: it, kind: FindingKind::NoGain }));
     }
@@ -120,43 +153,9 @@ pub fn compare_arrays(arrays: Option<&RiskArrays>, market: &MarketData) -> Vec<A
 }
 
 impl RiskArrays<'_> {
-    /// Returns the largest loss and the largest gain of the array at `index`, each at least 0.
-    fn find_extremes(&self, index: usize) -> (i128, i128) {
+    fn find_extremes(&self, index: usize) -> Extremes {
         let profits = self.get_array(index).iter().map(|&bytes| i32::from_le_bytes(bytes));
         let (min, max) = profits.fold((0, 0), |(min, max), it| (it.min(min), it.max(max)));
-        (-i128::from(min), max.into())
+        Extremes { loss: -i128::from(min), gain: max.into() }
     }
-}
-
-/// `loss` and `gain` are in minor units.
-fn check_extremes(
-    (loss, gain): (i128, i128),
-    instrument: &Instrument,
-    market: &MarketData,
-) -> Option<FindingKind> {
-    let unit = Unit::new(market.currency.as_ref());
-    let quote = instrument.compute_quote(unit).ok()?;
-    let (value, is_option) =
-        (i128::from(quote.value / VALUE_PER_AMOUNT), instrument.terms.is_option);
-    // An option gains more than it loses, so only then can the sign be right and the model's price higher.
-    let tolerance = if loss <= gain { value / MODEL_PRICE_TOLERANCE_DIVISOR } else { 0 };
-    // The array and `value` are both rounded.
-    if is_option && loss > value + tolerance + 1 {
-        let [loss, value] = [loss, value].map(|amount| unit.format_amount(amount));
-        return Some(FindingKind::ExcessLoss { loss, value });
-    }
-    if gain == 0 {
-        return Some(FindingKind::NoGain);
-    }
-    if loss == 0 && (!is_option || value > 0) {
-        return Some(FindingKind::NoLoss);
-    }
-    let shocks = market.risk_classes[usize::from(instrument.risk_class)].shocks;
-    let shock = shocks.into_iter().map(i16::unsigned_abs).max()?;
-    let class_amount = value.abs() * i128::from(shock) / BASIS_POINTS_PER_UNIT;
-    (!is_option && loss.max(gain) * MIN_CLASS_RATIO < class_amount).then(|| {
-        let [amount, class_amount] =
-            [loss.max(gain), class_amount].map(|it| unit.format_amount(it));
-        FindingKind::BelowClass { amount, class_amount }
-    })
 }

@@ -11,6 +11,7 @@
 
 mod findings;
 mod kernel;
+mod plausibility;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use findings::{ArrayFinding, FindingKind, compare_arrays};

@@ -1,6 +1,7 @@
 //! Tests of the margin service through its public interface.
 
 mod amendments;
+mod array_findings;
 mod balance;
 mod busy_portfolios;
 mod canonical;

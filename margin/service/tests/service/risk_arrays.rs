@@ -297,3 +297,16 @@ fn reserved_spread_needs_only_its_net_loss_and_fills_only_in_its_ratio() {
     let reply = fixture.call(FIRM, "release_margin", json!({"portfolio": 2, "order_id": "O"}));
     assert_eq!(reply["margin"]["reserved"], 0);
 }
+
+/// Only an upload between the expiry and the listing is compared with the market data.
+#[test]
+#[should_panic(expected = "the listing uses the removed option's array")]
+fn name_that_is_listed_again_without_an_upload_has_no_array() {
+    let mut fixture = create_fixture();
+    let expiry = json!({"prices": [{"instrument": "C", "price": 12}]});
+    fixture.call(HOUSE, "expire_instruments", expiry);
+    (1..=8).for_each(|id| _ = settle_book(&mut fixture, id, &[]));
+    fixture.call(HOUSE, "list_instrument", create_listing());
+    let result = fixture.try_call(HOUSE, "clear_trade", create_trade(1, "C", 3, 5));
+    assert!(result.is_err(), "the listing uses the removed option's array");
+}

@@ -1,0 +1,190 @@
+//! The facts that the array of a listed instrument must agree with (journal/checking-risk-arrays.md).
+//! All amounts are minor units per contract.
+
+use std::collections::BTreeMap;
+
+use super::{ArrayFinding, FindingKind};
+use crate::limits::MAX_MULTIPLIER_SCALE;
+use crate::unit::{Unit, VALUE_PER_AMOUNT};
+use crate::{Instrument, MarketData};
+
+const BASIS_POINTS_PER_UNIT: i128 = 10_000;
+const UNIT_MULTIPLIER: i128 = 10i128.pow(MAX_MULTIPLIER_SCALE as u32);
+/// A pricing model's price may exceed the market's by the latter divided by this.
+const MODEL_PRICE_TOLERANCE_DIVISOR: i128 = 3;
+/// A linear instrument moves by at least its class's largest shock divided by this.
+const MAX_CLASS_RATIO: i128 = 10;
+/// An option is leveraged, so it can lose at least its value divided by this.
+const MAX_VALUE_RATIO: i128 = 20;
+/// With a smaller multiplier, correct arrays may have the size of those for one unit.
+const MIN_DETECTABLE_MULTIPLIER: i128 = 4 * UNIT_MULTIPLIER;
+/// An option's price is negligible up to its group's largest move divided by this.
+const NEGLIGIBLE_VALUE_DIVISOR: i128 = 250;
+/// Time decay explains a loss up to the group's largest move divided by this.
+const TIME_DECAY_DIVISOR: i128 = 10;
+/// The limit on the skew of the scenarios, so that wrong linear arrays do not hide a reversed sign.
+const MAX_SKEW_PERCENT: i128 = 200;
+/// How far the loss of a group's options may exceed their gain, beyond the skew.
+const MAX_GROUP_LOSS_PERCENT: i128 = 110;
+/// The same for one option, whose underlying may have more skew than the average.
+const MAX_OPTION_LOSS_PERCENT: i128 = 150;
+
+/// The largest loss and the largest gain of an array, each at least 0, or their sums over several.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Extremes {
+    pub loss: i128,
+    pub gain: i128,
+}
+
+impl Extremes {
+    pub fn get_largest(self) -> i128 {
+        self.loss.max(self.gain)
+    }
+
+    fn add_extremes(self, other: Self) -> Self {
+        Self { loss: self.loss + other.loss, gain: self.gain + other.gain }
+    }
+}
+
+pub(super) struct ListedArray<'a> {
+    instrument: &'a Instrument,
+    extremes: Extremes,
+    /// In units of [`UNIT_MULTIPLIER`].
+    multiplier: i128,
+    /// An option's value, or a linear instrument's move under its class's largest shock.
+    reference: i128,
+}
+
+impl<'a> ListedArray<'a> {
+    /// Returns `None` if `instrument` is invalid.
+    pub fn new(
+        instrument: &'a Instrument,
+        extremes: Extremes,
+        market: &MarketData,
+    ) -> Option<Self> {
+        let quote = instrument.compute_quote(Unit::new(market.currency.as_ref())).ok()?;
+        let value = i128::from(quote.value / VALUE_PER_AMOUNT);
+        let shocks = market.risk_classes[usize::from(instrument.risk_class)].shocks;
+        let shock = i128::from(shocks.into_iter().map(i16::unsigned_abs).max()?);
+        let reference = match instrument.terms.is_option {
+            true => value,
+            false => value.abs() * shock / BASIS_POINTS_PER_UNIT,
+        };
+        let multiplier = instrument.multiplier.normalize().rescale(MAX_MULTIPLIER_SCALE)?;
+        Some(Self { instrument, extremes, multiplier: multiplier.get_mantissa(), reference })
+    }
+
+    fn is_option(&self) -> bool {
+        self.instrument.terms.is_option
+    }
+
+    /// Returns the amount that `reference` is compared with.
+    fn get_size(&self) -> i128 {
+        if self.is_option() { self.extremes.loss } else { self.extremes.get_largest() }
+    }
+
+    /// Returns whether the array would also fit a contract of one unit.
+    fn fits_one_unit(&self) -> bool {
+        let limit = self.reference + self.reference / MODEL_PRICE_TOLERANCE_DIVISOR;
+        // The array is rounded.
+        self.multiplier >= MIN_DETECTABLE_MULTIPLIER
+            && (self.get_size() - 1) * self.multiplier <= limit * UNIT_MULTIPLIER
+    }
+}
+
+/// The unexpired instruments with one multiplier. The market data names no underlying, so they stand for
+/// one product. A wrong unit or sign affects all its rows, which shows where one row would be plausible.
+#[derive(Clone, Copy, Default)]
+struct Group {
+    largest_move: i128,
+    option_sums: Extremes,
+    /// Whether an option's array is too large for one unit.
+    has_scaled_option: bool,
+    /// The same for a linear instrument.
+    has_scaled_linear: bool,
+}
+
+/// Returns at most one finding per array.
+pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<ArrayFinding> {
+    let (mut groups, mut linear_sums) = (BTreeMap::<_, Group>::new(), Extremes::default());
+    for array in arrays.iter().filter(|array| !array.instrument.terms.is_expired) {
+        let group = groups.entry(array.multiplier).or_default();
+        group.largest_move = group.largest_move.max(array.extremes.get_largest());
+        if array.is_option() {
+            group.option_sums = group.option_sums.add_extremes(array.extremes);
+            group.has_scaled_option |= !array.fits_one_unit();
+        } else {
+            linear_sums = linear_sums.add_extremes(array.extremes);
+            group.has_scaled_linear |= !array.fits_one_unit();
+        }
+    }
+    let smaller_sum = linear_sums.loss.min(linear_sums.gain).max(1);
+    let skew_percent = (100 * linear_sums.get_largest() / smaller_sum).clamp(100, MAX_SKEW_PERCENT);
+    let unit = Unit::new(market.currency.as_ref());
+    let check_array = |array: &ListedArray| {
+        let kind = match (array.instrument.terms.is_expired, array.is_option()) {
+            (true, _) => check_expired(array),
+            (false, true) => check_option(array, &groups[&array.multiplier], skew_percent, unit),
+            (false, false) => check_linear(array, &groups[&array.multiplier], unit),
+        };
+        Some(ArrayFinding { instrument: array.instrument.name.clone(), kind: kind? })
+    };
+    arrays.iter().filter_map(check_array).collect()
+}
+
+/// Arrays are found by name, so only a later listing of the name would use this one.
+fn check_expired(array: &ListedArray) -> Option<FindingKind> {
+    let Extremes { loss, gain } = array.extremes;
+    let is_too_small =
+        !array.is_option() && (loss == 0 || array.get_size() * MAX_CLASS_RATIO < array.reference);
+    (gain == 0 || is_too_small).then_some(FindingKind::Expired)
+}
+
+fn check_linear(array: &ListedArray, group: &Group, unit: Unit) -> Option<FindingKind> {
+    let (amount, class_amount) = (array.get_size(), array.reference);
+    match array.extremes {
+        Extremes { gain: 0, .. } => Some(FindingKind::NoGain),
+        Extremes { loss: 0, .. } => Some(FindingKind::NoLoss),
+        _ if amount * MAX_CLASS_RATIO < class_amount || !group.has_scaled_linear => {
+            let [amount, class_amount] = [amount, class_amount].map(|it| unit.format_amount(it));
+            Some(FindingKind::BelowClass { amount, class_amount })
+        }
+        _ => None,
+    }
+}
+
+fn check_option(
+    array: &ListedArray,
+    group: &Group,
+    skew_percent: i128,
+    unit: Unit,
+) -> Option<FindingKind> {
+    let (Extremes { loss, gain }, value) = (array.extremes, array.reference);
+    let [stated_loss, stated_gain, stated_value] =
+        [loss, gain, value].map(|amount| unit.format_amount(amount));
+    // An option gains more than it loses, so only then can the sign be right and the model's price higher.
+    let tolerance = if loss <= gain { value / MODEL_PRICE_TOLERANCE_DIVISOR } else { 0 };
+    // The array and `value` are both rounded.
+    if loss > value + tolerance + 1 {
+        return Some(FindingKind::ExcessLoss { loss: stated_loss, value: stated_value });
+    }
+    // The market's price is then the smallest increment, and the model's may be far below it.
+    let is_negligible = value * NEGLIGIBLE_VALUE_DIVISOR <= group.largest_move;
+    if gain == 0 {
+        return Some(if is_negligible { FindingKind::Worthless } else { FindingKind::NoGain });
+    }
+    if loss == 0 && !is_negligible {
+        return Some(FindingKind::NoLoss);
+    }
+    if loss * MAX_VALUE_RATIO < value && !is_negligible || loss > 0 && !group.has_scaled_option {
+        return Some(FindingKind::BelowValue { loss: stated_loss, value: stated_value });
+    }
+    let compute_excess = |Extremes { loss, gain }, max_percent: i128| {
+        loss - gain * skew_percent * max_percent / (100 * 100)
+    };
+    let is_reversed = compute_excess(group.option_sums, MAX_GROUP_LOSS_PERCENT) > 0
+        || compute_excess(array.extremes, MAX_OPTION_LOSS_PERCENT)
+            > group.largest_move / TIME_DECAY_DIVISOR;
+    (is_reversed && loss > gain && !is_negligible)
+        .then_some(FindingKind::ReversedSign { loss: stated_loss, gain: stated_gain })
+}

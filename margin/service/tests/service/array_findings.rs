@@ -1,0 +1,107 @@
+//! The comparison of risk arrays with the market data.
+
+use selex_margin::*;
+
+/// An instrument's kind, price and multiplier, and its array's largest loss and gain.
+type Row = (Kind, i128, i128, i32, i32);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Future,
+    Call,
+    ExpiredFuture,
+    ExpiredCall,
+}
+use Kind::*;
+
+/// It moves by its class's 8%.
+const FUTURE: Row = (Future, 600_000, 50, 2_400_000, 2_400_000);
+const CALL: Row = (Call, 14_000, 50, 425_000, 1_280_000);
+
+/// Returns the labels of the findings that need confirmation.
+fn list_doubts(rows: &[Row]) -> Vec<&'static str> {
+    let mut encoder = RiskArrayEncoder::new(2, None, None).unwrap();
+    let fixture = crate::fixture::Fixture::with_empty_portfolios();
+    let mut market = MarketData::decode(&fixture.objects[&MARKET_OBJECT]).unwrap();
+    market.risk_classes[0].shocks.fill(800);
+    market.instruments.clear();
+    for (index, &(kind, price, multiplier, loss, gain)) in (0..).zip(rows) {
+        let mut instrument = Instrument::new(Name::Number(index), Decimal::new(price, 0), 0);
+        instrument.multiplier = Decimal::new(multiplier, 0);
+        instrument.terms.is_option = matches!(kind, Call | ExpiredCall);
+        instrument.terms.is_expired = matches!(kind, ExpiredFuture | ExpiredCall);
+        encoder.add_array(instrument.name.clone(), &[-loss, gain]).unwrap();
+        market.instruments.push(instrument);
+    }
+    let bytes = encoder.finish().unwrap();
+    let findings = compare_arrays(Some(&RiskArrays::new(&bytes).unwrap()), &market);
+    findings.iter().filter(|it| it.is_doubtful()).map(ArrayFinding::get_label).collect()
+}
+
+#[test]
+fn array_without_the_multiplier_or_in_a_larger_unit_is_doubtful() {
+    for multiplier in [4, 5, 10, 50, 100] {
+        let scale = multiplier as i32;
+        for (kind, price, loss, gain, label) in [
+            (Call, 14_000, 8_500, 25_600, "below value"),
+            (Call, 585, 585, 7_500, "below value"),
+            (Future, 600_000, 44_000, 55_000, "below class"),
+        ] {
+            let list_divided = |divisor| {
+                let [loss, gain] = [loss, gain].map(|amount| amount * scale / divisor);
+                list_doubts(&[(kind, price, multiplier, loss, gain)])
+            };
+            assert_eq!([1, scale, 100].map(list_divided), [vec![], vec![label], vec![label]]);
+        }
+    }
+    assert_eq!(list_doubts(&[FUTURE, CALL, (Call, 14_000, 50, 8_500, 25_600)]), ["below value"]);
+}
+
+#[test]
+fn option_that_loses_more_than_it_gains_is_doubtful() {
+    let reversed = (Call, 100_000, 50, 1_900_000, 900_000);
+    assert_eq!(list_doubts(&[(Call, 100, 50, 4_501, 2_000)]), ["reversed sign"]);
+    assert_eq!(list_doubts(&[(Call, 100, 50, 2_500, 2_000)]), ["reversed sign"]);
+    assert_eq!(list_doubts(&[FUTURE, CALL, CALL, reversed]), ["reversed sign"]);
+}
+
+#[test]
+fn option_chain_with_skewed_scenarios_and_worthless_options_needs_no_confirmation() {
+    let future = (Future, 600_000, 50, 3_000_000, 2_200_000);
+    let in_the_money = (Call, 300_000, 50, 3_000_000, 2_200_000);
+    let decaying = (Call, 400, 50, 20_000, 3_000);
+    let worthless = [(Call, 0, 50, 0, 0), (Call, 5, 50, 0, 0), (Call, 5, 50, 2, 40)];
+    for rows in [&[future, in_the_money, decaying][..], &[future, CALL], &[CALL]] {
+        assert_eq!(list_doubts(&[rows, &worthless].concat()), [""; 0]);
+    }
+    assert_eq!(list_doubts(&worthless[..1]), [""; 0]);
+    assert_eq!(list_doubts(&[FUTURE, (Call, 400, 50, 0, 0)]), ["no gain"]);
+}
+
+#[test]
+fn array_of_an_expired_instrument_must_suit_a_later_listing() {
+    for row in [
+        (ExpiredFuture, 600_000, 50, 0, 0),
+        (ExpiredFuture, 600_000, 50, 1, 1),
+        (ExpiredCall, 0, 50, 0, 0),
+    ] {
+        assert_eq!(list_doubts(&[FUTURE, row]), ["expired instrument"]);
+    }
+    let unchanged = [(ExpiredFuture, 600_000, 50, FUTURE.3, FUTURE.4), (ExpiredCall, 0, 50, 9, 90)];
+    assert_eq!(list_doubts(&unchanged), [""; 0]);
+}
+
+/// A short position needs the gain of 2,400,000, and gets 1,500,000.
+#[test]
+#[should_panic(expected = "the reversed sign is undetected")]
+fn future_with_a_reversed_sign_is_doubtful() {
+    let doubts = list_doubts(&[(Future, 600_000, 50, 2_400_000, 1_500_000)]);
+    assert!(!doubts.is_empty(), "the reversed sign is undetected");
+}
+
+#[test]
+#[should_panic(expected = "the missing multiplier is undetected")]
+fn array_without_a_multiplier_of_two_is_doubtful() {
+    let doubts = list_doubts(&[(Call, 14_000, 2, 8_500, 25_600)]);
+    assert!(!doubts.is_empty(), "the missing multiplier is undetected");
+}

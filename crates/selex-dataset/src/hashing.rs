@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use blake3::CHUNK_LEN;
 use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use selex_types::{DatasetContent, Digest};
 
@@ -51,4 +52,36 @@ fn merge_halves(digests: &[Digest], merge: fn(&[u8; 32], &[u8; 32], Mode) -> [u8
     let halves: [_; 2] = digests.split_at(digests.len().next_power_of_two() / 2).into();
     let [left, right] = halves.map(|half| merge_halves(half, merge_subtrees_non_root));
     Digest(merge(&left.0, &right.0, Mode::Hash))
+}
+
+/// Computes the digests of datasets that differ only in their first KiB, each in microseconds.
+pub struct PrefixHasher {
+    /// The right children of the nodes above the first KiB, from the lowest to the root.
+    subtrees: Vec<[u8; 32]>,
+}
+
+impl PrefixHasher {
+    /// Returns the first KiB of `bytes`, and the hasher of the rest.
+    pub fn split_dataset(bytes: &[u8]) -> (&[u8], Self) {
+        let hash_subtree = |start: usize| {
+            let subtree = &bytes[start..bytes.len().min(2 * start)];
+            blake3::Hasher::new().set_input_offset(start as u64).update(subtree).finalize_non_root()
+        };
+        let starts = (0..).map(|level| CHUNK_LEN << level).take_while(|&start| start < bytes.len());
+        (
+            &bytes[..bytes.len().min(CHUNK_LEN)],
+            Self { subtrees: starts.map(hash_subtree).collect() },
+        )
+    }
+
+    /// `prefix` has the length of the one that it replaces.
+    pub fn compute_digest(&self, prefix: &[u8]) -> Digest {
+        let Some((last, others)) = self.subtrees.split_last() else {
+            return Digest::of_bytes(prefix);
+        };
+        let first = blake3::Hasher::new().update(prefix).finalize_non_root();
+        let left = (others.iter())
+            .fold(first, |left, right| merge_subtrees_non_root(&left, right, Mode::Hash));
+        Digest(merge_subtrees_root(&left, last, Mode::Hash).into())
+    }
 }

@@ -16,7 +16,7 @@ pub use connection::{
     CONNECTION_LIMITS, DatasetConnection, DatasetRequest, DatasetResponse, TRANSFER_TIMEOUT,
 };
 pub use file::{DatasetFile, load_dataset};
-pub use hashing::{CHUNK_BYTES, get_chunk_range};
+pub use hashing::{CHUNK_BYTES, PrefixHasher, get_chunk_range};
 use selex_types::DatasetContent;
 
 /// Why a dataset was not read, written or transferred.

@@ -9,7 +9,7 @@ use std::io::Read;
 use std::path::Path;
 
 use futures::TryStreamExt;
-use review::{check_findings, select_tail_count};
+use review::{check_findings, find_kept_count};
 use selex_client::{DatasetCallError, DatasetUpload, UploadReport, run_upload_step};
 use selex_dataset::run_blocking;
 use selex_filesystem::TemporaryFile;
@@ -43,27 +43,38 @@ async fn review_arrays(
 ) -> Result<(String, Vec<String>, Option<TemporaryFile>)> {
     let &DatasetUpload { client, identity, idle_timeout, is_confirmed, .. } = upload;
     let path = upload.path.to_owned();
-    let (mut bytes, digest) = run_blocking(move || read_arrays(&path)).await?;
+    let (bytes, digest) = run_blocking(move || read_arrays(&path)).await?;
     let state = client.fetch_dataset_state(identity, idle_timeout).await?;
     let entry = state.entries.iter().find(|entry| entry.name == RISK_ARRAYS_DATASET);
     let active = entry.and_then(|entry| entry.active).map(|version| version.content);
-    let (mut market, mut tail_count) = (None, None);
+    let similar = active.filter(|content| content.byte_count == bytes.len() as u64);
+    let (mut tail_count, mut bytes) = run_blocking(move || {
+        (similar.and_then(|content| find_kept_count(&bytes, content.digest)), bytes)
+    })
+    .await;
+    let mut market = None;
     // The active file repairs a lost version, which no replica can deliver, and which stops checkpoints.
-    if active.is_none_or(|content| content.digest != digest) {
+    if tail_count.is_none() && active.is_none_or(|content| content.digest != digest) {
         let membership = client.watch_membership().borrow().clone();
         let cluster =
             RemoteCluster::connect_to_members(client.cluster_id(), membership, &identity.get_key());
         let cluster = cluster.with_timeout(idle_timeout);
         // A confirmed file must only have the book's unit, which never changes.
         let min_sequence = if is_confirmed { Sequence(0) } else { state.sequence };
-        market = Some(fetch_market(&cluster, min_sequence).await?);
+        let (market_data, has_had_dataset) = read_checkpoint(&cluster, min_sequence).await?;
+        market = Some(market_data);
         let new = TailSetting::read(&bytes).map_err(refuse_file)?;
         if let Some(content) = active.filter(|_| new.named_count.is_none()) {
             let chunk = cluster.fetch_first_dataset_chunk(content).await.map_err(|error| {
                 convert_error(error, "the tail_count in force", "name a tail_count")
             })?;
             let active = TailSetting::read(&chunk).map_err(refuse_file)?;
-            tail_count = select_tail_count(active, new).map_err(refuse_file)?;
+            tail_count = new.select_kept_count(Some(active)).map_err(refuse_file)?;
+        } else if active.is_none() && has_had_dataset {
+            // The workers delete a removed version, and the state does not have its header.
+            tail_count = new
+                .select_kept_count(None)
+                .map_err(|cause| refuse_file(format_args!("a dataset was removed, so {cause}")))?;
         }
     }
     let review = run_blocking(move || {
@@ -118,8 +129,12 @@ fn read_prefix(path: &Path, byte_count: u64) -> std::io::Result<Vec<u8>> {
     std::fs::File::open(path)?.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
 }
 
-/// Returns the market data of a stable checkpoint that covers `min_sequence`.
-async fn fetch_market(cluster: &RemoteCluster, min_sequence: Sequence) -> Result<MarketData> {
+/// Returns the market data of a stable checkpoint that covers `min_sequence`, and whether risk arrays
+/// may have been active. The state does not keep the name of a former version.
+async fn read_checkpoint(
+    cluster: &RemoteCluster,
+    min_sequence: Sequence,
+) -> Result<(MarketData, bool)> {
     let describe_error = |error| {
         convert_error(error, "the market data", "confirm the upload, which accepts older data")
     };
@@ -130,7 +145,10 @@ async fn fetch_market(cluster: &RemoteCluster, min_sequence: Sequence) -> Result
         .map_err(describe_error)?
         .pop()
         .ok_or_else(|| refuse_file("the cluster is not one of the margin service"))?;
-    MarketData::decode(&object).map_err(refuse_file)
+    let datasets = &reader.checkpoint().snapshot.control().rules.datasets;
+    let has_had_dataset = !datasets.former_versions.is_empty()
+        || datasets.entries.iter().any(|it| it.name == RISK_ARRAYS_DATASET && it.active.is_some());
+    Ok((MarketData::decode(&object).map_err(refuse_file)?, has_had_dataset))
 }
 
 fn convert_error(error: OperationError, subject: &str, alternative: &str) -> DatasetCallError {

@@ -2,29 +2,26 @@
 
 use std::collections::BTreeMap;
 
+use selex_dataset::PrefixHasher;
 use selex_margin::{
     ArrayFinding, Currency, MarketData, RISK_ARRAYS_LOGIC_VERSION, RiskArrays, TailSetting,
     compare_arrays,
 };
-use selex_types::LogicVersion;
+use selex_types::{Digest, LogicVersion};
 
 /// Further findings of a kind are only counted.
 const MAX_LISTED_FINDING_COUNT: usize = 20;
 
-/// Returns the count that arrays with the setting `new`, which names none, keep from the `active` ones.
-pub(crate) fn select_tail_count(
-    active: TailSetting,
-    new: TailSetting,
-) -> Result<Option<u32>, String> {
-    match active.named_count {
-        // The same count of fewer scenarios is a lower level of confidence.
-        Some(count @ 2..) if new.scenario_count < active.scenario_count => Err(format!(
-            "the tail_count in force is {count} of {} scenarios, and the file has only {}; name its \
-             tail_count",
-            active.scenario_count, new.scenario_count
-        )),
-        count => Ok(count),
-    }
+/// Returns the `tail_count` with which the arrays in `bytes` have `digest`, as after an upload that kept
+/// that count. It does not read the version with `digest`, which may be lost.
+pub(crate) fn find_kept_count(bytes: &[u8], digest: Digest) -> Option<u32> {
+    let setting = TailSetting::read(bytes).ok().filter(|it| it.named_count.is_none())?;
+    let (prefix, hasher) = PrefixHasher::split_dataset(bytes);
+    let mut prefix = prefix.to_vec();
+    (1..setting.scenario_count).find(|&count| {
+        TailSetting::write_count(&mut prefix, count).is_ok()
+            && hasher.compute_digest(&prefix) == digest
+    })
 }
 
 /// Returns the warnings, or the cause of a refusal. `market` is absent if `arrays` are already active.
@@ -79,10 +76,33 @@ mod tests {
     use super::*;
 
     #[test]
+    fn file_is_recognized_as_the_version_that_kept_a_tail_count() {
+        for (instrument_count, scenario_count) in
+            [(1, 4), (1, 240), (2, 240), (7, 80), (300, 2_500)]
+        {
+            let encode_arrays = |tail_count, profit| {
+                let mut encoder =
+                    selex_margin::RiskArrayEncoder::new(scenario_count, tail_count, None).unwrap();
+                for number in 0..instrument_count {
+                    let name = selex_margin::Name::Number(number);
+                    encoder.add_array(name, &vec![profit; scenario_count]).unwrap();
+                }
+                encoder.finish().unwrap()
+            };
+            for count in [1, 2, scenario_count as u32 - 1] {
+                let digest = Digest::of_bytes(&encode_arrays(Some(count), 5));
+                assert_eq!(find_kept_count(&encode_arrays(None, 5), digest), Some(count));
+                assert_eq!(find_kept_count(&encode_arrays(None, 6), digest), None);
+                assert_eq!(find_kept_count(&encode_arrays(Some(3), 5), digest), None);
+            }
+        }
+    }
+
+    #[test]
     fn named_tail_count_is_kept_unless_it_would_be_a_larger_share() {
         let select_count = |named_count, scenario_count| {
             let active = TailSetting { named_count, scenario_count: 1_000 };
-            select_tail_count(active, TailSetting { named_count: None, scenario_count })
+            TailSetting { named_count: None, scenario_count }.select_kept_count(Some(active))
         };
         assert_eq!(select_count(None, 500), Ok(None));
         assert_eq!(select_count(Some(10), 1_000), Ok(Some(10)));

@@ -100,6 +100,10 @@ fn upload_keeps_the_tail_count_unless_it_names_one() {
         assert_eq!(reply["margin"]["requirement"], requirement);
         assert!(output.contains(&format!("the mean of the worst {tail_count}.")), "{output}");
     }
+    workspace.run_command("dataset remove risk_arrays");
+    workspace.run_command(&format!("convert-arrays {source}/risk_arrays.csv --output default.bin"));
+    workspace.assert_error("dataset upload risk_arrays default.bin", "name a tail_count");
+    workspace.run_command("dataset upload risk_arrays arrays.bin");
 }
 
 #[test]

@@ -62,14 +62,10 @@ impl Header {
     }
 
     fn with_tail_count(self, tail_count: Option<u32>) -> Result<Self, MarginError> {
-        let default = self.get_default_tail_count();
+        let default = compute_default_tail_count(self.scenario_count);
         let names_default_tail = (tail_count == Some(default)).into();
         let header = Self { tail_count: tail_count.unwrap_or(default), names_default_tail, ..self };
         header.validate().map(|()| header)
-    }
-
-    fn get_default_tail_count(&self) -> u32 {
-        (self.scenario_count / SCENARIOS_PER_TAIL_SCENARIO).max(1)
     }
 
     fn validate(&self) -> Result<(), MarginError> {
@@ -87,8 +83,12 @@ impl Header {
     }
 }
 
+fn compute_default_tail_count(scenario_count: u32) -> u32 {
+    (scenario_count / SCENARIOS_PER_TAIL_SCENARIO).max(1)
+}
+
 /// How many of a dataset's scenarios count.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct TailSetting {
     /// Absent if the dataset has the default because no count was named.
     pub named_count: Option<u32>,
@@ -99,10 +99,35 @@ impl TailSetting {
     /// Reads the header at the start of `bytes`, which need not be the whole dataset.
     pub fn read(bytes: &[u8]) -> Result<Self, MarginError> {
         let header = Header::decode(bytes)?;
-        let is_named =
-            header.names_default_tail != 0 || header.tail_count != header.get_default_tail_count();
+        let is_named = header.names_default_tail != 0
+            || header.tail_count != compute_default_tail_count(header.scenario_count);
         let named_count = is_named.then_some(header.tail_count);
         Ok(Self { named_count, scenario_count: header.scenario_count })
+    }
+
+    /// Returns the count that these arrays keep from the `earlier` ones, which they replace. `earlier`
+    /// is absent if its setting is unknown. An error is the cause.
+    pub fn select_kept_count(self, earlier: Option<Self>) -> Result<Option<u32>, String> {
+        let scenario_count = self.scenario_count;
+        match (earlier, compute_default_tail_count(scenario_count)) {
+            _ if self.named_count.is_some() => Ok(None),
+            // No count gives a higher requirement.
+            (None, 1) => Ok(None),
+            (None, default) => Err(format!(
+                "the tail_count of the earlier risk arrays is unknown, and the default of {default} \
+                 may lower margins; name a tail_count"
+            )),
+            // The same count of fewer scenarios is a lower level of confidence.
+            (Some(Self { named_count: Some(count @ 2..), scenario_count: earlier_count }), _)
+                if scenario_count < earlier_count =>
+            {
+                Err(format!(
+                    "the tail_count in force is {count} of {earlier_count} scenarios, and the file has \
+                     only {scenario_count}; name its tail_count"
+                ))
+            }
+            (Some(earlier), _) => Ok(earlier.named_count),
+        }
     }
 
     /// Changes a dataset's `bytes` to those of a conversion that names `tail_count`.

@@ -91,6 +91,25 @@ fn array_of_an_expired_instrument_must_suit_a_later_listing() {
     assert_eq!(list_doubts(&unchanged), [""; 0]);
 }
 
+#[test]
+fn generated_arrays_need_no_confirmation() {
+    for (seed, scenario_count) in [(1, 2_500), (2, 250), (3, 40)] {
+        let generator = StateGenerator::new(StateDescription {
+            seed,
+            firm_count: 1,
+            firm_weight: 1,
+            portfolio_count: 1,
+            instrument_count: 2_000,
+            portfolio_bytes_mean: 1_000,
+            portfolio_bytes_sigma: 0.0,
+            scenario_count,
+        });
+        let generator = generator.unwrap();
+        let bytes = generator.generate_risk_arrays().unwrap();
+        assert_eq!(compare_arrays(Some(&RiskArrays::new(&bytes).unwrap()), generator.market()), []);
+    }
+}
+
 /// A short position needs the gain of 2,400,000, and gets 1,500,000.
 #[test]
 #[should_panic(expected = "the reversed sign is undetected")]

@@ -111,7 +111,7 @@ fn upload_in_another_unit_or_without_effect_is_refused() {
     let workspace =
         Workspace::with_cluster(&format!("--replicas 4 --import {EXAMPLES_DIRECTORY}/import"));
     let _cluster = workspace.start_cluster();
-    fs::write(workspace.get_path("arrays.csv"), "instrument,profit_1,profit_2\n0,-90,90\n")
+    fs::write(workspace.get_path("arrays.csv"), "instrument,profit_1,profit_2\n0,-900,900\n")
         .unwrap();
     workspace.run_command("convert-arrays arrays.csv --output usd.bin --currency USD");
     workspace.run_command("convert-arrays arrays.csv --output arrays.bin");

@@ -128,8 +128,15 @@ impl Archiver {
         self.began_unnamed
     }
 
-    pub(super) fn has_continued(&self) -> bool {
+    /// Returns whether this process has found no gap after the archive.
+    pub fn has_continued(&self) -> bool {
         self.has_continued
+    }
+
+    /// Returns whether the archive's end may be ordered as its position. One before a gap would make the
+    /// whole history count as unarchived.
+    pub fn can_acknowledge(&self) -> bool {
+        self.has_continued && self.rules.revision.has_archiver_table()
     }
 
     pub(super) fn get_directory(&self) -> &Path {

@@ -52,10 +52,19 @@ impl ArchiveIdentity {
         let digest = Digest::of_value("selex archiver", &(&location, inode));
         location.truncate(location.floor_char_boundary(MAX_TEXT_BYTES));
         let id = match saved {
-            Some(saved) if saved.inode == inode || saved.location == location => saved.id,
+            Some(saved) if saved.is_same_directory(&location, inode) => saved.id,
             _ => ArchiverId(*digest.0.first_chunk().expect("a digest is longer")),
         };
         Ok(Self { id, location, inode })
+    }
+
+    /// A block-level copy has the same `inode`. So that counts only after a change of the host name alone,
+    /// or of the path alone if no archive remains at the earlier one.
+    fn is_same_directory(&self, location: &str, inode: (u64, Option<u128>)) -> bool {
+        let [(saved_host, saved_path), (host, path)] =
+            [&self.location, location].map(|it| it.split_once(':').unwrap_or_default());
+        let is_renamed = host == saved_host && !get_identity_path(Path::new(saved_path)).exists();
+        self.location == location || (self.inode == inode && (path == saved_path || is_renamed))
     }
 
     pub fn save(&self, directory: &Path) -> Result<()> {
@@ -91,5 +100,23 @@ mod tests {
         assert_eq!(resolve_id(&renamed), id);
         fs::copy(get_identity_path(&renamed), get_identity_path(&copy)).unwrap();
         assert_ne!(resolve_id(&copy), id);
+    }
+
+    #[test]
+    fn equal_inode_keeps_the_identity_only_under_another_host_name_or_after_a_renaming() {
+        let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        resolve_id(original.path());
+        let own = ArchiveIdentity::resolve(directory.path(), None).unwrap();
+        let (host, path) = own.location.split_once(':').unwrap();
+        for (location, is_kept) in [
+            (format!("other-{host}:{path}"), true),
+            (format!("{host}:{path}-before"), true),
+            (format!("{host}:{}", original.path().display()), false),
+            (format!("other-{host}:{path}-before"), false),
+        ] {
+            let saved = ArchiveIdentity { id: ArchiverId([7; 8]), location, ..own.clone() };
+            let id = ArchiveIdentity::resolve(directory.path(), Some(&saved)).unwrap().id;
+            assert_eq!(id == saved.id, is_kept, "{}", saved.location);
+        }
     }
 }

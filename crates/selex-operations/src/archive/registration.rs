@@ -9,9 +9,9 @@ use crate::error::Result;
 /// Whether a run attaches an archive that is not attached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AttachMode {
-    /// It does so at once.
+    /// It does so, and ends.
     Start,
-    /// It does so once the archive has continued, since one with a gap would only fill the history.
+    /// It does so, and goes on.
     Follow,
     /// It does so only for an archive that was attached without an identity.
     Once,
@@ -60,17 +60,12 @@ impl Registration {
         let entry = rules.archivers.find_entry(self.identity.id);
         // The archive's end may precede a detachment. Later, a command that is on its way must not undo one.
         let may_attach = (entry.is_none() || self.acknowledged.is_none())
-            && match self.mode {
-                AttachMode::Start => true,
-                AttachMode::Follow => archiver.has_continued(),
-                AttachMode::Once => {
-                    archiver.has_continued() && archiver.began_unnamed() && self.saved.is_none()
-                }
-            };
+            && (self.mode != AttachMode::Once
+                || (archiver.began_unnamed() && self.saved.is_none()));
         let is_due = may_attach
             || entry.is_some_and(|it| it.current_sequence < archived_sequence || replaces_unnamed);
         let is_new = self.acknowledged != Some((archived_sequence, replaces_unnamed));
-        (rules.revision.has_archiver_table() && is_due && is_new).then(|| ArchiveAcknowledgement {
+        (archiver.can_acknowledge() && is_due && is_new).then(|| ArchiveAcknowledgement {
             archiver: self.identity.id,
             location: self.identity.location.clone(),
             archived_sequence,

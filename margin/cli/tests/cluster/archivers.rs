@@ -72,6 +72,24 @@ fn acknowledgements_of_two_archivers_cause_no_further_ones() {
 }
 
 #[test]
+fn archive_with_a_gap_is_not_attached() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    workspace.set_history_retention(10);
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    workspace.run_command("archive --detach");
+    crate::common::wait_until("the release of the archive's next records", || {
+        make_deposit(&workspace);
+        let status = workspace.get_status();
+        let get_first =
+            |index: usize| &status["replicas"][index]["status"]["history"]["first_sequence"];
+        (0..4).all(|index| get_first(index).as_u64() > Some(3))
+    });
+    workspace.assert_error("archive --output archive --until-sequence 0", "GAP IN THE ARCHIVE");
+    assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));
+}
+
+#[test]
 fn restored_cluster_has_no_archiver() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();

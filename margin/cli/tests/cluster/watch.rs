@@ -222,12 +222,7 @@ fn restored_cluster_refuses_a_position_of_its_source() {
 #[test]
 fn firm_resumes_after_having_no_changes_for_longer_than_the_retention() {
     let workspace = Workspace::with_cluster("--replicas 4");
-    let directory = workspace.get_directory();
-    for replica in (0..4).map(ReplicaId) {
-        let mut settings = directory.load_replica(replica).unwrap();
-        settings.history_retention_s = 10;
-        directory.save_replica(replica, &settings).unwrap();
-    }
+    workspace.set_history_retention(10);
     let _cluster = workspace.start_cluster();
     let mut watcher = start_watcher(&workspace, "--from-position 1");
     let first = make_deposit(&workspace, 0) + 1;

@@ -84,6 +84,16 @@ impl Workspace {
         ObjectStore::open(&path, directory.load_cluster().unwrap().parameters.bucket_count).unwrap()
     }
 
+    /// Call it before the cluster starts.
+    pub fn set_history_retention(&self, retention_s: u32) {
+        let directory = self.get_directory();
+        for replica in directory.load_cluster().unwrap().membership.quorums().all().iter() {
+            let mut settings = directory.load_replica(replica).unwrap();
+            settings.history_retention_s = retention_s;
+            directory.save_replica(replica, &settings).unwrap();
+        }
+    }
+
     pub fn get_status(&self) -> Value {
         let output = self.create_command("status --json").output().unwrap();
         serde_json::from_slice(&output.stdout).unwrap()

@@ -124,6 +124,7 @@ pub fn check_carried_over_archivers(release: &str) {
         workspace.run_command(&format!("archive --output {archive} --until-sequence {sequence}"));
     };
     continue_archive("archive");
+    workspace.run_command("archive --output periodic-archive --until-sequence 0");
     workspace.run_command("upgrade activate 5");
     workspace
         .wait_for_status("the unnamed archiver", |it| it["unnamed_archived_sequence"].is_u64());
@@ -131,6 +132,8 @@ pub fn check_carried_over_archivers(release: &str) {
     workspace.wait_for_status("two named archivers", |status| {
         status["unnamed_archived_sequence"].is_null() && status["archivers"][1].is_object()
     });
+    workspace.run_command("archive --output periodic-archive --until-sequence 0");
+    workspace.wait_for_status("a third archiver", |status| status["archivers"][2].is_object());
     workspace.run_command("audit --archive archive --backup backup");
 }
 

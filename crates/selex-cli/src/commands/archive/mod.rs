@@ -6,6 +6,7 @@ mod detaching;
 use std::path::PathBuf;
 use std::time::Instant;
 
+use anyhow::Context;
 use selex_operations::{
     Archive, Archiver, AttachMode, Attachment, OperationError, ProgressMonitor, Registration,
 };
@@ -26,7 +27,7 @@ pub struct Arguments {
     /// The archive's directory; an existing archive is continued
     #[arg(long, value_name = "DIR", required_unless_present = "detach")]
     output: Option<PathBuf>,
-    /// Exit once the request with this sequence number is archived, without attaching the archive; 0 only starts and attaches it [default: run until Ctrl-C]
+    /// Exit once the request with this sequence number is archived, without attaching the archive; 0 starts it or brings it up to date, and attaches it [default: run until Ctrl-C]
     #[arg(long, value_name = "SEQUENCE")]
     until_sequence: Option<Sequence>,
     /// Serve /metrics, /livez and /readyz at this address, without authentication
@@ -74,8 +75,19 @@ pub fn run_command(
             archiver.sequence().next(),
             output.display()
         );
-        let until_sequence = until_sequence.unwrap_or(Sequence(u64::MAX));
-        follow_history(archiver, &mut acknowledger, &monitor, until_sequence).await?;
+        // Only the later records show whether the archive has a gap, and which revision is in force.
+        let is_catching_up = mode == AttachMode::Start && !archiver.can_acknowledge();
+        let until_sequence = match is_catching_up {
+            true => {
+                let status = administrator.connect_as_caller()?.0.fetch_status().await;
+                status.applied_sequence.context("too few replicas answer; see `selex status`")?
+            }
+            false => until_sequence.unwrap_or(Sequence(u64::MAX)),
+        };
+        let is_finished = |archiver: &Archiver| {
+            archiver.sequence() >= until_sequence && (archiver.has_continued() || !is_catching_up)
+        };
+        follow_history(archiver, &mut acknowledger, &monitor, is_finished).await?;
         archiver.attach_unnamed().await;
         match archiver.attachment() {
             None | Some(Attachment::Confirmed) => {}
@@ -119,10 +131,10 @@ async fn follow_history(
     archiver: &mut Archiver,
     acknowledger: &mut Acknowledger,
     monitor: &ProgressMonitor,
-    until_sequence: Sequence,
+    is_finished: impl Fn(&Archiver) -> bool,
 ) -> anyhow::Result<()> {
     let mut reported_sequence = None;
-    while archiver.sequence() < until_sequence {
+    while !is_finished(archiver) {
         let result = archiver.archive_records().await;
         monitor.set_sequence(archiver.sequence());
         acknowledger.advance_position(archiver).await?;

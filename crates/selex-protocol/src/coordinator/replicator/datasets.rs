@@ -120,10 +120,12 @@ impl DatasetKeeper {
     }
 
     /// Returns the numbers of the table's former versions that no worker has. A worker reports an
-    /// assigned version only after it has checked its disk, and may have it until then.
+    /// assigned version only after it has checked its disk, and may have it until then. So may a
+    /// configured worker that is not connected.
     pub fn list_missing_versions(&self, context: &Context) -> Vec<u32> {
         let is_missing = |version: &DatasetVersion| {
-            context.workers.iter_ids().all(|worker| match self.find_report(worker, *version) {
+            let mut workers = context.config.expected_workers.iter();
+            workers.all(|&worker| match self.find_report(worker, *version) {
                 Some(report) => !report.is_stored,
                 None => !self.assignments.get(&worker).is_none_or(|assignment| {
                     assignment.loaded.contains(version) || assignment.retained.contains(version)
@@ -207,6 +209,19 @@ mod tests {
 
     use super::*;
     use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn former_version_is_not_missing_while_a_configured_worker_is_down() {
+        let content = DatasetContent { digest: Digest::ZERO, byte_count: 1 };
+        let (version, mut keeper) =
+            (DatasetVersion { number: 1, content }, DatasetKeeper::default());
+        keeper.table.former_versions.push((version, Sequence(5)));
+        keeper.record_report(WorkerId(0), vec![DatasetProgress::new(version)]);
+        let mut context = create_context(1);
+        assert_eq!(keeper.list_missing_versions(&context), [1]);
+        context.config.expected_workers.push(WorkerId(1));
+        assert!(keeper.list_missing_versions(&context).is_empty());
+    }
 
     #[test]
     fn versions_that_the_first_block_replaces_stay_readable() {

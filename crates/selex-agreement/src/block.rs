@@ -8,7 +8,7 @@ use selex_types::{Block, Digest, Height, Timestamp};
 use crate::BlockId;
 
 /// What a block counts against a memory limit beyond its payload.
-const BLOCK_OVERHEAD_BYTES: usize = 256;
+pub const BLOCK_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockBody {

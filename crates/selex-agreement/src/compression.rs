@@ -21,13 +21,17 @@ use crate::block::BlockBody;
 
 const MAX_BYTES_PER_ENTRY: usize = 16 << 20;
 const BATCH_OVERHEAD_BYTES: usize = 256;
+/// Each refers to a request, which has a signature of 64 bytes.
+const MAX_REFERENCE_COUNT: usize = MAX_BLOCK_BYTES / 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompressedBlock {
     /// Its payload has only the bytes that are not copied.
     literals: BlockBody,
     pub digest: Digest,
+    #[borsh(deserialize_with = "selex_types::deserialize_list::<MAX_REFERENCE_COUNT, _>")]
     batches: Vec<BatchId>,
+    #[borsh(deserialize_with = "selex_types::deserialize_list::<MAX_REFERENCE_COUNT, _>")]
     references: Vec<Reference>,
 }
 
@@ -221,6 +225,27 @@ mod tests {
     use selex_types::{Height, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn compressed_block_has_no_more_references_or_batches_than_a_block_has_requests() {
+        let (height, time, payload) = (Height(1), Timestamp(1), Bytes::new());
+        let literals = BlockBody { height, time, parent: Digest::ZERO, payload };
+        let batch = RequestBatch::new(ReplicaId(1), Bytes::new()).get_id();
+        let reference = Reference { literal_bytes: 0, batch_index: 0, offset: 0, length: 0 };
+        let is_accepted = |(batch_count, reference_count)| {
+            let (batches, references) =
+                (vec![batch; batch_count], vec![reference; reference_count]);
+            let block = CompressedBlock {
+                literals: literals.clone(),
+                digest: Digest::ZERO,
+                batches,
+                references,
+            };
+            selex_types::decode::<CompressedBlock>(&selex_types::encode(&block)).is_ok()
+        };
+        let counts = [(1 << 16, 1 << 16), ((1 << 16) + 1, 1), (1, (1 << 16) + 1)];
+        assert_eq!(counts.map(is_accepted), [true, false, false]);
+    }
 
     #[test]
     fn block_expands_only_to_its_digest() {

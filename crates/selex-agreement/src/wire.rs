@@ -11,11 +11,12 @@ use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{Digest, ReplicaSet};
 
 use crate::BlockId;
-use crate::block::BlockBody;
+use crate::block::{BLOCK_OVERHEAD_BYTES, BlockBody};
 use crate::block_clock::ClockResponse;
 use crate::compression::CompressedBlock;
 
 const MAX_FRAME_MESSAGE_COUNT: usize = 8;
+const MAX_RESPONSE_BLOCK_COUNT: usize = SYNC_CHUNK_BYTES.div_ceil(BLOCK_OVERHEAD_BYTES);
 /// Exceeds the size of a certificate of the largest membership.
 const MAX_ENGINE_MESSAGE_BYTES: usize = 8 << 10;
 
@@ -74,6 +75,7 @@ pub enum Message {
     /// block.
     BlockResponse {
         digest: Digest,
+        #[borsh(deserialize_with = "selex_types::deserialize_list::<MAX_RESPONSE_BLOCK_COUNT, _>")]
         blocks: Vec<BlockBody>,
     },
     /// Asks for a summary.

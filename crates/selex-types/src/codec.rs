@@ -85,7 +85,7 @@ pub(crate) fn deserialize_short_list<T: BorshDeserialize, L: FromIterator<T>>(
 }
 
 /// Decodes a `Vec` of at most `LIMIT` items. It refuses a longer one before it reads any item.
-pub(crate) fn deserialize_list<const LIMIT: usize, T: BorshDeserialize>(
+pub fn deserialize_list<const LIMIT: usize, T: BorshDeserialize>(
     reader: &mut impl io::Read,
 ) -> io::Result<Vec<T>> {
     let count = u32::deserialize_reader(reader)? as usize;

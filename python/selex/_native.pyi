@@ -14,8 +14,8 @@ __all__ = [
 ]
 
 def convert_risk_arrays(
-    source_path: str | PathLike[str], output_path: str | PathLike[str], parameters: dict[str, str]
-) -> list[str]: ...
+    source_path: str | PathLike[str], temporary_directory: str, parameters: dict[str, str]
+) -> tuple[int, list[str]]: ...
 def verify_proof(
     cluster_directory: str | PathLike[str], proof: bytes, program: str | PathLike[str] | None
 ) -> tuple[str, str | None, str | None]: ...

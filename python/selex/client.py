@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from os import PathLike
-from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
@@ -22,6 +21,7 @@ from selex.datasets import (
     decode_datasets,
     decode_result,
     decode_upload,
+    get_descriptor_path,
 )
 from selex.operations import GetMargin, ListPortfolios, Operation, ReplyT
 from selex.portfolios import Deficits, MarginResult, collect_deficits
@@ -362,10 +362,10 @@ class Client(_BaseClient):
 
         With `row_count`, a file with another number of rows raises `RejectedError`.
         """
-        with TemporaryDirectory() as directory:
-            dataset_path = convert_risk_arrays(
-                path, directory, currency=currency, tail_count=tail_count, row_count=row_count
-            )
+        with convert_risk_arrays(
+            path, currency=currency, tail_count=tail_count, row_count=row_count
+        ) as file:
+            dataset_path = get_descriptor_path(file)
             return self.upload_dataset("risk_arrays", dataset_path, timeout, confirm=confirm)
 
     def list_datasets(self, timeout: float | None = None) -> list[Dataset]:
@@ -534,8 +534,8 @@ class AsyncClient(_BaseClient):
     ) -> DatasetVersion:
         """Like `Client.upload_risk_arrays`."""
         parameters = {"currency": currency, "tail_count": tail_count, "row_count": row_count}
-        with TemporaryDirectory() as directory:
-            converted = await asyncio.to_thread(convert_risk_arrays, path, directory, **parameters)
+        with await asyncio.to_thread(convert_risk_arrays, path, **parameters) as file:
+            converted = get_descriptor_path(file)
             return await self.upload_dataset("risk_arrays", converted, timeout, confirm=confirm)
 
     async def list_datasets(self, timeout: float | None = None) -> list[Dataset]:

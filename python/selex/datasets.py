@@ -1,11 +1,12 @@
 """The versions of datasets."""
 
 import json
+import os
 import warnings
 from dataclasses import dataclass, field
 from os import PathLike
-from pathlib import Path
-from typing import Any
+from tempfile import gettempdir
+from typing import Any, BinaryIO
 
 from selex import _native, errors
 
@@ -38,19 +39,22 @@ class Dataset:
     staged: DatasetVersion | None
 
 
-def convert_risk_arrays(
-    path: str | PathLike[str], output_directory: str, **parameters: str | int | None
-) -> Path:
-    """Converts the CSV file at `path`, and returns the path of the dataset."""
-    output_path = Path(output_directory, "risk_arrays.bin")
+def convert_risk_arrays(path: str | PathLike[str], **parameters: str | int | None) -> BinaryIO:
+    """Converts the CSV file at `path`, and returns the dataset in an unnamed temporary file."""
     texts = {name: str(value) for name, value in parameters.items() if value is not None}
     try:
-        messages = _native.convert_risk_arrays(path, output_path, texts)
+        descriptor, messages = _native.convert_risk_arrays(path, gettempdir(), texts)
     except ValueError as error:
         raise errors.RejectedError(str(error)) from None
+    file = os.fdopen(descriptor, "rb")
     for message in messages:
         warnings.warn(message, stacklevel=3)
-    return output_path
+    return file
+
+
+def get_descriptor_path(file: BinaryIO) -> str:
+    """Returns a path that opens `file`, in this process and while it is open."""
+    return f"/proc/self/fd/{file.fileno()}"
 
 
 def decode_result(outcome: str) -> Any:

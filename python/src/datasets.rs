@@ -1,27 +1,30 @@
 //! The operations on datasets, whose outcomes cross as JSON.
 
 use std::collections::BTreeMap;
+use std::os::fd::{IntoRawFd, RawFd};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use pyo3::prelude::*;
 use selex_client::{CallContext, Client, DatasetCallError, DatasetUpload, Identity};
+use selex_filesystem::TemporaryFile;
 use selex_margin_csv::ConvertedArrays;
 use serde_json::json;
 
-/// Converts the CSV file at `source_path` to the dataset at `output_path`, and returns the warnings.
+/// Converts the CSV file at `source_path` to a dataset in an unnamed file. Returns a descriptor of that,
+/// which the caller closes, and the warnings.
 #[pyfunction]
 pub fn convert_risk_arrays(
     python: Python<'_>,
     source_path: PathBuf,
-    output_path: PathBuf,
+    temporary_directory: PathBuf,
     parameters: BTreeMap<String, String>,
-) -> PyResult<Vec<String>> {
+) -> PyResult<(RawFd, Vec<String>)> {
     python.detach(|| {
         let arrays = ConvertedArrays::read_upload(&source_path, &parameters)
             .map_err(crate::convert_error)?;
-        std::fs::write(output_path, arrays.bytes)?;
-        Ok(arrays.skipped_rows)
+        let file = TemporaryFile::create(&temporary_directory, &arrays.bytes)?;
+        Ok((file.file().try_clone()?.into_raw_fd(), arrays.skipped_rows))
     })
 }
 

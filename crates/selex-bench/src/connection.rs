@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use selex_checker::GeneratedDatasets;
 use selex_client::{Client, ClientOptions, ClusterStatus};
 use selex_config::ADMINISTRATOR_NAME;
+use selex_filesystem::TemporaryFile;
 use selex_types::timing::{POLL_INTERVAL, STALL_TIMEOUT};
 use selex_types::{Dataset, Query, QueryResponse, ReplicaStatus, Sequence};
 use tokio::runtime::Runtime;
@@ -127,8 +128,8 @@ impl Connection {
                 version.number
             );
             ensure!(active.len() <= status.max_fault_count, "{mismatch}");
-            let file = tempfile::NamedTempFile::new()?;
-            std::fs::write(&file, bytes).context("cannot write a generated dataset")?;
+            let file = TemporaryFile::create(&std::env::temp_dir(), bytes)
+                .context("cannot write a generated dataset")?;
             let key_path = cluster.directory.get_client_key_path(ADMINISTRATOR_NAME);
             let (client, identity) = (&self.client, self.client.load_identity(&key_path)?);
             let upload = client.upload_dataset(

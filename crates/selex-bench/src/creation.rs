@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use selex_config::{ClusterDirectory, read_toml};
+use selex_filesystem::{FileKind, WriteOptions, write_file};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_types::{ClientRecord, ExecutionMode, Parameters, Rules, SecretKey, Sequence};
 
@@ -30,7 +31,8 @@ pub fn create_cluster(
     let parameters = Parameters::new(execution, generator.get_object_count(), settings);
     let mut builder =
         ClusterBuilder::create(path, topology, topology.adjust_parameters(parameters))?;
-    std::fs::write(builder.directory().path().join(STATE_FILE_NAME), toml::to_string(state)?)?;
+    let path = builder.directory().path().join(STATE_FILE_NAME);
+    write_file(&path, toml::to_string(state)?.as_bytes(), WriteOptions::private(FileKind::New))?;
     for client in generator.list_clients() {
         let (id, key) = (client.id, SecretKey::generate());
         builder.add_client(id, ClientRecord::new(client.into_profile(key.public_key())), Some(key));

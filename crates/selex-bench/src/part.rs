@@ -1,11 +1,12 @@
 //! The measurements of one load generator, and their merge with those of the others.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
+use std::io::{BufReader, BufWriter};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_filesystem::{PendingFile, WriteOptions};
 use selex_types::{Digest, Sequence, WallTime};
 
 use crate::recording::Recording;
@@ -33,9 +34,9 @@ pub struct Part {
 impl Part {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let write_file = || {
-            let mut file = BufWriter::new(File::create(path)?);
+            let mut file = BufWriter::new(PendingFile::create(path, WriteOptions::OUTPUT)?);
             (MAGIC, self).serialize(&mut file)?;
-            file.flush()
+            file.into_inner()?.commit()
         };
         write_file().with_context(|| format!("cannot write {}", path.display()))
     }

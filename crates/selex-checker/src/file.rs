@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_filesystem::{PendingFile, WriteOptions};
 use selex_types::Revision;
 
 use crate::{Header, Record};
@@ -53,14 +54,15 @@ impl HistoryError {
 /// Appends records to a new history file through a buffer.
 pub struct HistoryWriter {
     path: PathBuf,
-    file: BufWriter<File>,
+    file: BufWriter<PendingFile>,
     hasher: blake3::Hasher,
 }
 
 impl HistoryWriter {
     /// Creates or replaces the file at `path`.
     pub fn create(path: &Path, header: &Header) -> Result<Self, HistoryError> {
-        let file = File::create(path).map_err(|cause| HistoryError::from_io(path, cause))?;
+        let file = PendingFile::create(path, WriteOptions::OUTPUT)
+            .map_err(|cause| HistoryError::from_io(path, cause))?;
         let file = BufWriter::with_capacity(BUFFER_BYTES, file);
         let mut writer = Self { path: path.into(), file, hasher: blake3::Hasher::new() };
         writer.write_parts(&[&MAGIC, &FORMAT_VERSION.to_le_bytes()])?;
@@ -76,7 +78,8 @@ impl HistoryWriter {
     pub fn finish(mut self) -> Result<(), HistoryError> {
         let digest = self.hasher.finalize();
         self.write_parts(&[&0u32.to_le_bytes(), digest.as_bytes()])?;
-        self.file.flush().map_err(|cause| HistoryError::from_io(&self.path, cause))
+        let file = self.file.into_inner().map_err(io::Error::from);
+        file.and_then(PendingFile::commit).map_err(|cause| HistoryError::from_io(&self.path, cause))
     }
 
     fn write_frame(&mut self, value: &impl BorshSerialize) -> Result<(), HistoryError> {

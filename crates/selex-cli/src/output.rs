@@ -2,9 +2,11 @@
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stdout};
+use std::path::Path;
 use std::sync::OnceLock;
 
 use anyhow::Context;
+use selex_filesystem::{WriteOptions, is_standard_output, write_file};
 
 static REPORT_ERROR: OnceLock<String> = OnceLock::new();
 
@@ -42,6 +44,13 @@ pub fn print_message(line: impl Display) {
     if let Err(error) = print_line(line) {
         REPORT_ERROR.get_or_init(|| format!("{error:#}"));
     }
+}
+
+/// Writes the file that a user has named. Returns whether standard output is still free for a report.
+pub fn write_output(path: &Path, bytes: &[u8]) -> anyhow::Result<bool> {
+    write_file(path, bytes, WriteOptions::OUTPUT)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(!is_standard_output(path))
 }
 
 /// Fails if [`print_message`] has lost a line.

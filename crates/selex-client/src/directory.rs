@@ -1,6 +1,5 @@
 //! Opens a client from the files that `selex init` writes.
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 
@@ -41,8 +40,7 @@ impl Client {
         membership: &Membership,
     ) -> io::Result<()> {
         // `membership.toml` itself is replaced, and so cannot carry the lock.
-        let lock = File::open(directory.path().join("cluster.toml"))?;
-        lock.lock()?;
+        let _lock = selex_filesystem::lock_file(&directory.path().join("membership.lock"))?;
         let stored = directory.load_cluster_for_client().map_err(io::Error::other)?;
         if stored.id != cluster || stored.membership.epoch >= membership.epoch {
             return Ok(());

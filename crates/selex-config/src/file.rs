@@ -1,13 +1,11 @@
 //! Reads and atomically writes versioned TOML files.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
+use selex_filesystem::{FileKind, WriteOptions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::{NamedTempFile, PersistError};
 use toml::de::{DeTable, Deserializer};
 
 /// The `version` of every file in a cluster directory.
@@ -100,7 +98,8 @@ pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
         self.validate().map_err(|cause| ConfigError::invalid(path, cause))?;
         let body = toml::to_string(self).map_err(|error| ConfigError::invalid(path, error))?;
         let text = format!("version = {FORMAT_VERSION}\n{body}");
-        replace_file(path, &text, Self::MODE, durability)
+        let is_synced = durability == Durability::Synced;
+        write_text(path, &text, WriteOptions { kind: FileKind::State, mode: Self::MODE, is_synced })
             .map_err(ConfigError::from_io("write", path))
     }
 }
@@ -112,44 +111,10 @@ pub(crate) enum Durability {
     Deferred,
 }
 
-fn replace_file(path: &Path, text: &str, mode: u32, durability: Durability) -> io::Result<()> {
-    write_atomically(path, text, mode, durability, |file| file.persist(path))
-}
-
-/// Fails with `AlreadyExists` if `path` exists. No reader sees a partial file.
-pub(crate) fn create_new_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
-    write_atomically(path, text, mode, Durability::Synced, |file| file.persist_noclobber(path))
-}
-
-fn write_atomically(
-    path: &Path,
-    text: &str,
-    mode: u32,
-    durability: Durability,
-    persist: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
-) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    let parent = parent.unwrap_or(Path::new("."));
-    selex_filesystem::create_directories(parent)?;
-    let mut builder = tempfile::Builder::new();
-    let mut file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
-    // Whoever has put a file at `path` must not gain a secret by that.
-    match path.metadata().ok().filter(|_| mode == PUBLIC_MODE) {
-        Some(replaced) => {
-            file.as_file().set_permissions(Permissions::from_mode(replaced.mode() & mode))?;
-            selex_filesystem::copy_owner(file.as_file(), &replaced)?;
-        }
-        None => selex_filesystem::inherit_owner(file.as_file(), file.path())?,
-    }
-    file.write_all(text.as_bytes())?;
-    if durability == Durability::Synced {
-        file.as_file().sync_all()?;
-    }
-    persist(file)?;
-    if durability == Durability::Synced {
-        selex_filesystem::sync_directory(parent)?;
-    }
-    Ok(())
+/// Writes `text` to `path`, whose directory it creates if needed.
+pub(crate) fn write_text(path: &Path, text: &str, options: WriteOptions) -> io::Result<()> {
+    selex_filesystem::create_directories(&path.with_file_name("."))?;
+    selex_filesystem::write_file(path, text.as_bytes(), options)
 }
 
 pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(

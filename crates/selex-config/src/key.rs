@@ -4,13 +4,12 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use selex_filesystem::PRIVATE_MODE;
 use selex_types::{ClientId, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
 use crate::file::{ConfigFile, Durability};
-
-pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
 /// What a client signs its requests with.
 #[derive(Clone, Debug)]

@@ -3,11 +3,12 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use selex_filesystem::{FileKind, WriteOptions};
 use selex_types::SecretKey;
 
 use crate::ConfigError;
-use crate::file::{create_new_file, read_text};
-use crate::key::{PRIVATE_MODE, check_private_mode};
+use crate::file::{read_text, write_text};
+use crate::key::check_private_mode;
 
 const MIN_TOKEN_LENGTH: usize = 32;
 
@@ -16,7 +17,7 @@ pub fn provide_token(path: &Path) -> Result<String, ConfigError> {
     if !path.try_exists().map_err(ConfigError::from_io("read", path))? {
         let text = hex::encode(SecretKey::generate().to_seed()) + "\n";
         // Gateways that start at the same time must all use the token of the first.
-        if let Err(error) = create_new_file(path, &text, PRIVATE_MODE)
+        if let Err(error) = write_text(path, &text, WriteOptions::private(FileKind::New))
             && error.kind() != ErrorKind::AlreadyExists
         {
             return Err(ConfigError::from_io("create", path)(error));

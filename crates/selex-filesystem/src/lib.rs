@@ -4,17 +4,21 @@ mod direct;
 mod extents;
 mod ownership;
 mod temporary;
+mod writing;
 
-use std::fs::{self, File, Permissions, TryLockError};
-use std::io::{self, Read, Write};
+use std::fs::{File, Permissions, TryLockError};
+use std::io::{self, Read};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct};
 pub use ownership::{copy_owner, create_directories, inherit_owner};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::io::Errno;
 pub use temporary::TemporaryFile;
+pub use writing::{
+    FileKind, PRIVATE_MODE, PendingFile, WriteOptions, is_standard_output, write_file,
+};
 
 /// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
 /// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.
@@ -75,20 +79,31 @@ pub fn verify_file_path(file: &File, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces the contents of `path` atomically and durably. The file is private to this user.
+/// Replaces the contents of `path`, which has one writer at a time. The file is private to this user.
 pub fn replace_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(&temporary_path)?;
-    inherit_owner(&file, &temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    sync_directory(&path.with_file_name("."))
+    write_file(path, bytes, WriteOptions::private(FileKind::LockedState))
+}
+
+/// Creates a private file for the owner of its directory, in which no reader looks yet. The caller syncs it.
+pub fn create_private_file(path: &Path) -> io::Result<File> {
+    let file = File::options().write(true).create_new(true).mode(PRIVATE_MODE).open(path)?;
+    inherit_owner(&file, path).map(|()| file)
+}
+
+/// Creates the empty file `path` if needed, and waits for its lock, which lasts until the handle is dropped.
+pub fn lock_file(path: &Path) -> io::Result<File> {
+    // NFS grants an exclusive lock only to a writable descriptor.
+    let mut options = File::options();
+    options.write(true).create(true).mode(PRIVATE_MODE);
+    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
+    inherit_owner(&file, path)?;
+    file.lock().map(|()| file)
+}
+
+/// Returns whether a file system is mounted at `path`, which no rename can then replace.
+pub fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Raises the process's soft limit on open files to its hard limit.

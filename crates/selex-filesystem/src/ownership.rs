@@ -27,8 +27,13 @@ pub fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
     let (opened, entry) = (file.metadata()?, path.symlink_metadata()?);
     let is_link = (opened.dev(), opened.ino()) != (entry.dev(), entry.ino())
         || (!opened.is_dir() && opened.nlink() > 1);
-    let directory = path.with_file_name(".").metadata()?;
-    if is_link || directory.uid() == opened.uid() {
+    if is_link { Ok(()) } else { inherit_directory_owner(file, &path.with_file_name(".")) }
+}
+
+/// If this process is root, gives `file`, which it has created in `directory`, the owner of that.
+pub(crate) fn inherit_directory_owner(file: &File, directory: &Path) -> io::Result<()> {
+    let directory = directory.metadata()?;
+    if !rustix::process::geteuid().is_root() || directory.uid() == file.metadata()?.uid() {
         return Ok(());
     }
     copy_owner(file, &directory)

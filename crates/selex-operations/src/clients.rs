@@ -8,6 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use selex_config::{ClientKey, ClusterDirectory, InitialClient};
+use selex_filesystem::{FileKind, WriteOptions, create_directories, write_file};
 use selex_types::{AdminCommand, ClientId, ClientRecord, Command, HistoryRecord, Sequence};
 
 use crate::error::{OperationError, Result};
@@ -116,14 +117,22 @@ impl RestoredClients {
         if !source.exists() {
             return Ok(skipped_files);
         }
-        fs::create_dir_all(&target).map_err(OperationError::from_io("create", &target))?;
+        create_directories(&target).map_err(OperationError::from_io("create", &target))?;
         for path in list_files(&source, "key")? {
             match ClientKey::load(&path) {
                 Ok(key) if self.is_registered(&key) => {
                     let token_path = Some(path.with_extension("token")).filter(|it| it.exists());
                     for path in token_path.iter().chain([&path]) {
                         let name = path.file_name().expect("a listed file has a name");
-                        fs::copy(path, target.join(name))
+                        let options = WriteOptions::private(FileKind::State);
+                        fs::read(path)
+                            .and_then(|bytes| {
+                                write_file(
+                                    &target.join(name),
+                                    &bytes,
+                                    WriteOptions { is_synced: false, ..options },
+                                )
+                            })
                             .map_err(OperationError::from_io("copy", path))?;
                     }
                 }

@@ -1,13 +1,11 @@
 //! `selex convert-arrays`: converts a CSV file of risk arrays to the dataset.
 
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use selex_bench::interrupt::InterruptGuard;
+use selex_cli::output::write_output;
 use selex_margin::{Currency, RISK_ARRAYS_DATASET, RiskArrays};
 use selex_margin_csv::{ConvertedArrays, ExpectedTotal, ImportOptions, RowAddress};
-use tempfile::NamedTempFile;
 
 use crate::import::{create_progress_reporter, print_warning_lines};
 
@@ -45,11 +43,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let converted =
         ConvertedArrays::read(&file, currency.as_ref(), options, create_progress_reporter())?;
     print_warning_lines(converted.skipped_rows);
-    let write_output = || {
-        let directory = std::path::absolute(&output)?.with_file_name("");
-        anyhow::Ok(write_temporary_file(&directory, &converted.bytes)?.persist(&output)?)
-    };
-    write_output().with_context(|| format!("cannot write {}", output.display()))?;
+    if !write_output(&output, &converted.bytes)? {
+        return Ok(());
+    }
     println!("{}", RiskArrays::new(&converted.bytes)?);
     if tail_count.is_none() {
         println!(
@@ -58,9 +54,4 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     println!("Next: selex dataset upload {RISK_ARRAYS_DATASET} {}", output.display());
     Ok(())
-}
-
-pub fn write_temporary_file(directory: &Path, bytes: &[u8]) -> std::io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(bytes).map(|()| file)
 }

@@ -8,6 +8,7 @@ use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_cli::output::{escape_invisible_characters, print_message};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
+use selex_filesystem::TemporaryFile;
 use selex_margin::{RiskArrays, is_portfolio_object, list_standard_clients};
 use selex_margin_csv::{
     ControlTotals, ErrorReport, ExpectedTotal, Import, ImportOptions, ImportedClient, Omissions,
@@ -18,7 +19,6 @@ use selex_types::{
     ClientId, ClientRecord, ClientTemplate, Digest, ExecutionMode, Parameters, SecretKey, Sequence,
 };
 
-use crate::arrays::write_temporary_file;
 use crate::export::omissions::{Omission, check_omissions};
 
 #[derive(clap::Args)]
@@ -147,7 +147,7 @@ fn write_objects(
     temporary_directory: &Path,
 ) -> anyhow::Result<ControlTotals> {
     if let Some((version, bytes)) = import.get_risk_arrays() {
-        let file = write_temporary_file(temporary_directory, bytes)?;
+        let file = TemporaryFile::create(temporary_directory, bytes)?;
         loader.add_dataset(version, file.path().into())?;
         print_message(RiskArrays::new(bytes)?);
     }

@@ -52,6 +52,7 @@ mod waits;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use selex_filesystem::{WriteOptions, write_file};
 use selex_types::ExecutionMode;
 use serde::Serialize;
 
@@ -235,7 +236,8 @@ impl Report {
             files.push((get_sibling_path(path, "load.svg"), plots::plot_latency_by_load(self)?));
         }
         files.into_iter().try_for_each(|(path, text)| {
-            std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+            write_file(&path, text.as_bytes(), WriteOptions::OUTPUT)
+                .with_context(|| format!("cannot write {}", path.display()))
         })
     }
 

@@ -87,7 +87,7 @@ impl<'a> Bench<'a> {
     ) -> anyhow::Result<Self> {
         let workload = &options.workload;
         let parent = options.report_path.parent().unwrap_or(".".as_ref());
-        std::fs::create_dir_all(parent)
+        selex_filesystem::create_directories(&parent.join("."))
             .with_context(|| format!("cannot create {}", parent.display()))?;
         if let ClusterSource::Temporary(_) = options.cluster {
             let state = (options.create_generator)(&workload.describe_state())?.describe_state();

@@ -1,19 +1,18 @@
 //! `selex proof`: fetches, extracts or verifies the proof of one result.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use selex_config::ADMINISTRATOR_NAME;
 use selex_gateway::ProofDescription;
 use selex_types::{MAX_PROOF_BYTES, ResultProof, Sequence};
-use tempfile::NamedTempFile;
 
 use super::recovery::{SourceArgument, default_to_selected_cluster};
 use crate::Api;
 use crate::connection::{CallerArguments, ClusterArgument};
-use crate::output::{escape_invisible_characters, print_line, print_message};
+use crate::output::{escape_invisible_characters, print_line, print_message, write_output};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -80,13 +79,9 @@ pub fn run_command<A: Api>(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn save_proof(proof: &ResultProof, path: &Path) -> anyhow::Result<()> {
-    let write_file = || {
-        let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
-        file.write_all(&proof.encode_file())?;
-        file.as_file().sync_data()?;
-        anyhow::Ok(file.persist(path)?)
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))?;
+    if !write_output(path, &proof.encode_file())? {
+        return Ok(());
+    }
     print_message(format_args!(
         "Wrote the proof of request {} to {}.",
         proof.record.sequence,

@@ -126,10 +126,8 @@ impl RecoveryArguments {
         cluster_path: &Path,
     ) -> anyhow::Result<RecoveredState> {
         let Some(archive) = archive else { return Ok(RecoveredState::from_backup(backup)?) };
-        let cluster_path = std::path::absolute(cluster_path)?;
-        let parent = cluster_path.ancestors().skip(1).find(|path| path.is_dir());
-        let scratch_directory =
-            self.scratch_directory.as_deref().or(parent).unwrap_or(&cluster_path);
+        let parent = selex_replica::StagingDirectory::find_scratch_parent(cluster_path)?;
+        let scratch_directory = self.scratch_directory.as_deref().unwrap_or(&parent);
         replay_archive(
             backup,
             &ReplayOptions { archive, until_sequence, create_service, scratch_directory },

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use selex_client::{CallError, Client, Identity, Stop, StopRefusal};
 use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, read_toml};
+use selex_filesystem::{FileKind, WriteOptions, write_file};
 use selex_replica::{StagingDirectory, Topology};
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
 use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
@@ -163,8 +164,9 @@ fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Resu
         );
     }
     validate_member(cluster, arguments.replica, &member)?;
-    std::fs::write(directory.path().join(MEMBER_FILE_NAME), toml::to_string(&member)?)?;
-    staging.publish()?;
+    let (path, text) = (directory.path().join(MEMBER_FILE_NAME), toml::to_string(&member)?);
+    write_file(&path, text.as_bytes(), WriteOptions::private(FileKind::New))?;
+    staging.publish(MEMBER_FILE_NAME)?;
     Ok(member)
 }
 

@@ -1,11 +1,12 @@
 //! The list of events, which is kept in a file so that it survives the dashboard's restart.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use selex_client::{ClusterStatus, ReplicaState};
+use selex_filesystem::{WriteOptions, write_file};
 use selex_types::{ReplicaId, Timestamp, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -38,12 +39,15 @@ impl EventLog {
     /// Returns an empty log if `path` does not exist, or is an empty or truncated file. Any other
     /// content is an error, because a save would overwrite it.
     pub fn load(path: &Path) -> io::Result<Self> {
+        if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(io::Error::other("it is not a regular file"));
+        }
         let bytes = match std::fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             result => result?,
         };
         match serde_json::from_slice(&bytes) {
-            Err(error) if error.is_eof() && path.is_file() => {
+            Err(error) if error.is_eof() => {
                 tracing::warn!(path = %path.display(), "discarding the truncated event file");
                 Ok(Self::default())
             }
@@ -52,11 +56,7 @@ impl EventLog {
     }
 
     pub fn save(&self, path: PathBuf) -> io::Result<()> {
-        let directory = path.parent().filter(|parent| parent.is_dir()).unwrap_or(Path::new("."));
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.as_file().sync_all()?;
-        Ok(file.persist(path).map(drop)?)
+        write_file(&path, &serde_json::to_vec(self)?, WriteOptions::OUTPUT)
     }
 
     /// Returns whether `saved` lacks an event, or would misdate the start of a gap after a crash.

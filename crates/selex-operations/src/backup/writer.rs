@@ -360,7 +360,7 @@ impl BackupWriter {
         selex_config::ClusterDirectory::new(&self.directory).save_cluster(&config)?;
         self.remove_unused_files()?;
         if let Some(staging) = self.staging.take() {
-            self.directory = staging.publish()?.path().into();
+            self.directory = staging.publish(CHECKPOINT_FILE_NAME)?.path().into();
             self._lock = Some(lock_backup(&self.directory)?);
             let files = iter_files(&self.directory, checkpoint, &files);
             self.stamps =

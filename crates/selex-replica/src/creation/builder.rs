@@ -111,6 +111,7 @@ impl ClusterBuilder {
             })?;
         }
         self.loader.finish(sequence, self.clients)?;
-        self.staging.publish()
+        let cluster_path = self.staging.directory().get_cluster_path();
+        self.staging.publish(cluster_path.file_name().expect("it is a file's path"))
     }
 }

@@ -23,6 +23,8 @@ use crate::import::print_warnings;
 
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
 const BATCH_OBJECT_COUNT: usize = 64;
+/// An import refuses a directory without it.
+const REQUIRED_FILE_NAME: &str = "prices.csv";
 
 pub fn run_command(arguments: CheckpointArguments) -> anyhow::Result<()> {
     let started_at = Instant::now();
@@ -74,7 +76,7 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     let (warnings, omissions) = exporter.finish()?;
     print_warnings(&warnings);
     print_omissions(omissions);
-    staging.publish()?;
+    staging.publish(REQUIRED_FILE_NAME)?;
     Ok(reader.checkpoint().clone())
 }
 

@@ -1,11 +1,10 @@
 //! Data directories that belong to another cluster, are emptied while in use, or are in unusual locations.
 
 use std::fs;
-use std::process::Command;
 
 use selex_replica::allocate_ports;
 
-use crate::common::{ChildGuard, PROGRAM, Workspace, wait_until};
+use crate::common::{ChildGuard, Workspace, wait_until};
 
 fn assert_exit(workspace: &Workspace, mut process: ChildGuard, expected_message: &str) {
     wait_until("the process's exit", || process.0.try_wait().unwrap().is_some());
@@ -111,19 +110,4 @@ fn migrate_checks_the_data_directory_of_the_command_line() {
     workspace.assert_error(command, "locked by another process");
     drop(process);
     assert!(workspace.run_command(command).starts_with("replica-0: ready, with a checkpoint"));
-}
-
-#[test]
-fn output_directory_that_is_a_mount_point_is_refused_at_the_start() {
-    let workspace = Workspace::new();
-    let script = "mkdir volume && mount -t tmpfs tmpfs volume && echo mounted && \
-                  exec \"$0\" init --replicas 4 --cluster volume";
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", script, PROGRAM]);
-    let output = command.current_dir(workspace.get_path("")).output().unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    if !output.stdout.starts_with(b"mounted") {
-        return eprintln!("skipped: cannot mount a file system: {message}");
-    }
-    assert!(message.contains("volume is a mount point"), "{message}");
 }

@@ -24,6 +24,7 @@ mod import_export;
 mod keys;
 mod lifecycle;
 mod lost_requests;
+mod output_files;
 mod owners;
 mod portfolios;
 mod proofs;

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use selex_margin::{Decimal, Name};
@@ -14,7 +13,6 @@ use crate::table::{NameForm, classify_name, is_totals_label};
 use crate::text::{TEXT_PREFIX, escape_inner_formulas, may_be_boolean_or_date};
 
 const BUFFER_BYTES: usize = 256 << 10;
-const OWNER_ONLY_MODE: u32 = 0o600;
 
 /// A name that is formatted once for many rows. A short one is inline, which saves a cache miss.
 #[derive(Clone, Default)]
@@ -115,8 +113,7 @@ impl Rows {
 }
 
 pub(super) fn create_private_file(path: &Path) -> Result<File, CsvError> {
-    let file = File::options().write(true).create_new(true).mode(OWNER_ONLY_MODE).open(path);
-    file.map_err(CsvError::for_io(path))
+    selex_filesystem::create_private_file(path).map_err(CsvError::for_io(path))
 }
 
 pub(super) struct RowFile {

@@ -44,7 +44,7 @@ Two firms that share their signatures can still test guesses that way, until the
 | Who may see a stored error | **A key with the sender's roles, which the evidence now has** | Chosen. The service cannot tell whose data a text has |
 | What the others get | A rejection | False for a call that took effect, and the caller would send it again with a new key |
 | | **An unknown outcome** | Chosen. A stored rejection stays a rejection |
-| A limited key uses an idempotency key first | Refuse its forbidden calls before ordering | It can use an allowed one, such as `get_market`. Before revision 5 this is all that is possible, and it applies to every key, since any may have lost roles |
+| A limited key uses an idempotency key first | Refuse its forbidden calls before ordering | It can use an allowed one, such as `get_market`. Before revision 5 this is all that is possible. I first applied it to every key, since any may have lost roles, but a refused call keeps its session from acknowledging, so any firm's mistake could delay its other calls |
 | | Separate idempotency keys per set of roles | A repeat with another signing key would take effect twice |
 | | **Append the use with further roles to the same entry** | Chosen. A lookup reads the same pages, and each operation keeps its outcome |
 | Which of its rejections bind the others | None of the service's | My first version. [A rejected call then took effect](bugs/access3-1-access3-2-access3-3-limited-keys.md) |

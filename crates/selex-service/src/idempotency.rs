@@ -239,7 +239,9 @@ impl<'a> KeyedRequest<'a> {
                 .map(|_| Failure::IdempotencyKeyUnresolved { sequence }),
             // The service cannot tell whose data an error has.
             Err(Failure::Service(_)) => {
-                authorize(None, sender.map(|sender| sender.roles)).err().map(Failure::Service)
+                let unknown_roles = context.key_use.has_fewer_roles.then_some(u32::MAX);
+                let roles = sender.map(|sender| sender.roles).or(unknown_roles);
+                authorize(None, roles).err().map(Failure::Service)
             }
             Err(_) => None,
         };

@@ -918,3 +918,14 @@ fn reservation_of_a_key_with_fewer_roles_displaces_no_later_use() {
         assert!(matches!(server.call_with_roles(roles, payload), Err(Failure::Repeated { .. })));
     }
 }
+
+#[test]
+fn rejection_from_before_revision_5_loses_its_cause_for_a_key_with_fewer_roles() {
+    let mut server = Server::new(ObjectId(7), 8);
+    server.context.revision = Revision::R4;
+    let rejection = server.call_with_roles(3, b"fail");
+    server.context.revision = Revision::R5;
+    let result = server.call_with_roles(1, b"fail");
+    assert!(matches!(result, Err(Failure::Service(cause)) if cause.contains("further roles")));
+    assert_eq!(server.call_with_roles(3, b"fail"), rejection);
+}

@@ -222,9 +222,9 @@ impl Admission {
         if self.is_allowed(record, request) {
             return None;
         }
-        // Its execution would return the result that a key with further roles got, or decide that key's outcome.
         if !context.state.control.rules.revision.authorizes_repeats()
-            && request.get_declared_plan().iter_writes().any(ObjectId::is_key_index_node)
+            && access
+                .is_some_and(|access| self.may_repeat_other_call(record, access.roles, request))
         {
             return Some(Refusal::Unauthorized);
         }
@@ -233,6 +233,24 @@ impl Admission {
         let limiter = limiter.or_insert_with(|| FORBIDDEN_REQUEST_LIMIT.create_limiter());
         let cost = FORBIDDEN_REQUEST_LIMIT.compute_cost(1, 0, 0);
         (!limiter.try_charge(context.now, cost)).then_some(Refusal::Throttled)
+    }
+
+    /// Returns whether the forbidden `request` of a key with `roles` has an idempotency key that another key, or
+    /// this one before a suspension, may use for that operation. Its execution would return or decide that outcome.
+    ///
+    /// No other forbidden request is refused, since a refused one keeps its session from acknowledging.
+    fn may_repeat_other_call(
+        &self,
+        record: &ClientRecord,
+        roles: u32,
+        request: &PlannedRequest,
+    ) -> bool {
+        let Command::Service(payload) = &request.request.body.command else { return false };
+        let caller = Caller { client: request.request.body.id.client, roles };
+        let unlimited = Caller { roles: record.profile.roles, ..caller };
+        request.get_declared_plan().iter_writes().any(ObjectId::is_key_index_node)
+            && (call_service(|| self.service.authorize(unlimited, payload)).is_ok()
+                || call_service(|| self.service.authorize_result(caller, payload, None)).is_err())
     }
 
     fn is_allowed(&self, record: &ClientRecord, request: &PlannedRequest) -> bool {

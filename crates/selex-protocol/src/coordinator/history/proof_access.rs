@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use selex_service::{ReadableObjects, Service, may_read_objects, may_read_result};
 use selex_types::{
-    Caller, Command, HistoryChunk, HistoryRecord, KeyAccess, ProofRefusal, RecordProof, decode,
-    split_records,
+    AdminCommand, Caller, Command, HistoryChunk, HistoryRecord, KeyAccess, ProofRefusal,
+    RecordProof, decode, split_records,
 };
 
 use super::ProofQuery;
@@ -71,7 +71,7 @@ impl ProofAccess {
         let records = Vec::from_iter(split_records(&chunk.records));
         self.is_path_unchecked = self.service.get_readable_objects(self.caller)
             != ReadableObjects::All
-            && decode(records[0]).is_ok_and(|first: HistoryRecord| first.salt.is_none());
+            && decode(records[0]).is_ok_and(|first| may_follow_unsalted_record(&first));
         let mut siblings = path.iter_sibling_ranges(record.sequence);
         siblings.try_for_each(|range| self.check_hash(records[range].iter().copied()))
     }
@@ -115,4 +115,11 @@ impl ProofAccess {
         }
         exposure
     }
+}
+
+/// The first record with a salt is the activation's own.
+fn may_follow_unsalted_record(record: &HistoryRecord) -> bool {
+    record.salt.is_none()
+        || matches!(&record.request.body.command, Command::Admin(command)
+            if matches!(**command, AdminCommand::SetRevision { .. }))
 }

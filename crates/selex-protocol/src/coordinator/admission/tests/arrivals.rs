@@ -1,10 +1,12 @@
 //! Requests of known sessions, which bypass the pool.
 
 use selex_service::ObjectView;
-use selex_types::{BlockPayload, Plan, Request, decode};
+use selex_types::{BlockPayload, Caller, Plan, Request, decode};
 
 use super::*;
 
+const PRIVILEGED_ROLE: u32 = 1;
+const SUSPENDED_ROLE: u32 = 2;
 const FORBIDDEN_OBJECT: ObjectId = ObjectId(FIRST_READ_OBJECT - 1);
 pub(super) const FIRST_READ_OBJECT: u64 = 1 << 32;
 
@@ -21,8 +23,13 @@ impl Service for WriteService {
         Ok(Plan { accesses: vec![Access { object, mode }], cost_us: 100, max_reply_bytes })
     }
 
-    fn authorize(&self, _: selex_types::Caller, payload: &[u8]) -> Result<(), String> {
-        if decode(payload) == Ok(FORBIDDEN_OBJECT) { Err("forbidden".into()) } else { Ok(()) }
+    fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {
+        let is_allowed = decode(payload) != Ok(FORBIDDEN_OBJECT) || caller.roles == PRIVILEGED_ROLE;
+        is_allowed.then_some(()).ok_or("forbidden".into())
+    }
+
+    fn authorize_result(&self, caller: Caller, _: &[u8], _: Option<&[u8]>) -> Result<(), String> {
+        (caller.roles != SUSPENDED_ROLE).then_some(()).ok_or("suspended".into())
     }
 
     fn execute(
@@ -353,16 +360,36 @@ fn refused_request_that_the_leader_orders_keeps_its_subscriber() {
 }
 
 #[test]
-fn forbidden_request_with_an_idempotency_key_is_admitted_only_from_revision_5_on() {
-    for (revision, key, expected_count) in
-        [(Revision::R4, None, 1), (Revision::R4, Some("a"), 0), (Revision::R5, Some("a"), 1)]
-    {
-        let mut fixture = create_fixture();
+fn keyed_request_that_another_key_may_send_is_admitted_only_from_revision_5_on() {
+    for (revision, key, client_roles, expected_count) in [
+        (Revision::R4, Some("a"), PRIVILEGED_ROLE, 0),
+        (Revision::R4, Some("a"), SUSPENDED_ROLE, 0),
+        (Revision::R4, Some("a"), 0, 1),
+        (Revision::R4, None, PRIVILEGED_ROLE, 1),
+        (Revision::R5, Some("a"), PRIVILEGED_ROLE, 1),
+    ] {
+        let (mut fixture, limited_key) = (create_fixture(), PublicKey([1; 32]));
+        fixture.modify_client(BUSY, |record| {
+            let roles = Some(selex_types::KeyRoles { bits: 0, restriction_mask: SUSPENDED_ROLE });
+            record.profile.roles = client_roles;
+            record
+                .add_key(selex_types::AdditionalKey {
+                    key: limited_key,
+                    roles,
+                    is_read_only: false,
+                })
+                .unwrap();
+        });
         fixture.context.state.control.rules.revision = revision;
         fixture.options.idempotency_key = key.map(selex_types::IdempotencyKey::from_text);
         let mut forbidden = fixture.create_request(BUSY, 1);
-        forbidden.body.command = Command::Service(encode(&FORBIDDEN_OBJECT));
-        fixture.forward_requests(&[forbidden, fixture.create_request(BUSY, 2)]);
-        assert_eq!(fixture.admission.count_pooled_requests(), 1 + expected_count);
+        (forbidden.body.key, forbidden.body.command) =
+            (limited_key, Command::Service(encode(&FORBIDDEN_OBJECT)));
+        fixture.forward_requests(&[forbidden]);
+        assert_eq!(
+            fixture.admission.count_pooled_requests(),
+            expected_count,
+            "roles {client_roles}"
+        );
     }
 }

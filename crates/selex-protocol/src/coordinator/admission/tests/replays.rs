@@ -24,7 +24,11 @@ fn create_reads() -> (Fixture, [Request; 2]) {
 }
 
 impl Fixture {
-    fn modify_client(&mut self, client: ClientId, modify_record: impl FnOnce(&mut ClientRecord)) {
+    pub(super) fn modify_client(
+        &mut self,
+        client: ClientId,
+        modify_record: impl FnOnce(&mut ClientRecord),
+    ) {
         let registry = &mut self.context.state.registry;
         let mut tables = vec![selex_types::ClientTable::new(); selex_types::CLIENT_PARTITION_COUNT];
         for (id, record) in registry.iter() {

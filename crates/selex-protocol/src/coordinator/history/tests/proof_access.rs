@@ -32,6 +32,7 @@ impl Service for OwnerService {
 
 /// Returns the chunk after `base` with one write per letter: client 1's are accepted (`a`), keyed (`k`), denied
 /// (`d`), denied under revision 5 (`s`), or accepted and to be proven (`A`). Client 2 has sent `o`.
+/// The activation of revision 5 is `r`.
 pub(super) fn create_writes(base: HistoryPosition, letters: &str) -> HistoryChunk {
     let template = create_chunk(base, 0, letters.len() as u64);
     let records = template.iter_records().flatten().zip(letters.to_lowercase().into_bytes());
@@ -43,6 +44,11 @@ pub(super) fn create_writes(base: HistoryPosition, letters: &str) -> HistoryChun
         match letter {
             b'o' => record.caller.client = ClientId(2),
             b's' => (record.activated_revision, record.salt) = (Some(5), Some([1; 16])),
+            b'r' => {
+                (record.activated_revision, record.salt) = (Some(5), Some([1; 16]));
+                record.request.body.command =
+                    Command::Admin(AdminCommand::SetRevision { revision: 5 }.into());
+            }
             b'k' => {
                 let terms = record.request.body.terms.as_mut().unwrap();
                 terms.options.idempotency_key = Some(IdempotencyKey::from_text("k"));
@@ -84,11 +90,13 @@ fn is_provable(history: &str, roles: u32) -> bool {
 
 #[test]
 fn no_record_or_hash_of_a_proof_reveals_an_object_that_the_key_may_not_read() {
-    let provable = ["A", "a aAa a", "S", "sS s", "Aaod", "A od", "d o a A", "od A", "d s S"];
+    let provable =
+        ["A", "a aAa a", "S", "sS s", "Aaod", "A od", "d o a A", "od A", "d r S", "o rS"];
     for history in provable {
         assert!(is_provable(history, 1), "{history}");
     }
-    let refused = ["D", "K", "Ad", "kA", "Aoad", "ooooA d", "Aooodaaa", "o d a A", "A a d", "dS"];
+    let refused =
+        ["D", "K", "Ad", "kA", "Aoad", "ooooA d", "Aooodaaa", "o d a A", "A a d", "dS", "d rS"];
     for history in refused {
         assert!(!is_provable(history, 1), "{history}");
         assert!(is_provable(history, 1 | HOUSE_ROLE), "{history}");

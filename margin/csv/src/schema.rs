@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_margin::limits::SCENARIO_COUNT;
-use selex_margin::{LotKind, TradeState};
+use selex_margin::{LotKind, TailSetting, TradeState};
 use selex_types::{Digest, Height, LogicVersion, ObjectId, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +70,8 @@ pub(crate) const SORT_INDEX: Column = Column::new_number("sort_index", &[]);
 pub(crate) const REMOVED_INSTRUMENT: &str = "#removed";
 const PUT_CALL: Column = Column::new_text("put_call", &[]);
 const UNDERLYING: Column = Column::new_text("underlying", &[]).with_truncation_detected();
-const ISIN: Column = Column::new_text("isin", &[]).with_truncation_detected();
-const EXCHANGE: Column = Column::new_text("exchange", &[]).with_truncation_detected();
+pub(crate) const ISIN: Column = Column::new_text("isin", &[]).with_truncation_detected();
+pub(crate) const EXCHANGE: Column = Column::new_text("exchange", &[]).with_truncation_detected();
 
 /// What an export computes for each portfolio. The first two do not depend on the margin model, so a
 /// new book must agree with them.
@@ -122,7 +122,8 @@ const LOTS: Schema<20> = Schema {
         CURRENCY,
         TYPE,
         STRIKE,
-        PUT_CALL,
+        // Unlike in `prices.csv`, it does not define the instrument.
+        PUT_CALL.with_truncation_detected(),
         UNDERLYING,
         ISIN,
         EXCHANGE,
@@ -289,6 +290,8 @@ pub(crate) struct ExportManifest {
     pub settlement_price_version: Option<u64>,
     /// The digest of [`RISK_ARRAYS_DATASET_FILE_NAME`], if the cluster had risk arrays.
     pub risk_arrays_digest: Option<Digest>,
+    /// The setting of those arrays, which arrays that replace them keep. Formats 1 to 4 lack it.
+    pub risk_arrays_tail: Option<TailSetting>,
     /// Whether a row names [`REMOVED_INSTRUMENT`].
     #[serde(default)]
     pub has_removed_instruments: bool,

@@ -97,3 +97,77 @@ fn cleared_trade_needs_two_opposite_sides() {
         assert_error(import_sides(second), "the counterparty of the cleared trade T-1 has no");
     }
 }
+
+#[test]
+fn cleared_lots_without_a_trade_id_must_offset_each_other() {
+    let import_sides = |others: &str| {
+        let header = "portfolio,instrument,quantity,price,lot_kind,counterparty";
+        import_file("positions.csv", &format!("{header}\n7,0,5,100,cleared,9\n{others}\n"))
+    };
+    import_sides("9,0,-5,100,cleared,7").unwrap();
+    import_sides("9,0,-2,100,cleared,7\n9,0,-3,100,cleared,7").unwrap();
+    for others in ["9,0,5,100,cleared,7", "9,0,-5,101,cleared,7", "7,0,-5,100,cleared,9", ""] {
+        assert_error(import_sides(others), "the cleared trade without a trade_id has no");
+    }
+}
+
+#[test]
+fn descriptive_column_that_identifies_the_instrument_is_compared() {
+    let identifiers = ["security_isin", "Instrument ISIN", "underlying_isin", "contract_exchange"];
+    let names = ["exchange_name", "product_name", "security_description", "issuer_short_name"];
+    for column in [identifiers, names].concat() {
+        import_terms(&["note", ""], &[column, "A", "a", ""]).unwrap();
+        let result = import_terms(&["note", ""], &[column, "A", "B"]);
+        assert_error(result, &format!("{column} is \"B\"; the instrument has A"));
+    }
+    for (instrument, position) in
+        [("isin", "security_isin"), ("underlying_isin", "Underlying ISIN")]
+    {
+        assert_error(import_terms(&[instrument, "A"], &[position, "B"]), "the instrument has A");
+    }
+    import_terms(&["isin,product_name", "A,A"], &["underlying_isin,product_name", "B,B"]).unwrap();
+    for column in
+        ["#security_isin", "exchange_timestamp", "execution_venue", "contract_note", "short_name"]
+    {
+        import_terms(&["note", ""], &[column, "A", "B"]).unwrap();
+    }
+}
+
+#[test]
+fn empty_term_beside_a_stated_one_marks_another_contract() {
+    for [column, value] in [["strike", "6000"], ["put_call", "C"], ["expiry", "2035-11-23"]] {
+        for positions in [[column, "", value], [column, value, ""]] {
+            assert_error(import_terms(&[column, value], &positions), "a position in X has no");
+        }
+        import_terms(&[column, value], &[column, "", ""]).unwrap();
+    }
+    assert_error(import_terms(&["type", "call"], &["put_call", "0"]), "may mean a put");
+    assert_error(import_terms(&["type", "future"], &["put_call", "", "0"]), "may mean a put");
+    assert_error(import_terms(&["type", "call"], &["put_call", "C", "XX"]), "has no strike");
+}
+
+#[test]
+fn placeholder_states_nothing() {
+    for text in ["N/A", "NULL", "#N/A", "-", "XX", "0", "FUT"] {
+        let book = import_terms(&["put_call", text], &["put_call", text]).unwrap();
+        assert!(!book.market.instruments[0].terms.is_option);
+    }
+    for text in ["N/A", "NULL", "-"] {
+        import_terms(&["isin", "US111"], &["isin,security_isin", &format!("{text},{text}")])
+            .unwrap();
+        let rows = ["7", "8", "9"].map(|name| format!("{name},100,0,{text},{text}\n")).concat();
+        let header = "portfolio,owner,collateral,unrealized_profit,equity";
+        import_file("portfolios.csv", &format!("{header}\n{rows}")).unwrap();
+    }
+    import_file("positions.csv", "portfolio,instrument,quantity,put_call\n7,0,1,").unwrap();
+}
+
+#[test]
+fn new_book_has_an_expired_instrument_only_after_its_expiry() {
+    for expiry in ["2135-12-21", ""] {
+        let result = import_terms(&["is_expired,expiry", &format!("true,{expiry}")], &["note", ""]);
+        assert_error(result, "no expiry has passed");
+    }
+    let book = import_terms(&["is_expired,expiry", "true,2020-12-21"], &["note", ""]).unwrap();
+    assert!(book.warnings.contains("X has expired"), "{}", book.warnings);
+}

@@ -124,6 +124,11 @@ fn totals_row_is_verified_and_skipped() {
     assert_eq!(import_arrays(with_total.as_bytes()).unwrap().risk_arrays, expected);
     let without_row = with_total.replace("0,-1200.50,3.00,-2.00\n", "");
     assert_error(import_arrays(without_row.as_bytes()), "but the rows sum to 700.00");
+    let wrong_total = with_total.replace("-122.00", "-123.00");
+    assert_error(
+        import_arrays(wrong_total.as_bytes()),
+        "has profit_2 -123.00, but the rows sum to -122.00",
+    );
 }
 
 #[test]
@@ -132,4 +137,22 @@ fn profit_may_have_the_three_decimals_of_its_currency() {
     let arrays = b"instrument,profit_1,profit_2\n0,-12.505,3.000\n1,70.000,-31.250\n";
     let book = import_files(&[("prices.csv", prices.as_bytes()), ("risk_arrays.csv", arrays)]);
     assert_eq!(book.unwrap().margins["9"].requirement.to_string(), "37.515");
+}
+
+#[test]
+fn arrays_that_replace_those_of_an_export_keep_the_tail_count() {
+    let header = String::from_iter((1..=80).map(|number| format!(",profit_{number}")));
+    let arrays = format!("instrument{header}\n0,-16,16{}\n", ",0".repeat(78));
+    let import = |fields: &str| {
+        let digest = "0".repeat(64);
+        let fields = format!("logic_version = 3\nrisk_arrays_digest = '{digest}'\n{fields}");
+        let book = import_export(5, &fields, &[("risk_arrays.csv", arrays.as_bytes())])?;
+        Ok::<_, String>(book.margins["9"].requirement.to_string())
+    };
+    assert_eq!(
+        import("risk_arrays_tail = { named_count = 1, scenario_count = 80 }").unwrap(),
+        "48"
+    );
+    assert_eq!(import("risk_arrays_tail = { scenario_count = 80 }").unwrap(), "24");
+    assert!(import("").unwrap_err().contains("name a tail_count with --tail-count"));
 }

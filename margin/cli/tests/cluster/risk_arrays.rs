@@ -206,4 +206,6 @@ fn options_book_survives_new_arrays_a_restore_and_an_export() {
     }
     fs::remove_file(workspace.get_path("export/risk_arrays.bin")).unwrap();
     workspace.assert_error("init --import export --discard idempotency-keys", "risk_arrays.bin");
+    let manifest = fs::read_to_string(workspace.get_path("export/manifest.toml")).unwrap();
+    assert!(manifest.contains("[risk_arrays_tail]\nnamed_count = 1\n"), "{manifest}");
 }

@@ -12,7 +12,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     ContractTerms, Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView,
-    Portfolio, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, decode_retained_trades,
+    Portfolio, RISK_ARRAYS_DATASET, RISK_ARRAYS_LOGIC_VERSION, TailSetting, decode_retained_trades,
     find_incomplete_table, get_instrument_slot, has_filled_orders, is_portfolio_object,
     is_trade_table,
 };
@@ -38,6 +38,7 @@ pub struct Exporter<'a> {
     formatter: ObjectFormatter<'a>,
     clients: ClientTable,
     files: ObjectFiles,
+    tail_setting: Option<TailSetting>,
 }
 
 /// The files that grow with the objects.
@@ -112,6 +113,7 @@ impl<'a> Exporter<'a> {
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
             formatter,
             clients,
+            tail_setting: risk_arrays.and_then(|bytes| TailSetting::read(bytes).ok()),
             files: ObjectFiles {
                 portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
                 positions: RowFile::create(directory, POSITIONS.file_name, &lot_columns)?,
@@ -201,6 +203,7 @@ impl<'a> Exporter<'a> {
                 .get_open_settlement()
                 .map(|open| open.price_version),
             risk_arrays_digest: Self::find_risk_arrays(snapshot).map(|content| content.digest),
+            risk_arrays_tail: self.tail_setting,
             has_removed_instruments: self.formatter.has_removed_instruments.load(Ordering::Relaxed),
             incomplete_trade_tables: incomplete_tables,
             omitted: Omissions {

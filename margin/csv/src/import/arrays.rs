@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use selex_margin::{
-    Currency, Decimal, FindingKind, MarketData, Name, Portfolio, RiskArrayEncoder, RiskArrays,
-    compare_arrays,
+    Currency, Decimal, FindingKind, MarketData, Name, Portfolio, RISK_ARRAYS_LOGIC_VERSION,
+    RiskArrayEncoder, RiskArrays, TailSetting, compare_arrays,
 };
 use selex_types::Digest;
 
@@ -100,7 +100,9 @@ pub(super) fn encode_table<E: From<CsvError>>(
         let profits = first.iter_series().map(|cell| parse_profit(cell, currency));
         let profits: Vec<_> = profits.collect::<Option<_>>()?;
         let scale = currency.map_or(0, |it| it.decimals.into());
-        let first = Number { mantissa: profits[0].into(), scale };
+        let to_number = |&profit: &i32| Number { mantissa: profit.into(), scale };
+        first.add_to_series_sums(profits.iter().map(to_number));
+        let first = to_number(&profits[0]);
         rows.push((name?, profits));
         is_same_currency.map(|()| first)
     };
@@ -133,10 +135,13 @@ fn parse_profit(cell: Cell, currency: Option<&Currency>) -> Option<i32> {
     amount.try_into().ok().or_else(|| cell.reject("the limit is 2,147,483,647 minor units"))
 }
 
-/// Returns the directory's converted arrays. Those of an export must have its manifest's digest.
-pub(super) fn read_dataset(source: &mut Source) -> Option<Vec<u8>> {
+/// Returns the directory's converted arrays. Those of an export must have its manifest's digest, and
+/// exist unless `has_table`.
+pub(super) fn read_dataset(source: &mut Source, has_table: bool) -> Option<Vec<u8>> {
     let expected = source.manifest.as_ref().and_then(|manifest| manifest.risk_arrays_digest);
-    let default_path = expected.map(|_| source.directory.join(RISK_ARRAYS_DATASET_FILE_NAME));
+    let default_path = expected
+        .filter(|_| !has_table)
+        .map(|_| source.directory.join(RISK_ARRAYS_DATASET_FILE_NAME));
     let path = source.find_file(RISK_ARRAYS_DATASET_FILE_NAME).or(default_path)?;
     let result = std::fs::read(&path).map_err(|error| error.to_string()).and_then(|bytes| {
         let check = RiskArrays::new(&bytes).and_then(|arrays| arrays.check_index());
@@ -147,6 +152,32 @@ pub(super) fn read_dataset(source: &mut Source) -> Option<Vec<u8>> {
         }
     });
     result.map_err(|cause| source.errors.add_file_error(&path, "risk arrays", cause)).ok()
+}
+
+/// Gives the new arrays in `bytes` the `tail_count` of those that an exported cluster had, as an upload does.
+pub(super) fn keep_tail_count(bytes: &mut [u8], source: &mut Source) {
+    let Some(manifest) = source.manifest.as_ref().filter(|it| {
+        it.risk_arrays_tail.is_some()
+            || it.risk_arrays_digest.is_some()
+            || it.logic_version.is_some_and(|version| version.0 >= RISK_ARRAYS_LOGIC_VERSION)
+    }) else {
+        return;
+    };
+    let mut write_count = || {
+        let setting = TailSetting::read(bytes).map_err(|error| error.to_string())?;
+        let Some(count) = setting.select_kept_count(manifest.risk_arrays_tail)? else {
+            return Ok(());
+        };
+        TailSetting::write_count(bytes, count).map_err(|error| error.to_string())
+    };
+    if let Err(cause) = write_count() {
+        let path = source.directory.join(RISK_ARRAYS.file_name);
+        source.errors.add_file_error(
+            &path,
+            "tail count",
+            format_args!("{cause} with --tail-count"),
+        );
+    }
 }
 
 /// Compares `arrays` with `market`. Those that a cluster has exported were in force, and are not refused.

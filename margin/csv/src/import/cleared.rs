@@ -1,7 +1,7 @@
 //! Matches the two sides of each cleared trade. They are sorted with the lots, under keys above those
 //! of all portfolios, so that the memory does not grow with the positions.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
@@ -13,12 +13,12 @@ use super::sort::{Group, RunBuilder};
 const FIRST_KEY: u64 = 1 << u32::BITS;
 const KEY_COUNT: u64 = 4_096;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct ClearedSide {
     pub portfolio_index: u32,
     /// The objects of both portfolios, in ascending order.
     pair: [ObjectId; 2],
-    pub trade_id: Name,
+    pub trade_id: Option<Name>,
     instrument: u32,
     quantity: i64,
     price: Decimal,
@@ -31,30 +31,30 @@ pub(super) fn add_cleared_side(
     lot: &Lot,
     run: &mut RunBuilder,
 ) {
-    let &Lot { instrument, quantity, price, trade_id: Some(ref trade_id), .. } = lot else {
-        return;
-    };
+    let &Lot { instrument, quantity, price, ref trade_id, .. } = lot;
     pair.sort_unstable();
-    let key = FIRST_KEY + FixedState::default().hash_one((pair, trade_id)) % KEY_COUNT;
-    let trade_id = trade_id.clone();
-    run.add_row(key, &ClearedSide { portfolio_index, pair, trade_id, instrument, quantity, price });
+    let (trade_id, price) = (trade_id.clone(), price.normalize());
+    let side = ClearedSide { portfolio_index, pair, trade_id, instrument, quantity, price };
+    let key = FIRST_KEY + FixedState::default().hash_one(side.get_trade_key()) % KEY_COUNT;
+    run.add_row(key, &side);
 }
 
-/// Returns one side of each trade in `group` that does not consist of two opposite ones.
+impl ClearedSide {
+    /// The sides without a `trade_id` count as one trade if they have the same instrument and price.
+    fn get_trade_key(&self) -> impl Ord + Hash {
+        let price = (self.price.get_mantissa(), self.price.get_scale());
+        (self.pair, &self.trade_id, self.instrument, price)
+    }
+}
+
+/// Returns one side of each trade in `group` whose two portfolios do not have opposite quantities.
 pub(super) fn list_unmatched_sides(group: Group) -> Vec<ClearedSide> {
     let mut sides: Vec<ClearedSide> = group.decode_rows(std::convert::identity);
-    sides.sort_by(|left, right| (left.pair, &left.trade_id).cmp(&(right.pair, &right.trade_id)));
-    let (mut sides, mut unmatched) = (sides.into_iter().peekable(), Vec::new());
-    while let Some(side) = sides.next() {
-        let other = sides.next_if(|it| (it.pair, &it.trade_id) == (side.pair, &side.trade_id));
-        let is_opposite = |other: ClearedSide| {
-            other.portfolio_index != side.portfolio_index
-                && (other.instrument, -other.quantity, other.price)
-                    == (side.instrument, side.quantity, side.price)
-        };
-        if !other.is_some_and(is_opposite) {
-            unmatched.push(side);
-        }
-    }
-    unmatched
+    sides.sort_by(|left, right| left.get_trade_key().cmp(&right.get_trade_key()));
+    let is_unmatched = |sides: &&[ClearedSide]| {
+        sides.iter().all(|side| side.portfolio_index == sides[0].portfolio_index)
+            || sides.iter().map(|side| i128::from(side.quantity)).sum::<i128>() != 0
+    };
+    let trades = sides.chunk_by(|left, right| left.get_trade_key() == right.get_trade_key());
+    trades.filter(is_unmatched).map(|sides| sides[0].clone()).collect()
 }

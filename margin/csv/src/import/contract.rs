@@ -2,6 +2,7 @@
 //! each position's with its instrument's. Otherwise two contracts with one symbol would net.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use jiff::civil::Date;
 use selex_margin::{ExpiryDate, find_linear_type, is_option_type};
@@ -19,17 +20,27 @@ pub(super) struct Contract {
     strike: OnceLock<Number>,
     /// A notation of the instrument's expiry, which need not be parsed again.
     expiry: OnceLock<Box<[u8]>>,
-    texts: [OnceLock<Box<[u8]>>; 5],
+    texts: [OnceLock<Box<[u8]>>; 3],
+    /// By their index in the book's registry of terms, which starts with the ISIN and the exchange.
+    identifiers: Box<[OnceLock<Box<[u8]>>]>,
+    /// For each of [`OMISSIBLE_TERMS`], whether a position omits it, and whether one states it.
+    /// The last pair is whether a position that nothing marks as an option has a `put_call` of 0.
+    term_usage: [[AtomicBool; 2]; 3],
 }
+
+/// A position that leaves these empty, in a file that states them, is in another kind of instrument.
+pub(super) const OMISSIBLE_TERMS: [&str; 2] = ["strike or put_call", "expiry"];
 
 /// What one row states.
 pub(super) struct StatedTerms<'a> {
     /// Absent if the row does not say.
     pub is_option: Option<bool>,
     strike: Option<(Cell<'a>, Number)>,
-    /// The cell and the canonical value of the linear type, call or put, the underlying, the ISIN and
-    /// the exchange. An empty value states nothing.
-    texts: [(Cell<'a>, &'a [u8]); 5],
+    /// The cell and the canonical value of the linear type, call or put, and the underlying. An empty
+    /// value states nothing.
+    texts: [(Cell<'a>, &'a [u8]); 3],
+    /// The ISIN and the exchange.
+    identifiers: [Cell<'a>; 2],
 }
 
 impl<'a> StatedTerms<'a> {
@@ -58,24 +69,56 @@ impl<'a> StatedTerms<'a> {
             (Some(right), _) => (kind, right),
             (_, Some(right)) => (put_call, right),
             // A code such as 1 can be compared, but does not show whether the row is of an option.
-            _ if is_option.is_none() && !get_stated_text(put_call).is_empty() => {
+            _ if is_option.is_none() && !denotes_no_right(put_call) => {
                 return put_call.reject("expected put or call; otherwise add a type column");
             }
             _ if is_option == Some(true) => (put_call, get_stated_text(put_call)),
             _ => (put_call, &[][..]),
         };
         let linear_type = (kind, find_linear_type(kind.bytes()).unwrap_or_default().as_bytes());
-        let [underlying, isin, exchange] =
-            [underlying, isin, exchange].map(|cell| (cell, get_stated_text(cell)));
         is_same_currency.map(|()| Self {
             is_option,
             strike: strike.map(|strike| (strike_cell, strike)),
-            texts: [linear_type, right, underlying, isin, exchange],
+            texts: [linear_type, right, (underlying, get_stated_text(underlying))],
+            identifiers: [isin, exchange],
         })
     }
 }
 
 impl Contract {
+    /// `term_count` is that of the book's registry.
+    pub fn new(term_count: usize) -> Self {
+        Self { identifiers: vec![OnceLock::new(); term_count].into(), ..Self::default() }
+    }
+
+    /// Records which of [`OMISSIBLE_TERMS`] a position states. One with a `type` needs no strike.
+    #[inline]
+    pub fn record_term_usage(&self, terms: &StatedTerms, expiry: Cell) {
+        let [(kind, _), (put_call, _), _] = terms.texts;
+        let marks_option = (!kind.has_column()).then_some(terms.is_option.is_some());
+        let has_zero = terms.is_option.is_none().then(|| put_call.bytes().starts_with(b"0"));
+        let stated = [marks_option, Some(!expiry.is_empty()), has_zero];
+        for (usage, is_stated) in self.term_usage.iter().zip(stated) {
+            // Only a first use writes, so that the threads share the cache line.
+            if let Some(flag) = is_stated.map(|is_stated| &usage[usize::from(is_stated)])
+                && !flag.load(Ordering::Relaxed)
+            {
+                flag.store(true, Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// FIX writes a put as 0. That is a filler only if all positions of a linear instrument have it.
+    pub fn may_have_coded_put(&self, is_option: bool) -> bool {
+        let index = OMISSIBLE_TERMS.len();
+        self.has_term_usage(index, true) && (is_option || self.has_term_usage(index, false))
+    }
+
+    /// Returns whether a position states the term at `index` of [`OMISSIBLE_TERMS`], or else omits it.
+    pub fn has_term_usage(&self, index: usize, is_stated: bool) -> bool {
+        self.term_usage[index][usize::from(is_stated)].load(Ordering::Relaxed)
+    }
+
     /// Refuses a `cell` that has another date than `expected`, the instrument's.
     #[inline]
     pub fn check_expiry(&self, cell: Cell, expected: Option<ExpiryDate>) -> Option<()> {
@@ -98,14 +141,26 @@ impl Contract {
                 return reject_difference(cell, &expected.to_string());
             }
         }
-        let pairs = terms.texts.iter().zip(&self.texts);
-        for (&(cell, actual), expected) in pairs.filter(|((_, actual), _)| !actual.is_empty()) {
-            let expected = expected.get_or_init(|| actual.into());
-            if !actual.eq_ignore_ascii_case(expected) {
-                return reject_difference(cell, &String::from_utf8_lossy(expected));
-            }
+        for (&(cell, actual), expected) in terms.texts.iter().zip(&self.texts) {
+            merge_text(cell, actual, expected)?;
+        }
+        let cells = terms.identifiers.into_iter().enumerate();
+        for (index, cell) in cells.chain(terms.identifiers[0].iter_terms()) {
+            merge_text(cell, get_stated_text(cell), &self.identifiers[index])?;
         }
         Some(())
+    }
+}
+
+/// `actual` is the canonical value of `cell`.
+#[inline]
+fn merge_text(cell: Cell, actual: &[u8], expected: &OnceLock<Box<[u8]>>) -> Option<()> {
+    if actual.is_empty() {
+        return Some(());
+    }
+    match expected.get_or_init(|| actual.into()) {
+        expected if actual.eq_ignore_ascii_case(expected) => Some(()),
+        expected => reject_difference(cell, &String::from_utf8_lossy(expected)),
     }
 }
 
@@ -119,11 +174,20 @@ fn reject_difference(cell: Cell, expected: &str) -> Option<()> {
     cell.reject_with("the instrument has ", detail)
 }
 
-/// A placeholder such as `-` states nothing.
 #[inline]
 fn get_stated_text(cell: Cell<'_>) -> &[u8] {
-    let bytes = cell.bytes();
-    if bytes.iter().all(u8::is_ascii_punctuation) { &[] } else { bytes }
+    if cell.is_placeholder() { &[] } else { cell.bytes() }
+}
+
+/// Whether `put_call` has what systems write for a linear instrument: a placeholder, a filler of zeros
+/// or of `X`, or the instrument's type.
+#[inline]
+fn denotes_no_right(put_call: Cell) -> bool {
+    let is_filled_with =
+        |filler: &u8| put_call.bytes().iter().all(|it| it.eq_ignore_ascii_case(filler));
+    put_call.is_placeholder()
+        || b"0X".iter().any(is_filled_with)
+        || find_linear_type(put_call.bytes()).is_some()
 }
 
 /// Reads the first letter, since systems append others, as in `CE` for a European call.

@@ -127,6 +127,7 @@ impl<'a> Encoder<'a> {
     /// Refuses the cleared trades of `sides` that would leave a net position. `names` are the portfolios'.
     pub fn check_cleared_trades(&self, sides: Group, names: &[Name]) {
         for ClearedSide { portfolio_index, trade_id, .. } in list_unmatched_sides(sides) {
+            let trade_id = trade_id.map_or("without a trade_id".into(), |name| name.to_string());
             let message = format_args!(
                 "portfolio {}: the counterparty of the cleared trade {trade_id} has no cleared lot with \
                  that trade_id, instrument and price and the opposite quantity; if the other side is \

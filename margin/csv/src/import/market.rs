@@ -9,12 +9,12 @@ use selex_margin::{
 };
 use selex_types::Object;
 
-use super::contract::{Contract, StatedTerms};
+use super::contract::{Contract, OMISSIBLE_TERMS, StatedTerms};
 use super::expiry::parse_expiry;
 use super::index::NameIndex;
 use super::scenarios::Scenarios;
 use super::source::Source;
-use crate::schema::{PRICES, REMOVED_INSTRUMENT};
+use crate::schema::{POSITIONS, PRICES, REMOVED_INSTRUMENT};
 use crate::table::{Cell, Number, Table};
 
 pub(super) struct Market {
@@ -38,12 +38,12 @@ struct InstrumentRow {
 
 impl InstrumentRow {
     /// Returns the one instrument that an export's trades have in place of each removed one.
-    fn create_removed() -> Self {
+    fn create_removed(term_count: usize) -> Self {
         let name = Name::Text(REMOVED_INSTRUMENT.into());
         let terms = ContractTerms { is_expired: true, ..ContractTerms::default() };
         Self {
             instrument: Instrument { terms, ..Instrument::new(name, Decimal::ZERO, 0) },
-            contract: Contract::default(),
+            contract: Contract::new(term_count),
             settlement_count: Some(RETAINED_SETTLEMENT_COUNT as u8),
             sort_index: u32::MAX,
         }
@@ -99,7 +99,7 @@ impl Market {
         let (mut rows, mut lacks_multiplier, mut lacks_floor) = (Vec::new(), false, false);
         let today = Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
         let is_export = source.is_export();
-        let earliest = if is_export { Date::MIN } else { today };
+        let (today, term_count) = ((!is_export).then_some(today), source.book.terms.count_terms());
         let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
@@ -107,8 +107,8 @@ impl Market {
                 let name = name_cell.parse_name()?;
                 lacks_multiplier |= multiplier.is_empty();
                 lacks_floor |= floor.is_empty();
-                let parsed = parse_instrument(&name, cells, unit, &scenarios, earliest).filter(
-                    |(_, row)| {
+                let parsed = parse_instrument(&name, cells, unit, &scenarios, today, term_count)
+                    .filter(|(_, row)| {
                         let Instrument { terms, price: number, .. } = row.instrument;
                         if terms.is_option && number.get_mantissa() < 0 && !is_export {
                             price.reject::<()>("an option's price must not be negative");
@@ -118,8 +118,7 @@ impl Market {
                             && name_cell
                                 .check_result(row.instrument.validate(currency.as_ref()))
                                 .is_some()
-                    },
-                );
+                    });
                 let (price, row) = parsed.unzip();
                 index.insert_value(name_cell, &name, row, &mut rows)?;
                 price
@@ -129,6 +128,11 @@ impl Market {
         if lacks_multiplier && !source.is_export() {
             let message = "without a multiplier, a price is the value of one contract";
             source.add_warning(PRICES.file_name, "multiplier", message);
+        }
+        for row in rows.iter().filter(|row| today.is_some() && row.instrument.terms.is_expired) {
+            let name = &row.instrument.name;
+            let message = format_args!("{name} has expired, so its positions need no margin");
+            source.add_warning(PRICES.file_name, "is_expired", message);
         }
         if lacks_floor {
             let message = "without a price_floor, shocks apply to at least half the imported price";
@@ -148,7 +152,7 @@ impl Market {
             .is_some_and(|it| it.has_removed_instruments || row_count == Some(0))
         {
             index.insert_alias(REMOVED_INSTRUMENT, listed_count as u32);
-            rows.push(InstrumentRow::create_removed());
+            rows.push(InstrumentRow::create_removed(term_count));
         }
         let counts =
             (0..).zip(&rows).filter_map(|(index, row)| Some((index, row.settlement_count?)));
@@ -159,6 +163,41 @@ impl Market {
         let risk_classes = scenarios.risk_classes;
         let data = MarketData { price_version, price_time, currency, risk_classes, instruments };
         Self { data, instruments: index, contracts, unit, settlement_counts, listed_count }
+    }
+
+    /// Refuses the positions that omit a term of their instrument, if any position states that term.
+    /// They may be in another contract with the same symbol, such as the future of an option.
+    pub fn report_omitted_terms(&self, source: &mut Source) {
+        let path = source.directory.join(POSITIONS.file_name);
+        for (Instrument { name, terms, .. }, contract) in
+            self.data.instruments.iter().zip(&self.contracts)
+        {
+            if contract.may_have_coded_put(terms.is_option) {
+                let message = format_args!(
+                    "a position in {name} has a put_call of 0, which may mean a put; write put or \
+                     call, or add a type column"
+                );
+                source.errors.add_file_error(&path, "put_call", message);
+            }
+        }
+        for (index, term) in OMISSIBLE_TERMS.into_iter().enumerate() {
+            if !self.contracts.iter().any(|contract| contract.has_term_usage(index, true)) {
+                continue;
+            }
+            for (Instrument { name, terms, .. }, contract) in
+                self.data.instruments.iter().zip(&self.contracts)
+            {
+                if [terms.is_option, terms.expiry.is_some()][index]
+                    && contract.has_term_usage(index, false)
+                {
+                    let message = format_args!(
+                        "a position in {name} has no {term}, unlike its instrument and other \
+                         positions; fill it in, or give each contract its own name"
+                    );
+                    source.errors.add_file_error(&path, term, message);
+                }
+            }
+        }
     }
 
     /// Returns the object with the valid instruments. It returns `None` only if `source` has an error.
@@ -189,7 +228,7 @@ pub(super) fn assume_currency(source: &mut Source) -> Option<Option<Currency>> {
     result.map_err(|error| source.errors.add_file_error(&source.directory, "currency", error)).ok()
 }
 
-/// Also returns the price as written.
+/// Also returns the price as written. `today` is absent for an export.
 fn parse_instrument(
     name: &Name,
     [
@@ -206,12 +245,21 @@ fn parse_instrument(
     ]: [Cell; 16],
     unit: MoneyUnit,
     scenarios: &Scenarios,
-    earliest_expiry: Date,
+    today: Option<Date>,
+    term_count: usize,
 ) -> Option<(Number, InstrumentRow)> {
     let ([_, kind, ..], terms) = (contract, StatedTerms::parse(contract));
-    let is_expired = is_expired.parse_flag();
-    let earliest = if is_expired == Some(true) { Date::MIN } else { earliest_expiry };
+    let (flag_cell, is_expired) = (is_expired, is_expired.parse_flag());
+    let earliest = today.filter(|_| is_expired != Some(true)).unwrap_or(Date::MIN);
     let expiry_date = expiry.parse_optional(|cell| parse_expiry(cell, earliest));
+    if let (Some(true), Some(today), Some(date)) = (is_expired, today, expiry_date)
+        && date.is_none_or(|date| date.to_string() > today.to_string())
+    {
+        return flag_cell.reject(
+            "its positions would need no margin, but no expiry has passed; correct the row, or keep \
+             the export's manifest",
+        );
+    }
     let (price, risk_class) = (unit.parse_price(price), scenarios.find_class(risk_class));
     let multiplier = if multiplier.has_column() {
         parse_multiplier(multiplier)
@@ -224,7 +272,7 @@ fn parse_instrument(
     let (written_price, price) = price?;
     let mut instrument = Instrument::new(name.clone(), price, risk_class?);
     instrument.multiplier = multiplier?;
-    let (terms, contract) = (terms?, Contract::default());
+    let (terms, contract) = (terms?, Contract::new(term_count));
     contract.merge_terms(&terms)?;
     let is_option = terms.is_option.unwrap_or(false);
     instrument.terms = ContractTerms { is_option, is_expired: is_expired?, expiry: expiry_date? };

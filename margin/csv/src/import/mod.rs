@@ -92,6 +92,7 @@ impl Import {
         let positions = source.open_table(&POSITIONS);
         let states_currency = source.book.currency.get_code().is_some();
         let arrays = source.open_optional_table(&RISK_ARRAYS);
+        let closed_lots = source.open_optional_table(&CLOSED_LOTS);
         let market = Market::read(&mut source, prices);
         let risk_arrays = read_risk_arrays(&mut source, arrays, &market, &mut report_progress)?;
         let can_compare_arrays = source.errors.is_empty();
@@ -112,7 +113,6 @@ impl Import {
         }
         let is_ordered = positions.as_ref().is_some_and(|it| it.layout.has_column(SORT_INDEX.name));
         let later_legs = LaterLegs::default();
-        let closed_lots = source.open_optional_table(&CLOSED_LOTS);
         let mut sort_lots = |table| {
             let add_lot = |cells: [Cell; _], run: &mut _| parser.add_lot(cells, run);
             SortedRows::sort_table(
@@ -125,6 +125,7 @@ impl Import {
         };
         let positions = positions.map(&mut sort_lots).transpose()?.unwrap_or_default();
         let closed_lots = closed_lots.map(sort_lots).transpose()?.unwrap_or_default();
+        market.report_omitted_terms(&mut source);
         let trades = source.open_optional_table(&TRADES).map(|table| {
             let add_trade = |cells: [Cell; _], run: &mut _| {
                 trades::add_trade(
@@ -328,7 +329,8 @@ fn read_risk_arrays<E: From<CsvError>>(
     market: &Market,
     report_progress: impl FnMut(u64, u64) -> Result<(), E>,
 ) -> Result<Option<(DatasetVersion, Vec<u8>)>, E> {
-    let (currency, mut bytes) = (market.data.currency.as_ref(), arrays::read_dataset(source));
+    let (currency, has_table) = (market.data.currency.as_ref(), table.is_some());
+    let mut bytes = arrays::read_dataset(source, has_table);
     let path = source.directory.join(RISK_ARRAYS_DATASET_FILE_NAME);
     if let Some(table) = table {
         if bytes.is_some() {
@@ -346,7 +348,10 @@ fn read_risk_arrays<E: From<CsvError>>(
         return Ok(None);
     }
     let is_exported = source.manifest.as_ref().is_some_and(|it| it.risk_arrays_digest.is_some());
-    source.has_new_arrays = bytes.is_some() && !is_exported;
+    source.has_new_arrays = bytes.is_some() && (has_table || !is_exported);
+    if let Some(bytes) = bytes.as_mut().filter(|_| source.has_new_arrays) {
+        arrays::keep_tail_count(bytes, source);
+    }
     let version = source.get_logic_version();
     if bytes.is_some() && version.0 < RISK_ARRAYS_LOGIC_VERSION {
         let message = format_args!(

@@ -43,10 +43,11 @@ impl Portfolios {
                     reported,
                     stated_amounts @ ..,
                 ] = cells;
-                let [profit, equity] = stated_amounts.map(|cell| match is_export {
-                    true => Some(None),
-                    false => cell.parse_optional(|cell| Some(unit.parse_money(cell)?.1)),
-                });
+                let [profit, equity] =
+                    stated_amounts.map(|cell| match is_export || cell.is_placeholder() {
+                        true => Some(None),
+                        false => unit.parse_money(cell).map(|(_, amount)| Some(amount)),
+                    });
                 let owner = registry.register_owner(owner);
                 let collateral = parse_amount(collateral, market.data.currency.as_ref(), unit);
                 let [settled_profit, pending_credit, unreported, reported] =

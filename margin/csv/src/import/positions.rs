@@ -115,6 +115,7 @@ impl<'a> PositionParser<'a> {
             );
         }
         self.market.contracts[index as usize].merge_terms(&terms)?;
+        self.market.contracts[index as usize].record_term_usage(&terms, expiry);
         let range = self.price_ranges.get(index as usize);
         if range.is_some_and(|range| !range.contains(&convert_to_float(price))) {
             let detail = format_args!(

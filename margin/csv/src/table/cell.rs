@@ -14,6 +14,7 @@ use super::number::{
     BookNotation, DecimalMark, Number, is_fractional_quote, parse_formatted_number,
     parse_plain_number,
 };
+use super::summary::add_to_sums;
 use super::unit::{BookCurrency, Unit};
 use crate::report::{Cause, ErrorKind};
 use crate::text::{TEXT_PREFIX, unescape_text};
@@ -26,8 +27,8 @@ const MAX_DECIMAL_COUNT: u32 = 18;
 /// How a file has one column of its schema.
 pub(super) struct ColumnFormat {
     pub name: &'static str,
-    /// Its number if it is in a series, of which `name` is the first.
-    pub series_number: Option<usize>,
+    /// Its own name, if several columns share `name`.
+    pub label: Option<String>,
     pub field: Option<Field>,
     pub mark: DecimalMark,
     /// No number of the file shows its decimal mark.
@@ -37,6 +38,10 @@ pub(super) struct ColumnFormat {
 pub(super) struct Row<'a> {
     pub record: &'a ByteRecord,
     pub series: &'a [ColumnFormat],
+    /// The descriptive columns that identify the instrument, each with the index of its term.
+    pub terms: &'a [(usize, ColumnFormat)],
+    /// The sum of each column of the series over the chunk's rows.
+    pub series_sums: &'a RefCell<Vec<Option<Number>>>,
     pub currency: &'a BookCurrency,
     pub notation: &'a BookNotation,
     pub is_export: bool,
@@ -84,6 +89,25 @@ impl<'a> Cell<'a> {
         self.row.series.iter().map(move |format| Self { format, ..self })
     }
 
+    /// Adds the `values` of the row's series to the sums that a totals row must agree with.
+    pub fn add_to_series_sums(self, values: impl Iterator<Item = Number>) {
+        add_to_sums(&mut self.row.series_sums.borrow_mut(), values.map(Some));
+    }
+
+    /// Iterates over the row's descriptive cells that identify the instrument, each with its index in
+    /// the book's [`super::TermRegistry`].
+    #[inline]
+    pub fn iter_terms(self) -> impl Iterator<Item = (usize, Self)> {
+        self.row.terms.iter().map(move |(index, format)| (*index, Self { format, ..self }))
+    }
+
+    /// Whether the cell states nothing: it is empty, or a placeholder such as `-` or `NULL`.
+    #[inline]
+    pub fn is_placeholder(self) -> bool {
+        let bytes = self.bytes();
+        bytes.iter().all(u8::is_ascii_punctuation) || classify_name(bytes) == NameForm::Missing
+    }
+
     #[inline]
     pub fn bytes(self) -> &'a [u8] {
         let bytes = self.format.field.and_then(|field| self.row.record.get(field.index));
@@ -123,10 +147,7 @@ impl<'a> Cell<'a> {
     fn add_error(self, cause: Cause, message: impl Display) {
         let column = self.format.name;
         let value = if self.is_empty() { "empty".into() } else { quote_value(self.bytes()) };
-        let name = self
-            .format
-            .series_number
-            .map_or(column.into(), |it| column.replace('1', &it.to_string()));
+        let name = self.format.label.as_deref().unwrap_or(column);
         self.row.add_error(column, cause, format!("{name} is {value}; {message}"));
     }
 

@@ -11,32 +11,47 @@ use super::chunk::{Chunk, create_reader, read_record};
 use super::shape::has_several_rows;
 use super::title::Title;
 use super::unit::Unit;
-use crate::schema::{Column, Schema};
+use crate::schema::{Column, ISIN, Schema};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_COLUMN_COUNT: usize = 3_000;
 
-/// A column only describes its row if its name ends with one of these words, and the rest of it
-/// changes no meaning either.
+/// A column only describes its row if its name ends with one of these words or of
+/// [`IDENTIFYING_WORDS`], and the rest of it changes no meaning either.
 #[rustfmt::skip]
-const DESCRIPTIVE_WORDS: [&str; 23] = [
-    "note", "notes", "comment", "comments", "remark", "remarks", "description", "memo", "name",
-    "reference", "source", "exchange", "venue", "trader", "desk", "isin", "lei", "country",
-    "region", "email", "time", "timestamp", "row",
+const DESCRIPTIVE_WORDS: [&str; 15] = [
+    "note", "notes", "comment", "comments", "remark", "remarks", "memo", "reference", "source",
+    "trader", "desk", "email", "time", "timestamp", "row",
 ];
-/// These may precede a descriptive word, as in `firm_name`. Another, as in `side_name`, may name
-/// something that the import would have to read.
+/// Descriptive words whose value is constant for their subject. The first two are terms of an instrument.
+const IDENTIFYING_WORDS: [&str; 8] =
+    ["isin", "exchange", "name", "description", "venue", "lei", "country", "region"];
+/// These and the next two lists may precede a descriptive word, as in `firm_name`. Another, as in
+/// `side_name`, may name something that the import would have to read.
 #[rustfmt::skip]
-const QUALIFIERS: [&str; 53] = [
+const QUALIFIERS: [&str; 39] = [
     "portfolio", "account", "owner", "firm", "member", "client", "customer", "company", "broker",
-    "counterparty", "instrument", "symbol", "contract", "product", "security", "risk", "class",
-    "scenario", "trade", "order", "execution", "booking", "entry", "clearing", "created", "updated",
-    "update", "last", "full", "short", "long", "legal", "entity", "display", "contact", "internal",
-    "external", "data", "user", "book", "transact", "transaction", "fill", "creation", "modified",
-    "fund", "strategy", "manager", "operator", "branch", "issuer", "market", "underlying",
+    "counterparty", "risk", "class", "scenario", "trade", "order", "execution", "booking", "entry",
+    "clearing", "created", "updated", "update", "last", "contact", "internal", "external", "data",
+    "user", "book", "transact", "transaction", "fill", "creation", "modified", "fund", "strategy",
+    "manager", "operator", "branch",
 ];
+/// Their subject is the instrument or a part of it. The first five name the instrument itself.
+const INSTRUMENT_QUALIFIERS: [&str; 9] = [
+    "instrument",
+    "symbol",
+    "contract",
+    "ticker",
+    "security",
+    "product",
+    "issuer",
+    "market",
+    "underlying",
+];
+/// They do not change the subject.
+const NEUTRAL_QUALIFIERS: [&str; 6] = ["full", "short", "long", "legal", "entity", "display"];
 /// A file with several values in such a column has several books.
 #[rustfmt::skip]
 const BOOK_DATE_NAMES: [&str; 11] = [
@@ -61,6 +76,8 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     /// The indexes of the columns that must be empty, since they may change a row's meaning.
     pub unknown_indexes: Vec<usize>,
     pub book_date_indexes: Vec<usize>,
+    /// The index and the term of each descriptive column that identifies the instrument.
+    pub terms: Vec<(usize, String)>,
     pub titles: Vec<Title>,
     pub row: u64,
     /// The offset of the first byte after the header.
@@ -130,14 +147,18 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
         let present = schema.columns.iter().zip(fields).filter(|(_, field)| field.is_some());
         let present_names: Vec<_> = present.flat_map(|(column, _)| column.iter_names()).collect();
         let (mut unknown_indexes, mut book_date_indexes) = (Vec::new(), Vec::new());
+        let has_terms = schema.columns.iter().any(|column| column.name == ISIN.name);
+        let mut terms = Vec::new();
         for (index, name) in names.iter().enumerate() {
             let name = String::from_utf8_lossy(name);
             if BOOK_DATE_NAMES.iter().any(|date_name| is_same_name(date_name, &name)) {
                 book_date_indexes.push(index);
-            } else if !fields.iter().flatten().chain(&series).any(|field| field.index == index)
-                && !is_ignored(name.trim(), schema.ignored_columns, &present_names)
-            {
-                unknown_indexes.push(index);
+            } else if !fields.iter().flatten().chain(&series).any(|field| field.index == index) {
+                if !is_ignored(name.trim(), schema.ignored_columns, &present_names) {
+                    unknown_indexes.push(index);
+                } else if has_terms {
+                    terms.extend(find_term(name.trim(), schema.file_name).map(|it| (index, it)));
+                }
             }
         }
         Ok(Self {
@@ -147,6 +168,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             series,
             unknown_indexes,
             book_date_indexes,
+            terms,
             titles,
             row,
             end,
@@ -177,8 +199,11 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
 /// `present_names` are those of the schema's columns that the file has.
 fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> bool {
     let is_among = |names: &[&str], name: &str| names.iter().any(|it| is_same_name(it, name));
-    let is_descriptive = |word: &String| DESCRIPTIVE_WORDS.contains(&&word[..]);
-    let is_qualifier = |word: &String| is_descriptive(word) || QUALIFIERS.contains(&&word[..]);
+    let is_descriptive = |word: &String| is_listed(word, &[&DESCRIPTIVE_WORDS, &IDENTIFYING_WORDS]);
+    let is_qualifier = |word: &String| {
+        is_descriptive(word)
+            || is_listed(word, &[&QUALIFIERS, &INSTRUMENT_QUALIFIERS, &NEUTRAL_QUALIFIERS])
+    };
     let words: Vec<_> = split_words(name).collect();
     name.starts_with('#')
         || is_among(ignored_columns, name)
@@ -189,6 +214,33 @@ fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> b
                     || is_known(ignored_columns)
                     || is_known(present_names))
         })
+}
+
+fn is_listed(word: &str, lists: &[&[&str]]) -> bool {
+    lists.iter().any(|list| list.contains(&word))
+}
+
+/// Returns the term that the descriptive column `name` of `file_name` states, if it has one value for
+/// each instrument, as `security_isin` has. Columns with the same term must agree. Each file may have its
+/// own notation for a name, so that term is the file's own.
+fn find_term(name: &str, file_name: &str) -> Option<String> {
+    let words: Vec<_> = split_words(name).collect();
+    let (last, stem) = words.split_last().filter(|_| !name.starts_with('#'))?;
+    let terms = &IDENTIFYING_WORDS[..2];
+    let is_of_instrument = |word: &String| is_listed(word, &[&INSTRUMENT_QUALIFIERS, terms]);
+    let is_term = is_listed(last, &[&IDENTIFYING_WORDS])
+        && stem.iter().any(is_of_instrument)
+        && stem
+            .iter()
+            .all(|word| is_of_instrument(word) || is_listed(word, &[&NEUTRAL_QUALIFIERS]));
+    match (is_term || last == ISIN.name, is_listed(last, &[terms])) {
+        (false, _) => None,
+        (true, false) => Some(format!("{file_name}:{}", words.concat())),
+        _ if stem.iter().all(|word| is_listed(word, &[&INSTRUMENT_QUALIFIERS[..5]])) => {
+            Some(last.clone())
+        }
+        (true, true) => Some(words.concat()),
+    }
 }
 
 pub(super) fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {

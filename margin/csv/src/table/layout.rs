@@ -10,7 +10,7 @@ use csv::ByteRecord;
 use super::BookContext;
 use super::cell::{Cell, ColumnFormat, MAX_QUOTED_ROW_BYTES, Row, quote_row, quote_value};
 use super::chunk::{Chunk, create_reader, read_record};
-use super::header::Header;
+use super::header::{Field, Header};
 use super::number::{DecimalMark, Number, is_number, parse_formatted_number, parse_plain_number};
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
 use super::stated_unit::{MAY_STATE_UNIT, is_unit_note, may_state_unit};
@@ -22,7 +22,7 @@ use super::totals::{
 use super::unit::Unit;
 use crate::ExpectedTotal;
 use crate::report::{ErrorKind, ErrorReport};
-use crate::schema::{CURRENCY, Column, POSITIONS, Schema};
+use crate::schema::{CURRENCY, Column, ISIN, POSITIONS, Schema};
 use crate::text::TEXT_PREFIX;
 
 /// Each is kept until the end of the file, and printed.
@@ -39,6 +39,7 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     refuses_totals_labels: bool,
     formats: [ColumnFormat; COLUMN_COUNT],
     series: Vec<ColumnFormat>,
+    terms: Vec<(usize, ColumnFormat)>,
     first_row: ByteRecord,
     book: Arc<BookContext>,
     expected_totals: Vec<ExpectedTotal>,
@@ -99,9 +100,9 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         // Where the comma is the decimal mark, spreadsheets separate fields by another character.
         let default_mark =
             if header.delimiter == b',' { DecimalMark::Point } else { DecimalMark::Unknown };
-        let create_format = |column: &Column, field, series_number| ColumnFormat {
+        let create_format = |column: &Column, field, label| ColumnFormat {
             name: column.name,
-            series_number,
+            label,
             field,
             mark: inferred_mark.unwrap_or(default_mark),
             is_mark_assumed: inferred_mark.is_none(),
@@ -111,8 +112,21 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         });
         let series = series_fields()
             .zip(1..)
-            .map(|((column, field), number)| create_format(column, Some(field), Some(number)))
+            .map(|((column, field), number)| {
+                create_format(
+                    column,
+                    Some(field),
+                    Some(column.name.replace('1', &format!("{number}"))),
+                )
+            })
             .collect();
+        let terms = header.terms.iter().map(|&(index, ref term)| {
+            let label =
+                String::from_utf8_lossy(&header.names[index]).trim().escape_debug().to_string();
+            let format = create_format(&ISIN, Some(Field { index, unit: None }), Some(label));
+            (book.terms.register_term(term), format)
+        });
+        let terms = terms.collect();
         // A position only refers to names, so a label that no other file defines is an error anyway.
         let refuses_totals_labels = schema.total_column.is_some()
             && schema.file_name != POSITIONS.file_name
@@ -127,6 +141,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             refuses_totals_labels,
             formats,
             series,
+            terms,
             first_row,
             book,
             expected_totals,
@@ -151,7 +166,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
 
     /// Returns the summary of no rows.
     pub fn create_summary(&self) -> TableSummary {
-        TableSummary::new(1 + self.expected_totals.len())
+        TableSummary::new(1 + self.expected_totals.len(), self.series.len())
     }
 
     /// Calls `handle_row` with the cells of each data row, in the schema's order. It returns the
@@ -165,6 +180,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         let mut record = ByteRecord::new();
         let field_count = self.header.count_named_columns();
         let (mut summary, errors) = (self.create_summary(), RefCell::default());
+        let series_sums = RefCell::new(std::mem::take(&mut summary.series_sums));
         while read_record(&mut reader, &mut record) {
             let start = record.position().map_or(0, |position| position.byte() as usize);
             let end = reader.position().byte() as usize;
@@ -178,6 +194,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             let row = Row {
                 record: &record,
                 series: &self.series,
+                terms: &self.terms,
+                series_sums: &series_sums,
                 currency: &self.book.currency,
                 notation: &self.book.notation,
                 is_export: self.is_export,
@@ -194,10 +212,14 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 let sum = cells[column].parse_optional(Cell::parse_money);
                 if let Some(sum) = sum.filter(|_| summary.totals_rows.len() <= MAX_TOTALS_ROW_COUNT)
                 {
+                    let series = cells[column].iter_series();
+                    let series =
+                        series.map(|cell| cell.parse_optional(Cell::parse_money).flatten());
                     summary.totals_rows.push(TotalsRow {
                         row: chunk.get_row(start),
                         bytes: chunk.bytes[start..end.min(start + MAX_QUOTED_ROW_BYTES)].into(),
                         sum,
+                        series: series.collect(),
                         labels: list_labels(&record, sum.map_or(0, |_| field_count)),
                     });
                 }
@@ -217,7 +239,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 });
             }
         }
-        summary
+        TableSummary { series_sums: series_sums.into_inner(), ..summary }
     }
 
     /// Whether the required cells are those of a data row, which is corrected rather than skipped.
@@ -360,7 +382,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         let ColumnFormat { name, mark, .. } = self.formats[column];
         let BookContext { currency, skipped_rows, .. } = &*self.book;
         for totals in &summary.totals_rows {
-            match totals.find_error((name, sum), summary.row_count.into(), mark, currency) {
+            let error = totals.find_error((name, sum), summary.row_count.into(), mark, currency);
+            match error.or_else(|| totals.find_series_error(&self.series, &summary.series_sums)) {
                 Some(cause) => {
                     let message = format!(
                         "the totals row {cause}; if its label is a name, put {TEXT_PREFIX} before that"

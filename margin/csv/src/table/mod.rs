@@ -15,7 +15,7 @@ mod unit;
 
 use std::panic::resume_unwind;
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 pub(crate) use cell::{Cell, NameForm, classify_name};
 use chunk::{Chunk, ChunkReader};
@@ -29,7 +29,7 @@ use unit::BookCurrency;
 pub(crate) use unit::Unit;
 
 use crate::report::ErrorReport;
-use crate::schema::Schema;
+use crate::schema::{EXCHANGE, ISIN, Schema};
 use crate::{CsvError, ImportOptions};
 
 /// It bounds the memory of the sort.
@@ -42,6 +42,31 @@ pub(crate) struct BookContext {
     pub currency: BookCurrency,
     pub notation: BookNotation,
     pub skipped_rows: Arc<SkippedRows>,
+    pub terms: TermRegistry,
+}
+
+/// Numbers the terms that the open files state in descriptive columns, after `isin` and `exchange`.
+pub(crate) struct TermRegistry(Mutex<Vec<String>>);
+
+impl Default for TermRegistry {
+    fn default() -> Self {
+        Self(Mutex::new(vec![ISIN.name.into(), EXCHANGE.name.into()]))
+    }
+}
+
+impl TermRegistry {
+    /// Returns the index of `term`.
+    fn register_term(&self, term: &str) -> usize {
+        let mut terms = self.0.lock().expect("no holder panics");
+        terms.iter().position(|other| other == term).unwrap_or_else(|| {
+            terms.push(term.into());
+            terms.len() - 1
+        })
+    }
+
+    pub fn count_terms(&self) -> usize {
+        self.0.lock().expect("no holder panics").len()
+    }
 }
 
 pub(crate) struct Table<const COLUMN_COUNT: usize> {

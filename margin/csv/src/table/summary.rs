@@ -16,25 +16,39 @@ pub(crate) struct TableSummary {
     /// The sum of the schema's `total_column`, then that of each column with an expected total. A sum
     /// is `None` after an invalid row or an overflow.
     pub(super) sums: Vec<Option<Number>>,
+    /// The same for each column of the schema's series.
+    pub(super) series_sums: Vec<Option<Number>>,
     pub(super) totals_rows: Vec<TotalsRow>,
 }
 
 impl TableSummary {
-    pub(super) fn new(sum_count: usize) -> Self {
-        let sums = vec![Some(Number::default()); sum_count];
-        Self { errors: ErrorReport::default(), row_count: 0, sums, totals_rows: Vec::new() }
+    pub(super) fn new(sum_count: usize, series_count: usize) -> Self {
+        let [sums, series_sums] =
+            [sum_count, series_count].map(|count| vec![Some(Number::default()); count]);
+        let (errors, totals_rows) = Default::default();
+        Self { errors, row_count: 0, sums, series_sums, totals_rows }
     }
 
     pub fn append(&mut self, other: Self) {
         self.errors.append(other.errors);
         self.row_count += other.row_count;
-        other.sums.into_iter().enumerate().for_each(|(index, sum)| self.add_value(index, sum));
+        add_to_sums(&mut self.sums, other.sums);
+        add_to_sums(&mut self.series_sums, other.series_sums);
         self.totals_rows.extend(other.totals_rows);
     }
 
     #[inline]
     pub(super) fn add_value(&mut self, index: usize, value: Option<Number>) {
-        let sum = &mut self.sums[index];
+        add_to_sums(&mut self.sums[index..], [value]);
+    }
+}
+
+#[inline]
+pub(super) fn add_to_sums(
+    sums: &mut [Option<Number>],
+    values: impl IntoIterator<Item = Option<Number>>,
+) {
+    for (value, sum) in values.into_iter().zip(sums) {
         *sum = sum.zip(value).and_then(|(sum, value)| sum.checked_add(value));
     }
 }

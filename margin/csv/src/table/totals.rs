@@ -2,6 +2,7 @@
 
 use csv::ByteRecord;
 
+use super::cell::ColumnFormat;
 use super::header::Field;
 use super::number::{DecimalMark, Number, is_number, parse_formatted_number};
 use super::stated_unit::{MAY_STATE_UNIT, may_state_unit};
@@ -77,11 +78,29 @@ pub(super) struct TotalsRow {
     pub bytes: Vec<u8>,
     /// The value in the schema's `total_column`.
     pub sum: Option<Number>,
+    /// The values in the schema's series.
+    pub series: Vec<Option<Number>>,
     /// The cells, except the sums of columns if the row has a `sum`.
     pub labels: Vec<Vec<u8>>,
 }
 
+fn describe_wrong_sum(column: &str, value: Number, sum: Number) -> String {
+    format!("has {column} {value}, but the rows sum to {sum}")
+}
+
 impl TotalsRow {
+    /// Returns why the row does not have the `sums` of the series, whose columns have `formats`.
+    pub fn find_series_error(
+        &self,
+        formats: &[ColumnFormat],
+        sums: &[Option<Number>],
+    ) -> Option<String> {
+        self.series.iter().zip(sums).zip(formats).find_map(|((&value, &sum), format)| {
+            let (value, sum) = value.zip(sum).filter(|&(value, sum)| !value.has_same_value(sum))?;
+            Some(describe_wrong_sum(format.label.as_deref()?, value, sum))
+        })
+    }
+
     /// Returns why the row does not describe `row_count` rows whose `column` adds up to `sum`. Each
     /// number in a label must be one of the two, since its meaning is unknown.
     pub fn find_error(
@@ -92,7 +111,7 @@ impl TotalsRow {
         currency: &BookCurrency,
     ) -> Option<String> {
         if let Some(value) = self.sum.filter(|value| !value.has_same_value(sum)) {
-            return Some(format!("has {column} {value}, but the rows sum to {sum}"));
+            return Some(describe_wrong_sum(column, value, sum));
         }
         if self.labels.iter().any(|label| may_state_unit(label, currency)) {
             return Some(MAY_STATE_UNIT.into());

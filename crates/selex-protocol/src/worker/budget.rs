@@ -78,6 +78,12 @@ impl<S: Ord> Budget<S> {
         self.sources.retain(|source, _| is_kept(source));
     }
 
+    /// Records that no source has `byte_count` of the work, which shrinks the window down to `min_bytes`.
+    pub fn record_failure(&mut self, byte_count: usize, min_bytes: usize) {
+        let limit = self.window.get_limit().saturating_sub(byte_count as u64);
+        self.window.shrink_to(limit.max(min_bytes as u64));
+    }
+
     /// Records that `source` has finished `byte_count` of `in_flight_bytes`. One window of work without
     /// any queueing adds half to the window, and one of late work halves it.
     pub fn record_completion(

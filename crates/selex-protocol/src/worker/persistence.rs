@@ -32,6 +32,8 @@ use crate::HashMap;
 /// The concurrent acquisitions for which a lane needs no budget, and the same for the maintainer's.
 const MIN_ACQUISITION_COUNT: usize = 2;
 const MIN_MAINTAINER_ACQUISITION_COUNT: usize = 512;
+/// Each round for an unavailable version asks all workers, so a lane with those shrinks to this many.
+const MAX_FAILING_ACQUISITION_COUNT: usize = 512;
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
 /// A further search gets no answer until it is repeated.
 const MAX_SEARCH_LOAD_COUNT: usize = 256;
@@ -281,11 +283,17 @@ impl Persister {
         let entries = self.acquiring.get(&key).into_iter().flatten();
         let Some(first) = entries.min_by_key(|entry| entry.priority) else { return };
         let in_flight_bytes = self.get_fetch_bytes(first.priority);
-        let budget = match first.priority {
+        let (priority, started_at, byte_count) =
+            (first.priority, first.started_at, self.mean_bytes);
+        let budget = self.get_fetch_budget(priority);
+        budget.record_completion(source, byte_count, in_flight_bytes, started_at, now);
+    }
+
+    fn get_fetch_budget(&mut self, priority: PersistPriority) -> &mut Budget<WorkerAddress> {
+        match priority {
             PersistPriority::Maintainer => &mut self.maintainer_budget,
             _ => &mut self.background_budget,
-        };
-        budget.record_completion(source, self.mean_bytes, in_flight_bytes, first.started_at, now);
+        }
     }
 
     /// Writes a trusted version if an entry waits for it.
@@ -368,8 +376,13 @@ impl Persister {
     /// Moves the entries of an unavailable version behind the waiting ones, so that it does not
     /// occupy the window.
     pub fn postpone_entries(&mut self, key: ObjectVersion) {
-        let has_waiting = self.lanes.each_ref().map(|lane| !lane.missing.is_empty());
-        for entry in self.take_acquiring(key, |entry| has_waiting[entry.priority as usize]) {
+        let must_yield = self.lanes.each_ref().map(|lane| {
+            !lane.missing.is_empty() || lane.acquiring_count > MAX_FAILING_ACQUISITION_COUNT
+        });
+        let byte_count = self.mean_bytes;
+        for entry in self.take_acquiring(key, |entry| must_yield[entry.priority as usize]) {
+            self.get_fetch_budget(entry.priority)
+                .record_failure(byte_count, MAX_FAILING_ACQUISITION_COUNT * byte_count);
             self.lanes[entry.priority as usize].missing.push_back(entry);
         }
     }

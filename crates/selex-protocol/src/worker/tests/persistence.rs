@@ -474,3 +474,23 @@ fn late_patch_is_not_wrong_for_an_acquisition_that_is_still_loading_its_base() {
     harness.respond_to_all(get_correct_value);
     harness.assert_executions(&[(10, 3)]);
 }
+
+#[test]
+fn large_window_shrinks_when_its_versions_become_unavailable() {
+    let mut harness = Harness::new();
+    let keys: Vec<_> = (0..6000).map(|id| create_key(id, 1)).collect();
+    harness.send_command(create_job(0, PersistPriority::Substitute, &keys));
+    let count_acquisitions = |harness: &Harness| {
+        keys.iter().filter(|&&key| harness.worker.persister.is_waiting_for(key)).count()
+    };
+    for _ in 0..5000 {
+        let request = harness.requests.pop_front().unwrap();
+        harness.respond(&request, Some(1));
+    }
+    assert!(count_acquisitions(&harness) > 900, "{}", count_acquisitions(&harness));
+    for _ in 0..20 {
+        harness.respond_to_all(|_| None);
+        harness.advance_ms(20);
+    }
+    assert!(count_acquisitions(&harness) <= 512, "{}", count_acquisitions(&harness));
+}

@@ -15,7 +15,7 @@
 1. Each source has a `RoundTripEstimator`, which rises only while the window is empty. The target delay is half of the mean round trip, within 10 and 150 ms.
    The window shrinks only once a source's last four responses, and all of one round trip, were late. It grows by up to half per round trip, and less as the delay nears the target. The disk's budget is the same type.
 2. Open repairs are limited to 64 MiB per worker, of which one counts for at most a quarter. Jobs for outdated copies are limited to 8 MiB.
-3. Only the budget's 32 MiB limit the background lanes.
+3. Only the budget's 32 MiB limit the background lanes. Unavailable versions shrink it back to 512 entries, since each asks all workers (`large_window_shrinks_when_its_versions_become_unavailable`).
 
 **Not chosen.** A minimum that expires after a fixed time rises by the target delay in each period while the window keeps its own queue. One budget per source does not fit, since an entry's source is chosen after it starts.
 
@@ -25,8 +25,11 @@
 | Development build, 32 shared cores | Target | Measured | Load average |
 |---|---|---|---|
 | The tester's script | As fast as its control, about 5 s | Healthy after 6.3 s | 83 to 95 |
-| 125 MB in those sites, limited to 20 MB/s | 10 MB/s | 20 MB/s | 52 to 63 |
-| 155 MB in a cluster of 4,096 buckets at 100 ms, limited to 20 MB/s | 10 MB/s | 20 MB/s, after 6 s of state sync | 55 to 63 |
+| 125 MB in those sites, limited to 20 MB/s | 10 MB/s | 20 MB/s. Release 0.5: 0.4 | 52 to 63 |
+| 155 MB in a cluster of 4,096 buckets at 100 ms, limited to 20 MB/s | 10 MB/s | 20 MB/s, after 6 s of state sync. Release 0.5: 2.3 | 55 to 63 |
+| 560 MB in that cluster, with the default of 200 MB/s | 100 MB/s | 67 MB/s over its 8 s, of which the last 3 s had 123 | 60 to 64 |
+
+**What remains.** A window takes about 5 s to reach the default rate at 100 ms. State sync still asks each peer for 32 tables per round trip.
 
 **Cost.** Where a refill fills a long link, other traffic waits up to half a round trip instead of 10 ms. In the model, the longest wait at 300 ms was 254 ms.
 

@@ -7,7 +7,7 @@ At 15,000 requests/s, no call was accepted for 25 s after the return. In another
 
 | Cause | Fix | Test |
 |---|---|---|
-| Any request without an outcome after 2 s counted as blocked, and left the admission window | It is blocked only if this replica is rebuilding one of its inputs, and that needs a bucket without a holder | `slow_requests_stay_in_the_window_while_a_bucket_has_no_holder` |
+| Any request without an outcome after 2 s counted as blocked, and left the admission window | It is blocked only if this replica is rebuilding one of its inputs, and that needs a bucket without a holder | `slow_requests_stay_in_the_window_while_a_bucket_has_no_holder`, and `stranded_version_that_was_not_predicted_does_not_block_further_objects` for the new rule |
 | A cut that skipped a request released its inputs, such as a version of the market between two cuts | The cut writes those inputs | `inputs_of_requests_that_wait_for_a_holder_are_not_rebuilt` |
 | A skipped request's outputs were never written ahead, so after the return nothing was released | The next cut writes them, and releases stop before them until then | `outputs_are_released_after_the_return_of_a_holder_while_checkpoints_lag` |
 | A fetch that took 300 ms started a replay, also of a version that was on disk and whose inputs were released | Such a version is rebuilt at once only if all sources lack it, and 3 s later if some are silent. A worker that joins learns what is released | `released_version_is_urgently_unavailable_only_once_all_sources_have_answered` |

@@ -1,7 +1,7 @@
 //! Requests while all holders of some buckets are down.
 
-use selex_sim::{Operation, SHARED_OBJECT};
-use selex_types::{Access, AccessMode};
+use selex_sim::{Operation, RequestHandle, SHARED_OBJECT};
+use selex_types::{Access, AccessMode, BlockPayload, get_bucket};
 
 use crate::*;
 
@@ -111,8 +111,8 @@ fn stranded_version_does_not_block_further_objects() {
 }
 
 /// Writes [`SHARED_OBJECT`] just after the holders of [`OBJECT`] have crashed. Another client then reads
-/// it, and writes an object that has a holder.
-pub fn assert_request_passes_shared_writes(has_keys: bool) {
+/// it, and writes an object that has a holder. Returns that request after 10 s.
+fn send_request_after_shared_writes(has_keys: bool) -> (Cluster, RequestHandle) {
     let mut cluster = start_cluster_with_workers();
     let objects = list_other_objects(&cluster);
     // A node of the key index needs a holder only if it exists, and no other worker has cached it.
@@ -136,6 +136,11 @@ pub fn assert_request_passes_shared_writes(has_keys: bool) {
     let operation = read_shared_object(Operation::write(objects[0]));
     let request = cluster.submit_operation(OTHER_CLIENT, operation);
     cluster.run_for(10 * SECOND);
+    (cluster, request)
+}
+
+pub fn assert_request_passes_shared_writes(has_keys: bool) {
+    let (cluster, request) = send_request_after_shared_writes(has_keys);
     let is_answered = cluster.get_submission(request).accepted.is_some();
     assert!(is_answered, "the request that reads the shared object has no answer");
 }
@@ -143,6 +148,52 @@ pub fn assert_request_passes_shared_writes(has_keys: bool) {
 #[test]
 fn shared_writes_without_keys_block_no_request() {
     assert_request_passes_shared_writes(false);
+}
+
+#[test]
+fn request_that_would_wait_for_a_blocked_shared_write_is_not_ordered() {
+    let (cluster, request) = send_request_after_shared_writes(true);
+    let id = cluster.get_submission(request).request.body.id;
+    let payloads = cluster.get_final_blocks().iter().map(|block| &block.payload);
+    let mut ordered = payloads.flat_map(|payload| BlockPayload::decode(payload).unwrap().requests);
+    assert!(ordered.all(|other| other.body.id != id));
+}
+
+#[test]
+fn stranded_version_that_was_not_predicted_does_not_block_further_objects() {
+    let mut cluster = Cluster::start(Options { bucket_count: 64, ..create_options_with_workers() });
+    cluster.wait_until_healthy();
+    let objects = list_other_objects(&cluster);
+    cluster.wait_for_checkpoint();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, create_transfer(OBJECT, objects[0])).unwrap();
+    let maintainers = cluster.get_maintainers(OBJECT);
+    crash_holders(&mut cluster);
+    // The prediction looks only at recent requests whenever the buckets without a holder change.
+    cluster.run_for(6 * SECOND);
+    let bucket_count = cluster.get_cluster_status().buckets_without_holder.len();
+    let is_available = |&object: &ObjectId| {
+        let bucket = get_bucket(object, cluster.get_stable_snapshot().bucket_count());
+        cluster.get_maintainers(object) == maintainers
+            && !cluster.get_cluster_status().buckets_without_holder.contains(&bucket)
+    };
+    let other = (0..1000).map(ObjectId).find(is_available).unwrap();
+    for replica in maintainers.iter() {
+        cluster.crash_worker(replica, cluster.find_storing_worker(replica, other).unwrap());
+    }
+    cluster.run_for(SECOND);
+    assert!(cluster.get_cluster_status().buckets_without_holder.len() > bucket_count);
+    let read = cluster.submit_operation(CLIENT, Operation::read(objects[0]));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_status(ReplicaId(0)).uncertified_request_count, 1);
+    cluster.submit_operation(CLIENT, create_transfer(objects[0], objects[1]));
+    cluster.run_for(SECOND);
+    let write = cluster.submit_operation(OTHER_CLIENT, Operation::write(objects[1]));
+    cluster.run_for(SECOND);
+    let is_accepted = |request| cluster.get_submission(request).accepted.is_some();
+    assert_eq!([read, write].map(is_accepted), [false, true]);
+    maintainers.iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.wait_for_all_answers();
 }
 
 fn read_shared_object(mut operation: Operation) -> Operation {

@@ -71,7 +71,9 @@ impl Blocked {
             let (plan, is_overdue) = (&stored.request.plan, is_overdue(&stored));
             if is_overdue {
                 let inputs = stored.iter_inputs().filter(|input| rebuilds.contains(input.version));
-                blocked.objects.extend(inputs.map(|input| input.object));
+                // A shared object usually has later versions, which other requests can read.
+                let objects = inputs.map(|input| input.object);
+                blocked.objects.extend(objects.filter(|object| !object.is_shared()));
             }
             if blocked.blocks_plan(&context.state.placement, plan) || stranded.has_input(stored) {
                 // Most workers have the other inputs of a shared write, on which all requests depend.

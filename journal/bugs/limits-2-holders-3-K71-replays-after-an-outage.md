@@ -22,6 +22,15 @@ The target is no second below half of the rate after the return. The tester's sc
 |---|---|---|---|---|---|
 | Release 0.5 | 36 s | 9 s | 17,014 | 1,765 MB | 66 to 92 |
 | Development build, while a compiler ran. It had only 730 to 1,180/s before the spike | 13 s | 3 s | 795 | 878 MB | 49 to 107 |
+| Development build; checkpoints continued, since no request waited | 2 s | 3 s | 100 | 792 MB | up to 108 |
+| Development build, the unchanged control without a spike | 7 s | 15 s | not noted | not noted | 183 |
+| Release build | 0 s | 0 s | 88 | 1,042 MB | 61 to 123 |
+| Release build, the unchanged script | 2 s | 0 s | 892 | 1,009 MB | 61 to 123 |
+| Release build, its control | 0 s | 0 s | 275 | 974 MB | 61 to 117 |
+
+`workers.py outage --workload trading_day --portfolio-count 100000 --rate 3000 --duration-s 345 --seed 580751` ran the five minutes with keyed price updates and `stored_request_bytes` of 20 GB, in a release build at load averages of 87 to 166.
+It had 23 buckets without a holder and 77 replays, against 37,331 in K71 at half the rate. 910,843 replies were checked without a violation. Checkpoints caught up 11 s after the return.
+The script prints every fifth second, and the least of those after the return had 1,945 of 3,000. No second was empty. 14% of the calls failed: the rate fell as low as 147/s in the first three minutes, while the load average was highest.
 
 **Not repeated:** the five minutes at 15,000 requests/s, which need 32 otherwise idle cores. So `test_other_buckets_are_served_during_and_after_a_long_outage` stays an expected failure, and it is unknown whether building 300 checkpoints at once also stalls.
 

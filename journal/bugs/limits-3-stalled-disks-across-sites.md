@@ -22,7 +22,8 @@ and `replica_is_no_overdue_writer_after_its_return_or_once_its_claims_resume`.
 | Development build, 1,000 keyed requests/s, 32 shared cores | Target | Measured | Load average |
 |---|---|---|---|
 | The tester's script, 40 ms | The full rate; checkpoints under 30 s old | 981 to 1,019/s; 12 to 18 s of requests after the stable checkpoint. Release 0.5 fell to 36/s | 45 to 95 |
-| The same at 300 ms | The same | 654 to 891/s; 14 to 20 s. Without the fault, that cluster was overloaded too, at 756 to 1,136/s | 51 to 88 |
+| Its control, without distance | The same | 950 to 1,027/s for 80 s. Then 403 to 890/s, as the load average rose, with no older checkpoints | 86 to 108 |
+| The script at 300 ms | The same | 654 to 891/s; 14 to 20 s. Without the fault, that cluster was overloaded too, at 756 to 1,136/s | 51 to 88 |
 
 **Cost.** A standby's substitution can delay its own claims, and its fetched versions enter the cache. A maintainer's fetch has one more lookup in a small map. The status has a new field in wire version 7.
 A replica with overdue writes on one of several workers counts as faulty for all buckets.

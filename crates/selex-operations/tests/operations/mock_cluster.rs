@@ -61,6 +61,8 @@ pub struct MockState {
     pub min_lasting_height: Height,
     pub fetch_count: Cell<usize>,
     pub release_count: Cell<usize>,
+    /// The link gets this delay before the first fetch is answered.
+    pub delay_from_first_fetch: Option<Duration>,
     min_leased_height: Cell<Height>,
     link: Option<Arc<Mutex<SlowLink>>>,
 }
@@ -88,6 +90,7 @@ impl MockCluster {
             min_lasting_height: Height(0),
             fetch_count: Cell::new(0),
             release_count: Cell::new(0),
+            delay_from_first_fetch: None,
             min_leased_height: Cell::new(Height(u64::MAX)),
             link,
         };
@@ -218,6 +221,9 @@ impl MockState {
     fn answer_fetch(&self, index: usize, message: FetchMessage) -> Option<Bytes> {
         let FetchMessage::Request { fetch_id, key, base } = message else { return None };
         self.fetch_count.update(|count| count + 1);
+        if let Some((link, delay)) = self.link.as_ref().zip(self.delay_from_first_fetch) {
+            link.lock().unwrap().delay = delay;
+        }
         let placement = self.ledger.control.create_placement();
         let maintainers =
             placement.get_maintainers(placement.get_bucket(key.object), ReplicaSet::EMPTY);

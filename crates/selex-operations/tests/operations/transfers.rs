@@ -41,16 +41,11 @@ async fn backup_fills_a_link_with_a_round_trip_of_two_seconds() {
         cluster.lock_state().ledger.insert_version(id, Sequence(50), object.clone());
     }
     cluster.execute_requests(0);
+    // The mock serves tables in tiny chunks, so the delay begins with the first fetch.
+    cluster.lock_state().delay_from_first_fetch = Some(Duration::from_secs(2));
     let update = writer.update_backup(Sequence(0), false, |_, _| {});
-    let delay_link = async {
-        // The mock serves tables in tiny chunks, so the delay begins with the first fetch.
-        while cluster.lock_state().fetch_count.get() == 0 {
-            sleep(Duration::from_millis(1)).await;
-        }
-        link.lock().unwrap().delay = Duration::from_secs(2);
-    };
-    let (result, ()) =
-        timeout(TEST_TIMEOUT, futures::future::join(update, delay_link)).await.unwrap();
+    let result = timeout(TEST_TIMEOUT, update).await.unwrap();
+    assert_eq!(link.lock().unwrap().delay, Duration::from_secs(2));
     assert!(result.unwrap().fetched_count >= 1000);
 }
 

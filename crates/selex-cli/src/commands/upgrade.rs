@@ -83,7 +83,7 @@ fn iter_versions(status: &ClusterStatus) -> impl Iterator<Item = &VersionStatus>
 }
 
 /// Returns the newest revision that f + 1 replicas report to be in force.
-fn find_revision(status: &ClusterStatus) -> Option<u8> {
+pub(super) fn find_revision(status: &ClusterStatus) -> Option<u8> {
     let mut revisions: Vec<_> = iter_versions(status).map(|versions| versions.revision).collect();
     revisions.sort_unstable();
     revisions.into_iter().nth_back(status.max_fault_count)

@@ -67,6 +67,16 @@ pub struct Archiver {
 impl Archiver {
     /// Resumes the archive in `directory`, or starts one at the cluster's current checkpoint.
     pub async fn open(cluster: &RemoteCluster, directory: &Path) -> Result<Self> {
+        Self::open_in_revision(cluster, directory, 0).await
+    }
+
+    /// Like [`Self::open`], but a new archive waits for a checkpoint with at least the revision of this
+    /// number. One that starts before the activation of revision 5 would count as the unnamed archiver.
+    pub async fn open_in_revision(
+        cluster: &RemoteCluster,
+        directory: &Path,
+        min_revision: u8,
+    ) -> Result<Self> {
         let handle = lock_directory(directory).map_err(|error| match error {
             TryLockError::WouldBlock => OperationError::ArchiveLocked { path: directory.into() },
             TryLockError::Error(cause) => OperationError::from_io("open", directory)(cause),
@@ -77,7 +87,7 @@ impl Archiver {
         let paths = list_history_files(directory)?;
         let checkpoint = match paths.last() {
             Some(path) => resume_archive(cluster, directory, path)?,
-            None => start_archive(cluster, directory, &handle).await?,
+            None => start_archive(cluster, directory, &handle, min_revision).await?,
         };
         let position = HistoryPosition::from_manifest(&checkpoint.manifest);
         let anchor = TrustAnchor::from_checkpoint(cluster.id(), &checkpoint);
@@ -249,12 +259,19 @@ async fn start_archive(
     cluster: &RemoteCluster,
     directory: &Path,
     handle: &File,
+    min_revision: u8,
 ) -> Result<CheckpointHeader> {
     if directory.join(crate::backup::CHECKPOINT_FILE_NAME).exists() {
         let cause = "it has a backup; archive into a directory of its own";
         return Err(OperationError::invalid_file(directory, cause));
     }
-    let checkpoint = cluster.use_checkpoint(Sequence(0), |header, _| async { Ok(header) }).await?;
+    let check_revision = |header: CheckpointHeader, _| async move {
+        match header.manifest.control.rules.revision as u8 >= min_revision {
+            true => Ok(header),
+            false => Err(format!("the latest precedes the activation of revision {min_revision}")),
+        }
+    };
+    let checkpoint = cluster.use_checkpoint(Sequence(0), check_revision).await?;
     let (own, config) =
         (ClusterDirectory::new(directory), create_cluster_config(&checkpoint, cluster.id()));
     if own.get_cluster_path().exists() && own.load_cluster()? != config {

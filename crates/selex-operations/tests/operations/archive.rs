@@ -471,3 +471,16 @@ async fn archive_that_was_listed_before_a_backup_adds_the_files_that_reach_it() 
     archive.wait_for_sequence(Sequence(65)).unwrap();
     assert_eq!(archive.audit_files(|_, _| ()).unwrap().last_sequence, Sequence(70));
 }
+
+#[tokio::test]
+async fn new_archive_starts_at_a_checkpoint_with_the_revision_in_force() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let (remote, revision) = (cluster.connect(), Revision::NEWEST as u8);
+    let with_short_timeout = remote.clone().with_timeout(std::time::Duration::from_millis(500));
+    let result = Archiver::open_in_revision(&with_short_timeout, directory.path(), revision).await;
+    assert!(matches!(result, Err(OperationError::CheckpointUnavailable { .. })));
+    cluster.lock_state().ledger.control.rules.revision = Revision::NEWEST;
+    cluster.execute_requests(1);
+    let archiver = Archiver::open_in_revision(&remote, directory.path(), revision).await.unwrap();
+    assert_eq!(archiver.sequence(), Sequence(51));
+}

@@ -50,7 +50,9 @@ pub fn run_command(
         let monitor = ProgressMonitor::new("selex_archiver", OPERATION_TIMEOUT);
         monitor.serve_endpoints(&metrics_address).await?;
         let archiver = archiver.insert(loop {
-            match Archiver::open(&cluster, &output).await {
+            let status = administrator.connect_as_caller()?.0.fetch_status().await;
+            let revision = super::upgrade::find_revision(&status).unwrap_or_default();
+            match Archiver::open_in_revision(&cluster, &output, revision).await {
                 Err(error @ OperationError::CheckpointUnavailable { .. })
                     if until_sequence.is_none() =>
                 {

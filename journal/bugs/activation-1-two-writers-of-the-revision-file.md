@@ -1,6 +1,6 @@
 # activation-1: replicas exited at `upgrade activate`
 
-**Found by** a model developer, in 4 of 72 upgrades from release 0.5 on a busy machine, without any fault.
+**Found by** a model developer, in 4 of 74 upgrades from release 0.5 on a busy machine, without any fault.
 
 **Symptom.** Up to three of four replicas exited just after the activation. Each whose log was kept said "cannot write .../data/revision: No such file or directory".
 

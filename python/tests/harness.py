@@ -33,6 +33,7 @@ class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.replicas: list[subprocess.Popen[bytes]] = []
+        self.workers: list[subprocess.Popen[bytes]] = []
         self.servers_by_port: dict[int, subprocess.Popen[str]] = {}
 
     def build_command(self, name: str, *arguments: object) -> list[str]:
@@ -92,9 +93,11 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    directory: Path, replica_count: int, *init_arguments: object
+    directory: Path, replica_count: int, *init_arguments: object, worker_count: int = 0
 ) -> Iterator[Cluster]:
     cluster = Cluster(directory / "cluster")
+    if worker_count:
+        init_arguments += ("--workers", worker_count)
     cluster.run_command("init", "--replicas", replica_count, *init_arguments).check_returncode()
     try:
         for index in range(replica_count):
@@ -102,9 +105,13 @@ def start_cluster(
             with open(directory / f"replica-{index}.log", "wb") as log:
                 command = cluster.build_command("replica", *arguments)
                 cluster.replicas.append(subprocess.Popen(command, stdout=log, stderr=log))
+                for worker in range(1, worker_count + 1):
+                    arguments = ["--replica", index, "--worker", worker]
+                    command = cluster.build_command("worker", *arguments)
+                    cluster.workers.append(subprocess.Popen(command, stdout=log, stderr=log))
         wait_until(cluster.is_ready)
         yield cluster
     finally:
-        for process in cluster.replicas:
+        for process in cluster.replicas + cluster.workers:
             process.kill()
             process.wait()

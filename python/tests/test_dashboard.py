@@ -2,10 +2,12 @@
 
 import re
 import shutil
+import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
-from harness import Cluster, wait_until
+from harness import Cluster, start_cluster, wait_until
 from playwright.sync_api import Page, expect, sync_playwright
 
 import selex
@@ -52,6 +54,7 @@ def test_page_follows_the_cluster(cluster: Cluster, client: selex.Client, page: 
         with cluster.pause_replicas([1, 2]):
             expect(page.locator("#replicas tr:nth-child(3)")).to_contain_text("unreachable")
             expect(page.locator("#summary")).to_contain_text("OUTAGE: no block is being ordered")
+            expect(page.locator("#faulty")).to_have_text("faulty replicas: 2, beside 2 stalled")
         with cluster.pause_replicas([0, 1, 2]):
             expect(page.locator("#summary")).to_contain_text("UNKNOWN")
             expect(page.locator("#tolerated")).to_have_text("unknown")
@@ -83,3 +86,50 @@ def test_page_shows_stale_data_as_unknown(cluster: Cluster, page: Page) -> None:
         expect(page.locator("#summary")).to_have_class("unknown")
         expect(page.locator("#throughput")).to_have_text("unknown")
         expect(page.locator("#tolerated")).to_have_text("unknown")
+
+
+def open_phone_page(page: Page, port: int) -> Page:
+    assert page.context.browser is not None
+    phone = page.context.browser.new_page(viewport={"width": 360, "height": 740}, is_mobile=True)
+    phone.goto(f"http://127.0.0.1:{port}/")
+    return phone
+
+
+def test_pages_fit_a_phone(cluster: Cluster, page: Page) -> None:
+    with cluster.start_server("gateway", "--key-file", cluster.get_key_path()) as port:
+        assert open_phone_page(page, port).evaluate("document.documentElement.scrollWidth") == 360
+    with cluster.start_server("dashboard") as port:
+        phone = open_phone_page(page, port)
+        expect(phone.locator("#replicas tr")).to_have_count(4)
+        assert phone.evaluate("document.documentElement.scrollWidth") == 360
+        assert phone.locator("#summary").evaluate("(element) => element.offsetWidth") > 300
+        assert phone.locator("table").evaluate("(element) => element.offsetWidth") < 360
+
+
+def test_page_shows_workers_drains_and_archivers(tmp_path: Path, page: Page) -> None:
+    with (
+        start_cluster(tmp_path, 4, worker_count=2) as cluster,
+        cluster.start_server("dashboard") as port,
+    ):
+        page.goto(f"http://127.0.0.1:{port}/")
+        state, events = page.locator("#replicas td").nth(1), page.locator("#events")
+        expect(page.locator("#summary")).to_have_class("good")
+
+        cluster.run_command("drain", "--replica", 0, "--worker", 1).check_returncode()
+        expect(state).to_have_text("worker 1 drained")
+        expect(page.locator("#notices")).to_contain_text("Drained: worker 1 of replica 0")
+        expect(events).to_contain_text("worker 1 of replica 0 is drained")
+        expect(page.locator("#summary")).to_have_class("warning")
+
+        cluster.workers[0].kill()
+        expect(state).to_have_text("1 of 2 workers connected")
+        expect(page.locator("#summary")).to_contain_text("Replicas that lack a worker: 0.")
+        expect(events).to_contain_text("replica 0: 1 of 2 workers connected")
+
+        command = cluster.build_command("archive", "--output", tmp_path / "archive")
+        with subprocess.Popen(command) as archiver:
+            try:
+                expect(page.locator("#notices")).to_contain_text("Archiver")
+                expect(events).to_contain_text("is attached")
+            finally:
+                archiver.kill()

@@ -329,15 +329,37 @@ impl ClusterStatus {
         ))
     }
 
-    fn describe_overdue_writes(&self) -> Option<String> {
-        let overdue = self.replicas.iter().filter(|report| report.has_overdue_writes);
-        let replicas = Vec::from_iter(overdue.map(|report| report.replica.to_string()));
-        (!replicas.is_empty()).then(|| {
-            format!(
-                "Replicas whose checkpoint writes are overdue: {}. Check their workers' disks.",
-                replicas.join(", ")
-            )
-        })
+    /// Returns the (f + 1)-th highest of the reported values.
+    pub(crate) fn get_confirmed_value<T: Ord>(
+        &self,
+        get_value: impl Fn(&ReplicaStatus) -> T,
+    ) -> Option<T> {
+        let statuses = self.replicas.iter().filter_map(|report| report.status.as_ref());
+        select_confirmed_value(statuses.map(get_value), self.max_fault_count)
+    }
+
+    /// Returns a sentence, after a space, for each condition that some replicas have.
+    fn describe_replica_conditions(&self) -> String {
+        let describe = |condition, advice, has_condition: fn(&ReplicaReport) -> bool| {
+            let reports = self.replicas.iter().filter(|report| has_condition(report));
+            let replicas = Vec::from_iter(reports.map(|report| report.replica.to_string()));
+            (!replicas.is_empty())
+                .then(|| format!(" Replicas {condition}: {}.{advice}", replicas.join(", ")))
+        };
+        let sentences = [
+            describe("whose checkpoint writes are overdue", " Check their workers' disks.", |it| {
+                it.has_overdue_writes
+            }),
+            describe("that lack a worker", "", |report| {
+                (report.status.as_ref())
+                    .is_some_and(|own| own.worker_count < own.progress.expected_worker_count)
+            }),
+            describe("with a draining process", "", |report| {
+                (report.status.as_ref())
+                    .is_some_and(|own| own.is_draining || !own.draining_workers.is_empty())
+            }),
+        ];
+        sentences.into_iter().flatten().collect()
     }
 
     /// Returns the health and the remaining tolerance in one sentence.
@@ -352,10 +374,7 @@ impl ClusterStatus {
             Some(0) => format!("{cause}, and no further fault is tolerated."),
             _ => format!("{cause}, which is tolerated."),
         };
-        let faults = match self.describe_overdue_writes() {
-            Some(writes) => format!("{writes} {faults}"),
-            None => faults,
-        };
+        let faults = faults + &self.describe_replica_conditions();
         let faults = match self.lost_object_count {
             Some(count @ 1..) => {
                 format!("{count} objects are LOST, and requests that name them fail. {faults}")
@@ -377,7 +396,8 @@ impl ClusterStatus {
             Health::Serving => format!("Serving. {faults}"),
             Health::Overloaded => match self.late_reply_percent {
                 Some(percent @ 1..) => format!(
-                    "Overloaded: {percent}% of the replies come after their callers' timeouts. {faults}"
+                    "Overloaded: requests are refused or wait long, and {percent}% of the replies come \
+                     after their callers' timeouts. {faults}"
                 ),
                 _ => format!(
                     "Serving, but overloaded: some requests are refused or wait long. {faults}"
@@ -394,6 +414,15 @@ impl ClusterStatus {
             }
         }
     }
+}
+
+fn select_confirmed_value<T: Ord>(
+    values: impl Iterator<Item = T>,
+    max_fault_count: usize,
+) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.into_iter().nth_back(max_fault_count)
 }
 
 fn is_ordering(status: &ReplicaStatus) -> bool {
@@ -416,9 +445,10 @@ impl Reports<'_> {
     }
 
     fn get_confirmed_value<T: Ord>(&self, get_value: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
-        let mut values: Vec<_> = self.statuses.iter().map(|status| get_value(status)).collect();
-        values.sort_unstable();
-        values.into_iter().nth_back(self.quorums.max_faults())
+        select_confirmed_value(
+            self.statuses.iter().map(|it| get_value(it)),
+            self.quorums.max_faults(),
+        )
     }
 
     /// Only a bucket's maintainers are sure to find its losses, so each bucket is confirmed alone.

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use selex_client::{ClusterStatus, Health, ReplicaReport, ReplicaState, Stop};
-use selex_types::{Demotion, Progress, ReplicaSet, ReplicaStatus};
+use selex_client::{ClusterStatus, Health, ReplicaReport};
+use selex_types::{Demotion, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection, DEFAULT_TIMEOUT};
 use crate::output::{print_line, print_table};
 use crate::runtime::block_on;
 
-/// The alert `SelexClockDifference` has the same threshold.
-const MAX_CLOCK_DIFFERENCE_S: u64 = 60;
 const PRINTED_EVENT_COUNT: usize = 10;
 const COLUMN_NAMES: [&str; 11] = [
     "REPLICA",
@@ -61,14 +59,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     print_table(&COLUMN_NAMES, status.replicas.iter().map(format_row))?;
-    for error in status.replicas.iter().filter_map(|report| report.error.as_ref()) {
-        print_line(error)?;
-    }
-    status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
-    status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
-    status.replicas.iter().filter_map(format_disk_warning).try_for_each(print_line)?;
-    format_drains(status).try_for_each(print_line)?;
-    explain_repair(status).into_iter().try_for_each(print_line)?;
+    status.list_notices().into_iter().filter_map(|notice| notice.text).try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -88,22 +79,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
             "{count} requests are waiting. The oldest ordered one is {age:.1?} old."
         ))?;
     }
-    super::archive::describe_archivers(status).into_iter().try_for_each(print_line)?;
-    super::upgrade::describe_versions(status).into_iter().try_for_each(print_line)?;
-    if let (Some(epoch), Some(tolerated_count)) = (status.epoch, status.tolerated_fault_count) {
-        print_line(format_args!(
-            "Epoch {epoch}. Faulty replicas: {}. Further faults tolerated: {tolerated_count} of {}.\n\
-             Every bucket has at least {} of {} holders.",
-            status.faulty_replica_count,
-            status.max_fault_count,
-            status.min_holder_count,
-            status.max_fault_count + 1
-        ))?;
-    }
-    if !status.buckets_without_holder.is_empty() {
-        let buckets = Vec::from_iter(status.buckets_without_holder.iter().map(ToString::to_string));
-        print_line(format_args!("Buckets without a holder: {}.", buckets.join(", ")))?;
-    }
+    status.describe_tolerance().into_iter().try_for_each(print_line)?;
     print_line(status.describe_health())
 }
 
@@ -114,22 +90,6 @@ pub(super) fn print_demotions(demotions: &[Demotion]) -> anyhow::Result<()> {
         format!("{time:.0}  {demotion}").lines().try_for_each(print_line)?;
     }
     Ok(())
-}
-
-fn format_clock_warning(report: &ReplicaReport) -> Option<String> {
-    let difference_s = report.status.as_ref()?.progress.clock_difference_s;
-    (difference_s > MAX_CLOCK_DIFFERENCE_S).then(|| {
-        format!(
-            "WARNING: block time differs from the system clock of replica {} by {difference_s} s.",
-            report.replica
-        )
-    })
-}
-
-fn format_epoch_warning(report: &ReplicaReport) -> Option<String> {
-    let cause =
-        Progress::describe_unconfirmed_epoch(report.status.as_ref()?.progress.unconfirmed_epoch?);
-    Some(format!("WARNING: on replica {}, {cause}.", report.replica))
 }
 
 /// With over f members replaced, too few may be left to confirm the new membership.
@@ -145,39 +105,6 @@ fn format_membership_warning(status: &ClusterStatus, known_epoch: u64) -> Option
              epoch {known_epoch}; if replicas were replaced, copy the current cluster.toml here"
         )
     })
-}
-
-fn format_disk_warning(report: &ReplicaReport) -> Option<String> {
-    let replica = report.replica;
-    (report.status.as_ref()?.has_full_disk).then(|| {
-        format!("WARNING: a worker's disk of replica {replica} is full, which delays checkpoints.")
-    })
-}
-
-fn format_drains(status: &ClusterStatus) -> impl Iterator<Item = String> {
-    let stops = status.replicas.iter().flat_map(|report| {
-        let coordinator = (report.state == ReplicaState::Draining)
-            .then(|| Stop::Replicas(ReplicaSet::single(report.replica)));
-        let workers = report.status.iter().flat_map(|own| &own.draining_workers);
-        workers.map(|&(worker, _)| Stop::Worker(report.replica, worker)).chain(coordinator)
-    });
-    stops.map(|stop| match status.check_stop(stop) {
-        Ok(()) => format!("Drained: {stop}, which can be stopped."),
-        Err(refusal) => format!("Draining: {stop}, which must keep running, since {refusal}."),
-    })
-}
-
-/// After a start of the whole cluster, the summary counts every replica as faulty.
-fn explain_repair(status: &ClusterStatus) -> Option<&'static str> {
-    let is_repairing = |report: &ReplicaReport| {
-        report.state == ReplicaState::Repairing
-            && report.unrecovered_bucket_count.is_none()
-            && !report.has_overdue_writes
-    };
-    status.replicas.iter().any(is_repairing).then_some(
-        "A repairing replica counts as faulty until its disks are proven current. That is normal \
-         after a start.",
-    )
 }
 
 fn format_row(report: &ReplicaReport) -> Vec<String> {
@@ -226,33 +153,5 @@ mod tests {
         let status = ClusterStatus::compare_reports(reports);
         assert!(format_membership_warning(&status, 0).unwrap().contains("cluster.toml"));
         assert_eq!(format_membership_warning(&status, 3), None);
-    }
-
-    #[test]
-    fn only_a_repairing_replica_is_explained() {
-        let mut status = ClusterStatus::compare_reports(vec![Ok(ReplicaStatus::default()); 4]);
-        status.replicas.iter_mut().for_each(|report| report.state = ReplicaState::Healthy);
-        assert_eq!(explain_repair(&status), None);
-        status.replicas[1].state = ReplicaState::Repairing;
-        status.replicas[1].unrecovered_bucket_count = None;
-        assert!(explain_repair(&status).unwrap().contains("normal after a start"));
-        // A replica that only moves buckets between its workers is not faulty.
-        status.replicas[1].unrecovered_bucket_count = Some(0);
-        assert_eq!(explain_repair(&status), None);
-    }
-
-    #[test]
-    fn clock_warning_names_only_replicas_beyond_the_threshold() {
-        let reports = [0, 60, 61, 0].map(|difference_s| {
-            let mut status = ReplicaStatus::default();
-            status.progress.clock_difference_s = difference_s;
-            Ok(status)
-        });
-        let status = ClusterStatus::compare_reports(reports.into());
-        let warnings: Vec<_> = status.replicas.iter().filter_map(format_clock_warning).collect();
-        assert_eq!(
-            warnings,
-            ["WARNING: block time differs from the system clock of replica 2 by 61 s."]
-        );
     }
 }

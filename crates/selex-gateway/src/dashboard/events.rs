@@ -5,12 +5,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use selex_client::{ClusterStatus, ReplicaState};
+use selex_client::{ClusterStatus, NoticeEvents};
 use selex_filesystem::{WriteOptions, write_file};
 use selex_types::{ReplicaId, Timestamp, WallTime};
 use serde::{Deserialize, Serialize};
 
 const MAX_EVENT_COUNT: usize = 500;
+/// For each replica, and for the cluster.
+const MAX_NOTICE_COUNT: usize = 100;
 /// A longer time between two samples is an event.
 const MAX_SAMPLE_GAP: Duration = Duration::from_secs(5);
 
@@ -33,6 +35,12 @@ pub(super) struct EventLog {
     last_demotion_time: Timestamp,
     /// Microseconds since the Unix epoch.
     last_sample_time: Option<u64>,
+    /// Each replica's state according to the events.
+    #[serde(skip)]
+    listed_states: BTreeMap<ReplicaId, String>,
+    /// The notices that have started according to the events, each with its source.
+    #[serde(skip)]
+    listed_notices: Vec<(NoticeEvents, Option<ReplicaId>)>,
 }
 
 impl EventLog {
@@ -92,6 +100,7 @@ impl EventLog {
         } else if previous.is_some_and(|previous| previous.health != status.health) {
             self.add_event(now.0, status.describe_health());
         }
+        self.record_notices(status, now);
         let Some(previous) = previous else { return };
         for (earlier, later) in previous.replicas.iter().zip(&status.replicas) {
             let replica = later.replica;
@@ -103,19 +112,44 @@ impl EventLog {
             {
                 self.insert_event(now.0, format!("replica {replica} has restarted"), Some(replica));
             }
-            let is_change = if status.health.is_serving() {
-                earlier.state != later.state
-                    && (earlier.state.is_faulty() || later.state.is_faulty())
-                    && later.state != ReplicaState::Demoted
-            } else {
-                // An outage changes the state of every replica, so only reachability shows its cause.
-                earlier.status.is_some() != later.status.is_some()
-            };
-            if is_change {
-                let text = format!("replica {replica}: {}", later.describe_state());
-                self.insert_event(now.0, text, Some(replica));
+            let state = later.describe_state();
+            let listed =
+                self.listed_states.entry(replica).or_insert_with(|| earlier.describe_state());
+            // An outage changes the state of every replica, so only reachability shows its cause.
+            let is_relevant =
+                status.health.is_serving() || earlier.status.is_some() != later.status.is_some();
+            if is_relevant && std::mem::replace(listed, state.clone()) != state {
+                self.insert_event(now.0, format!("replica {replica}: {state}"), Some(replica));
             }
         }
+    }
+
+    /// A notice neither starts nor ends while its source is unknown.
+    fn record_notices(&mut self, status: &ClusterStatus, now: WallTime) {
+        let is_known = |(_, source): &(_, Option<ReplicaId>)| match source {
+            Some(replica) => {
+                status.replicas.get(replica.index()).is_some_and(|it| it.status.is_some())
+            }
+            None => status.health.is_serving(),
+        };
+        let notices = status.list_notices().into_iter();
+        let mut notices =
+            Vec::from_iter(notices.filter_map(|it| Some((it.events?, it.source))).filter(is_known));
+        // A faulty replica may report any number of draining workers.
+        let mut counts = BTreeMap::new();
+        notices.retain(|(_, source)| {
+            *counts.entry(*source).and_modify(|count| *count += 1).or_insert(1) <= MAX_NOTICE_COUNT
+        });
+        let (known, unknown): (Vec<_>, Vec<_>) = self.listed_notices.drain(..).partition(is_known);
+        for (events, source) in &known {
+            if !notices.iter().any(|(other, _)| other.end == events.end) {
+                self.insert_event(now.0, events.end.clone(), *source);
+            }
+        }
+        for (events, source) in notices.iter().filter(|notice| !known.contains(notice)) {
+            self.insert_event(now.0, events.start.clone(), *source);
+        }
+        self.listed_notices = [notices, unknown].concat();
     }
 
     fn add_event(&mut self, time: u64, text: String) {
@@ -143,8 +177,8 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
-    use selex_client::QueryError;
-    use selex_types::{DemotionEvent, FaultKind, Outage, ReplicaStatus};
+    use selex_client::{QueryError, ReplicaState};
+    use selex_types::{DemotionEvent, FaultKind, Outage, ReplicaStatus, Sequence, WorkerId};
 
     use super::*;
 
@@ -191,12 +225,69 @@ mod tests {
         let error = QueryError::Timeout { replica: ReplicaId(2), timeout: Duration::ZERO };
         let outage =
             ClusterStatus::compare_reports([vec![Ok(stalled); 2], vec![Err(error); 2]].concat());
-        let mut log = EventLog::default();
-        log.record_changes(Some(&serving), &outage, WallTime(1));
-        log.record_changes(Some(&outage), &outage, WallTime(2));
-        let texts: Vec<_> = log.events.iter().map(|event| event.text.as_str()).collect();
+        let texts = list_later_events(&[serving, outage.clone(), outage.clone()]);
         let summary = outage.describe_health();
         assert_eq!(texts, [summary.as_str(), "replica 2: unreachable", "replica 3: unreachable"]);
+    }
+
+    /// Returns the events that follow the first sample.
+    fn list_later_events(samples: &[ClusterStatus]) -> Vec<String> {
+        let mut log = EventLog::default();
+        log.record_changes(None, &samples[0], WallTime(0));
+        log.events.clear();
+        samples
+            .windows(2)
+            .for_each(|pair| log.record_changes(Some(&pair[0]), &pair[1], WallTime(1)));
+        log.events.into_iter().map(|event| event.text).collect()
+    }
+
+    fn create_healthy_sample(change_report: fn(&mut ReplicaStatus)) -> ClusterStatus {
+        let mut reports = vec![ReplicaStatus { worker_count: 2, ..Default::default() }; 4];
+        change_report(&mut reports[1]);
+        let mut status = ClusterStatus::compare_reports(reports.into_iter().map(Ok).collect());
+        status.replicas.iter_mut().for_each(|report| report.state = ReplicaState::Healthy);
+        status
+    }
+
+    #[test]
+    fn each_state_on_the_way_to_a_recovery_is_an_event() {
+        use ReplicaState::*;
+        let samples = [Healthy, Unreachable, Suspected, Healthy, Draining, Healthy].map(|state| {
+            let mut status = create_healthy_sample(|_| {});
+            status.replicas[1].state = state;
+            status
+        });
+        let expected = ["unreachable", "suspected", "healthy", "draining", "healthy"];
+        assert_eq!(list_later_events(&samples), expected.map(|it| format!("replica 1: {it}")));
+    }
+
+    #[test]
+    fn notice_has_one_event_per_change_and_none_while_its_source_is_unknown() {
+        let healthy = create_healthy_sample(|_| {});
+        let mut samples = vec![
+            healthy.clone(),
+            create_healthy_sample(|report| report.draining_workers.push((WorkerId(0), 7))),
+            create_healthy_sample(|report| report.draining_workers.push((WorkerId(0), 6))),
+            healthy.clone(),
+            create_healthy_sample(|report| report.progress.expected_worker_count = 3),
+        ];
+        samples[3].replicas[1].status = None;
+        samples.extend([1, 2].map(|sequence| ClusterStatus {
+            unnamed_archived_sequence: Some(Sequence(sequence)),
+            ..healthy.clone()
+        }));
+        samples.push(healthy);
+        samples[7].replicas[2].has_overdue_writes = true;
+        let expected = [
+            "worker 0 of replica 1 is draining",
+            "the drain of worker 0 of replica 1 has ended",
+            "replica 1: 2 of 3 workers connected",
+            "replica 1: no worker is missing",
+            "archiver unnamed is attached",
+            "archiver unnamed is no longer attached",
+            "replica 2: healthy, writes overdue",
+        ];
+        assert_eq!(list_later_events(&samples), expected);
     }
 
     #[test]
@@ -231,7 +322,7 @@ mod tests {
         }
         saved.record_changes(None, &status, WallTime(100_000_000));
         for (log, expected) in [(log, "paused for 40 s"), (saved, "not running for 40 s")] {
-            let event = &log.events[0];
+            let event = log.events.iter().find(|event| event.time > 0).unwrap();
             assert!(event.time == 60_000_000 && event.text.contains(expected), "{event:?}");
         }
     }

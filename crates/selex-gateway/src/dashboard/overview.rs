@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_client::{ClusterStatus, Health, ReplicaReport};
+use selex_client::{ClusterStatus, Health, Notice, ReplicaReport, ReplicaState};
 use selex_types::timing::PROGRESS_TIMEOUT;
 use selex_types::{CoordinatorCounters, LocalTime, WallTime};
 use serde::Serialize;
@@ -11,6 +11,8 @@ use serde::Serialize;
 use super::events::EventLog;
 
 const HISTORY_DURATION: Duration = Duration::from_secs(120);
+/// Replicas report an overload for about this many samples.
+const OVERLOAD_SAMPLE_COUNT: usize = 5;
 /// A pause of this process fails the queries in progress, and the next ones if the replicas have
 /// closed its connections. At most this many consecutive samples are discarded for that reason.
 const MAX_DISCARDED_SAMPLE_COUNT: u32 = 2;
@@ -19,6 +21,9 @@ const MAX_DISCARDED_SAMPLE_COUNT: u32 = 2;
 pub(super) struct Overview {
     status: Option<ClusterStatus>,
     summary: String,
+    /// The number of faulty replicas, in words.
+    faults: String,
+    notices: Vec<Notice>,
     #[serde(skip)]
     pub sampled_at: LocalTime,
     #[serde(skip)]
@@ -33,6 +38,7 @@ pub(super) struct Overview {
 #[derive(Serialize)]
 struct Row {
     description: String,
+    has_warning: bool,
     /// The share of the ordered requests that the replica says it executed.
     executed_share: Option<f64>,
     /// The most buckets that the replica has lacked in its current repair.
@@ -129,8 +135,17 @@ impl Overview {
             waiting_request_count: status.waiting_request_count.filter(|_| is_each_call_sent),
             latency_ms: get_median(|activity| activity.latency_ms),
         });
+        self.notices = status.list_notices();
+        let further_texts = status
+            .describe_tolerance()
+            .into_iter()
+            .chain(status.wrong_results.iter().map(ToString::to_string));
+        self.notices
+            .extend(further_texts.map(|text| Notice { text: Some(text), ..Notice::default() }));
         let create_row = |(report, activity): (&ReplicaReport, &Option<Activity>)| Row {
-            description: report.describe_state(),
+            description: describe_replica(report, &self.notices),
+            has_warning: report.has_overdue_writes
+                || self.notices.iter().any(|it| it.is_warning && it.source == Some(report.replica)),
             executed_share: activity
                 .as_ref()
                 .zip(ordered_count.filter(|&count| count > 0.0))
@@ -148,8 +163,30 @@ impl Overview {
         };
         self.rows = status.replicas.iter().zip(&activities).map(create_row).collect();
         self.summary = status.describe_health();
+        if status.health == Health::Overloaded {
+            self.summary += &self.describe_refusals().unwrap_or_default();
+        }
+        self.faults = status.describe_faulty_replicas();
         (self.status, self.sampled_at) = (Some(status), sampled_at);
     }
+
+    /// Clients end further calls themselves after a refusal, so the replicas' rate is a lower bound.
+    fn describe_refusals(&self) -> Option<String> {
+        let points = self.history.iter().rev().take(OVERLOAD_SAMPLE_COUNT);
+        let rates = Vec::from_iter(points.filter_map(|point| point.replica_refusals_per_s));
+        let rate = rates.iter().sum::<f64>() / rates.len() as f64;
+        (rate >= 1.0).then(|| format!(" At least {rate:.0} calls/s are refused."))
+    }
+}
+
+/// Returns the replica's state with the labels of its notices. One that has any is not called healthy.
+fn describe_replica(report: &ReplicaReport, notices: &[Notice]) -> String {
+    let notices = notices.iter().filter(|notice| notice.source == Some(report.replica));
+    let mut parts = Vec::from_iter(notices.filter_map(|notice| notice.label.clone()));
+    if parts.is_empty() || report.state != ReplicaState::Healthy || report.demotion.is_some() {
+        parts.insert(0, report.describe_state());
+    }
+    parts.join(", ")
 }
 
 fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Activity> {
@@ -255,6 +292,23 @@ mod tests {
             assert_eq!(point.waiting_request_count, is_known.then_some(0));
             assert_eq!(point.refusals_per_s, is_known.then_some(0.0));
         }
+    }
+
+    #[test]
+    fn headline_of_an_overload_has_the_rate_of_refusals() {
+        let mut overview = Overview::default();
+        for time_s in [0, 1] {
+            let mut report = ReplicaStatus::default();
+            (report.progress.is_overloaded, report.progress.late_reply_percent) = (true, 3);
+            report.counters.refused_request_count = 700 * time_s;
+            let sample = ClusterStatus::compare_reports(vec![Ok(report); 4]);
+            overview.add_sample(sample, LocalTime(time_s * 1_000_000), false);
+        }
+        assert!(
+            overview.summary.contains("At least 700 calls/s are refused"),
+            "{}",
+            overview.summary
+        );
     }
 
     #[test]

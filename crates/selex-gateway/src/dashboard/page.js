@@ -5,7 +5,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const PLOT_WIDTH = 119;
 const PLOT_HEIGHT = 40;
 const MAX_RESPONSE_TIME_MS = 2000;
-const STATE_CLASSES = { healthy: "good", unreachable: "bad", diverged: "bad", stalled: "bad" };
+const STATE_CLASSES = { unreachable: "bad", diverged: "bad", stalled: "bad" };
 
 function formatNumber(value, digitCount = 0, unit = "") {
   const options = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
@@ -47,7 +47,7 @@ function describeObjects(state, status, repairBucketCount) {
   return `repaired ${repairBucketCount - status.incomplete_bucket_count} of ${repairBucketCount} buckets`;
 }
 
-function createRow({ replica, state, status, error }, { description, executed_share: share, repair_bucket_count }) {
+function createRow({ replica, state, status, error }, { description, has_warning: hasWarning, executed_share: share, repair_bucket_count }) {
   const row = document.createElement("tr");
   const texts = [
     replica,
@@ -59,8 +59,12 @@ function createRow({ replica, state, status, error }, { description, executed_sh
     formatNumber(status?.stored_request_count),
     status?.stable_root.slice(0, 12) ?? "unknown",
   ];
-  texts.forEach((text) => (row.insertCell().textContent = text));
-  row.cells[1].className = STATE_CLASSES[state] ?? "warning";
+  // A narrow screen shows each cell beside its column's name.
+  document.querySelectorAll("th").forEach((heading, index) => {
+    const cell = Object.assign(row.insertCell(), { textContent: texts[index] });
+    cell.dataset.column = heading.textContent;
+  });
+  row.cells[1].className = STATE_CLASSES[state] ?? (state === "healthy" && !hasWarning ? "good" : "warning");
   row.cells[1].title = error ?? "";
   row.cells[2].prepend(Object.assign(document.createElement("progress"), { value: share ?? 0 }));
   return row;
@@ -73,9 +77,13 @@ function createEventItem({ time, text }) {
   return item;
 }
 
-function classifyHealth({ health, faulty_count: faultyCount, lost_object_count: lostCount, late_reply_percent: latePercent }) {
+function createNoticeItem({ text: textContent, is_warning: isWarning }) {
+  return Object.assign(document.createElement("li"), { textContent, className: isWarning ? "warning" : "" });
+}
+
+function classifyHealth({ health, faulty_count: faultyCount, lost_object_count: lostCount, late_reply_percent: latePercent }, hasWarning) {
   if (lostCount > 0 || latePercent >= 50 || health.state === "partial_outage") return "outage";
-  if (health.state === "serving") return faultyCount === 0 ? "good" : "warning";
+  if (health.state === "serving") return faultyCount === 0 && !hasWarning ? "good" : "warning";
   return health.state === "overloaded" ? "warning" : health.state;
 }
 
@@ -88,12 +96,13 @@ function formatLowerBound(value, lowerBound, unit) {
   return value == null && lowerBound > 0 ? `, at least ${formatNumber(lowerBound, 0, unit)}` : "";
 }
 
-function showOverview({ status, summary, rows, history, events }, ageS, isStale) {
-  const [className, point] = isStale ? ["unknown", {}] : [classifyHealth(status), history.at(-1)];
+function showOverview({ status, summary, faults, notices, rows, history, events }, ageS, isStale) {
+  const hasWarning = notices.some((notice) => notice.is_warning);
+  const [className, point] = isStale ? ["unknown", {}] : [classifyHealth(status, hasWarning), history.at(-1)];
   const isKnown = !isStale && status.tolerated_fault_count != null;
   setText("summary", summary, className);
   setText("tolerated", isKnown ? `${status.tolerated_fault_count} of ${status.max_fault_count}` : "unknown");
-  setText("faulty", isKnown ? `${status.faulty_count} faulty, membership epoch ${status.epoch}` : "");
+  setText("faulty", isKnown ? `faulty replicas: ${faults}` : "");
   setText("checkpoint-age", formatSeconds(status.checkpoint_age_ms));
   setText("checkpoint", status.stable_sequence == null ? "" : `stable up to sequence ${formatNumber(status.stable_sequence)}`);
   setText("throughput", formatNumber(point.requests_per_s));
@@ -113,6 +122,7 @@ function showOverview({ status, summary, rows, history, events }, ageS, isStale)
   drawPlot("backlog", points, "waiting_request_count");
   const tableRows = status.replicas.map((report, index) => createRow(report, rows[index]));
   document.getElementById("replicas").replaceChildren(...tableRows);
+  document.getElementById("notices").replaceChildren(...notices.filter((notice) => notice.text).map(createNoticeItem));
   document.getElementById("events").replaceChildren(...events.toReversed().map(createEventItem));
 }
 

@@ -11,13 +11,16 @@ pub(super) fn render_page(document: &Value, examples: &BTreeMap<String, Example>
         ["title", "version", "description"].map(|key| render_text(&document["info"][key]));
     let mut page = format!(
         "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><title>{title}</title>\
+         <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\
          <link rel=\"icon\" href=\"data:,\"><style>{}</style><h1>{title} {version}</h1>\
          <p>{description}</p><p><a href=\"openapi.json\">openapi.json</a> also has the schemas of \
          the replies.</p><p>Each request below <code>/v1</code> needs the header <code>Authorization: Bearer TOKEN</code>. \
          The gateway prints the path of the file with that token when it starts.</p>",
         include_str!("page.css")
     );
-    for (path, methods) in iter_members(&document["paths"]) {
+    let mut paths = Vec::from_iter(iter_members(&document["paths"]));
+    paths.sort_by_key(|(path, _)| !path.starts_with("/v1"));
+    for (path, methods) in paths {
         page.extend(iter_members(methods).map(|(method, route)| render_route(method, path, route)));
     }
     let variants = iter_elements(&document["components"]["schemas"]["Operation"]["oneOf"]);

@@ -8,7 +8,7 @@ use crate::connection::AdministratorArguments;
 use crate::outcome::record_admin_result;
 
 /// Stands for the identifier of an archiver that attached before revision 5.
-pub const UNNAMED: &str = "unnamed";
+pub const UNNAMED: &str = selex_client::UNNAMED_ARCHIVER;
 
 #[derive(Clone, Copy)]
 pub enum ArchiverName {
@@ -27,17 +27,6 @@ impl std::str::FromStr for ArchiverName {
             }),
         }
     }
-}
-
-/// Returns one line per attached archiver.
-pub fn describe_archivers(status: &ClusterStatus) -> Vec<String> {
-    let unnamed = (status.unnamed_archived_sequence)
-        .map(|sequence| format!("Archiver {UNNAMED} has the requests up to {sequence}."));
-    let named = status.archivers.iter().map(|entry| {
-        let (id, location, sequence) = (entry.id, &entry.location, entry.archived_sequence);
-        format!("Archiver {id} at {location} has the requests up to {sequence}.")
-    });
-    unnamed.into_iter().chain(named).collect()
 }
 
 /// Detaches the archiver `name`, or without one, the only archiver.
@@ -83,7 +72,7 @@ fn find_only_archiver(status: &ClusterStatus) -> anyhow::Result<ArchiverName> {
         ([entry], None) => Ok(ArchiverName::Id(entry.id)),
         _ => bail!(
             "several archivers are attached; name one after --detach\n{}",
-            describe_archivers(status).join("\n")
+            Vec::from_iter(status.list_archiver_notices().filter_map(|it| it.text)).join("\n")
         ),
     }
 }

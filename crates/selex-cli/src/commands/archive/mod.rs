@@ -17,7 +17,6 @@ use crate::connection::AdministratorArguments;
 use crate::logging::queue_warning;
 use crate::runtime::{block_on, block_on_until_signal};
 use acknowledging::Acknowledger;
-pub(super) use detaching::describe_archivers;
 use detaching::{ArchiverName, UNNAMED, detach_archiver};
 
 #[derive(clap::Args)]
@@ -51,7 +50,7 @@ pub fn run_command(
         monitor.serve_endpoints(&metrics_address).await?;
         let archiver = archiver.insert(loop {
             let status = administrator.connect_as_caller()?.0.fetch_status().await;
-            let revision = super::upgrade::find_revision(&status).unwrap_or_default();
+            let revision = status.find_revision().unwrap_or_default();
             match Archiver::open_in_revision(&cluster, &output, revision).await {
                 Err(error @ OperationError::CheckpointUnavailable { .. })
                     if until_sequence.is_none() =>

@@ -27,5 +27,7 @@ Only facts refuse a file, and `confirm` overrides all but the unit and the name,
   A tighter bound for each row would refuse options deep in the money. So multipliers from 4 are detected by product: no row is too large for one unit.
 - An option gains more than it loses (margin3-10). As a rule for each row, that would refuse decaying options, and calls under skewed scenarios. So it holds for a product's sums, and with a wide margin for each large row.
 - `confirm` overrides all checks, so a correct daily file must not need it. Every option chain has worthless options, whose rows of zeros are therefore only a warning.
+- Bounds for each row refused 44 of 60 correct Black-Scholes chains (5 products; SPAN, historical and crash scenarios; with and without futures and puts). Volatility can offset the move of a long-dated call. So an unusual row is only a
+  warning if under a quarter of its product's options are unusual. Now 6 of the 60 are refused, all with a crash scenario and no future that shows its skew. All 180 copies without the multiplier, in a unit of 100 or with the reversed sign are refused.
 - Not built: a comparison with the active arrays. It would detect a missing multiplier of 2 in an upload, but downloads up to 2 GiB, and the active version may be the wrong one.
 - A dataset under another name is refused only if it has risk arrays. Others get a warning, so that the engine's datasets stay usable in this program.

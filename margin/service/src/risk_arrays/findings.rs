@@ -11,6 +11,8 @@ use crate::{Decimal, MarketData, Name};
 pub struct ArrayFinding {
     pub instrument: Name,
     pub kind: FindingKind,
+    /// Whether it concerns only a few rows of a product, as in a correct option chain.
+    pub is_outlier: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +48,14 @@ pub enum FindingKind {
 }
 
 impl ArrayFinding {
+    pub(super) fn new(instrument: Name, kind: FindingKind) -> Self {
+        Self { instrument, kind, is_outlier: false }
+    }
+
     /// Returns whether the arrays need the clearing house's confirmation. Otherwise it is a warning.
     pub fn is_doubtful(&self) -> bool {
-        !matches!(self.kind, FindingKind::MissingLinear | FindingKind::Worthless)
+        !self.is_outlier
+            && !matches!(self.kind, FindingKind::MissingLinear | FindingKind::Worthless)
     }
 
     /// Returns a label that the findings of one kind share.
@@ -138,8 +145,7 @@ pub fn compare_arrays(arrays: Option<&RiskArrays>, market: &MarketData) -> Vec<A
             None if instrument.terms.is_option => Some(FindingKind::MissingOption),
             None => arrays.map(|_| FindingKind::MissingLinear),
         };
-        findings
-            .extend(kind.map(|kind| ArrayFinding { instrument: instrument.name.clone(), kind }));
+        findings.extend(kind.map(|kind| ArrayFinding::new(instrument.name.clone(), kind)));
     }
     findings.extend(check_arrays(&listed, market));
     let Some(arrays) = arrays else { return findings };
@@ -147,7 +153,7 @@ pub fn compare_arrays(arrays: Option<&RiskArrays>, market: &MarketData) -> Vec<A
     let unlisted = (0..is_listed.len()).filter(|&index| !is_listed[index]);
     for index in unlisted.filter(|&index| arrays.find_extremes(index).get_largest() == 0) {
         let name = String::from_utf8_lossy(trim_symbol(&arrays.symbols[index])).parse().ok();
-        findings.extend(name.map(|it| ArrayFinding { instrument: it, kind: FindingKind::NoGain }));
+        findings.extend(name.map(|it| ArrayFinding::new(it, FindingKind::NoGain)));
     }
     findings
 }

@@ -19,7 +19,9 @@ const MAX_VALUE_RATIO: i128 = 20;
 /// With a smaller multiplier, correct arrays may have the size of those for one unit.
 const MIN_DETECTABLE_MULTIPLIER: i128 = 4 * UNIT_MULTIPLIER;
 /// An option's price is negligible up to its group's largest move divided by this.
-const NEGLIGIBLE_VALUE_DIVISOR: i128 = 250;
+const NEGLIGIBLE_VALUE_DIVISOR: i128 = 100;
+/// Unusual arrays are outliers if a group has more than this many options for each.
+const OPTIONS_PER_OUTLIER: usize = 4;
 /// Time decay explains a loss up to the group's largest move divided by this.
 const TIME_DECAY_DIVISOR: i128 = 10;
 /// The limit on the skew of the scenarios, so that wrong linear arrays do not hide a reversed sign.
@@ -97,6 +99,8 @@ impl<'a> ListedArray<'a> {
 #[derive(Clone, Copy, Default)]
 struct Group {
     largest_move: i128,
+    largest_linear_move: i128,
+    option_count: usize,
     option_sums: Extremes,
     /// Whether an option's array is too large for one unit.
     has_scaled_option: bool,
@@ -111,9 +115,11 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
         let group = groups.entry(array.multiplier).or_default();
         group.largest_move = group.largest_move.max(array.extremes.get_largest());
         if array.is_option() {
+            group.option_count += 1;
             group.option_sums = group.option_sums.add_extremes(array.extremes);
             group.has_scaled_option |= !array.fits_one_unit();
         } else {
+            group.largest_linear_move = group.largest_linear_move.max(array.get_size());
             linear_sums = linear_sums.add_extremes(array.extremes);
             group.has_scaled_linear |= !array.fits_one_unit();
         }
@@ -121,15 +127,34 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
     let smaller_sum = linear_sums.loss.min(linear_sums.gain).max(1);
     let skew_percent = (100 * linear_sums.get_largest() / smaller_sum).clamp(100, MAX_SKEW_PERCENT);
     let unit = Unit::new(market.currency.as_ref());
-    let check_array = |array: &ListedArray| {
-        let kind = match (array.instrument.terms.is_expired, array.is_option()) {
-            (true, _) => check_expired(array),
-            (false, true) => check_option(array, &groups[&array.multiplier], skew_percent, unit),
-            (false, false) => check_linear(array, &groups[&array.multiplier], unit),
-        };
-        Some(ArrayFinding { instrument: array.instrument.name.clone(), kind: kind? })
-    };
-    arrays.iter().filter_map(check_array).collect()
+    let (mut findings, mut unusual) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for array in arrays {
+        let create_finding = |kind| ArrayFinding::new(array.instrument.name.clone(), kind);
+        match groups.get(&array.multiplier).filter(|_| !array.instrument.terms.is_expired) {
+            None => findings.extend(check_expired(array).map(create_finding)),
+            Some(group) if !array.is_option() => {
+                findings.extend(check_linear(array, group, unit).map(create_finding));
+            }
+            Some(group) => match check_option(array, group, skew_percent, unit) {
+                Some(Verdict::Definite(kind)) => findings.push(create_finding(kind)),
+                Some(Verdict::Unusual(kind)) => {
+                    unusual.entry(array.multiplier).or_default().push(create_finding(kind));
+                }
+                None => {}
+            },
+        }
+    }
+    for (multiplier, others) in unusual {
+        let is_outlier = others.len() * OPTIONS_PER_OUTLIER < groups[&multiplier].option_count;
+        findings.extend(others.into_iter().map(|finding| ArrayFinding { is_outlier, ..finding }));
+    }
+    findings
+}
+
+enum Verdict {
+    Definite(FindingKind),
+    /// A few options of a correct chain have such an array, as where volatility offsets the price's move.
+    Unusual(FindingKind),
 }
 
 /// Arrays are found by name, so only a later listing of the name would use this one.
@@ -158,7 +183,7 @@ fn check_option(
     group: &Group,
     skew_percent: i128,
     unit: Unit,
-) -> Option<FindingKind> {
+) -> Option<Verdict> {
     let (Extremes { loss, gain }, value) = (array.extremes, array.reference);
     let [stated_loss, stated_gain, stated_value] =
         [loss, gain, value].map(|amount| unit.format_amount(amount));
@@ -166,25 +191,33 @@ fn check_option(
     let tolerance = if loss <= gain { value / MODEL_PRICE_TOLERANCE_DIVISOR } else { 0 };
     // The array and `value` are both rounded.
     if loss > value + tolerance + 1 {
-        return Some(FindingKind::ExcessLoss { loss: stated_loss, value: stated_value });
+        let kind = FindingKind::ExcessLoss { loss: stated_loss, value: stated_value };
+        return Some(Verdict::Definite(kind));
     }
     // The market's price is then the smallest increment, and the model's may be far below it.
     let is_negligible = value * NEGLIGIBLE_VALUE_DIVISOR <= group.largest_move;
-    if gain == 0 {
-        return Some(if is_negligible { FindingKind::Worthless } else { FindingKind::NoGain });
-    }
-    if loss == 0 && !is_negligible {
-        return Some(FindingKind::NoLoss);
-    }
-    if loss * MAX_VALUE_RATIO < value && !is_negligible || loss > 0 && !group.has_scaled_option {
-        return Some(FindingKind::BelowValue { loss: stated_loss, value: stated_value });
-    }
+    let below_value = FindingKind::BelowValue { loss: stated_loss, value: stated_value };
+    let reversed_sign = FindingKind::ReversedSign { loss: stated_loss, gain: stated_gain };
     let compute_excess = |Extremes { loss, gain }, max_percent: i128| {
         loss - gain * skew_percent * max_percent / (100 * 100)
     };
-    let is_reversed = compute_excess(group.option_sums, MAX_GROUP_LOSS_PERCENT) > 0
-        || compute_excess(array.extremes, MAX_OPTION_LOSS_PERCENT)
-            > group.largest_move / TIME_DECAY_DIVISOR;
-    (is_reversed && loss > gain && !is_negligible)
-        .then_some(FindingKind::ReversedSign { loss: stated_loss, gain: stated_gain })
+    // An option deep in the money moves like its underlying, whatever its price.
+    let moves_like_linear = (1..=2 * loss).contains(&group.largest_linear_move);
+    let decay = group.largest_move / TIME_DECAY_DIVISOR;
+    Some(match (loss, gain) {
+        (_, 0) if is_negligible => Verdict::Definite(FindingKind::Worthless),
+        (0, 0) => Verdict::Definite(FindingKind::NoGain),
+        (1.., _) if !group.has_scaled_option => Verdict::Definite(below_value),
+        _ if is_negligible => return None,
+        _ if loss > gain && compute_excess(group.option_sums, MAX_GROUP_LOSS_PERCENT) > 0 => {
+            Verdict::Definite(reversed_sign)
+        }
+        (_, 0) => Verdict::Unusual(FindingKind::NoGain),
+        (0, _) => Verdict::Unusual(FindingKind::NoLoss),
+        _ if loss * MAX_VALUE_RATIO < value && !moves_like_linear => Verdict::Unusual(below_value),
+        _ if compute_excess(array.extremes, MAX_OPTION_LOSS_PERCENT) > decay => {
+            Verdict::Unusual(reversed_sign)
+        }
+        _ => return None,
+    })
 }

@@ -75,7 +75,23 @@ fn option_chain_with_skewed_scenarios_and_worthless_options_needs_no_confirmatio
         assert_eq!(list_doubts(&[rows, &worthless].concat()), [""; 0]);
     }
     assert_eq!(list_doubts(&worthless[..1]), [""; 0]);
-    assert_eq!(list_doubts(&[FUTURE, (Call, 400, 50, 0, 0)]), ["no gain"]);
+    assert_eq!(list_doubts(&[FUTURE, (Call, 600, 50, 0, 0)]), ["no gain"]);
+}
+
+#[test]
+fn unusual_array_needs_confirmation_unless_it_is_an_outlier_of_its_chain() {
+    for (row, label) in [
+        ((Call, 37_795, 50, 61_773, 500_000), "below value"),
+        ((Call, 2_000, 50, 30_000, 0), "no gain"),
+        ((Call, 300_000, 50, 2_400_000, 1_300_000), "reversed sign"),
+    ] {
+        assert_eq!(list_doubts(&[CALL, CALL, CALL, row]), [label]);
+        assert_eq!(list_doubts(&[CALL, CALL, CALL, CALL, row]), [""; 0]);
+    }
+    assert_eq!(list_doubts(&[CALL, CALL, CALL, CALL, (Call, 14_000, 50, 0, 0)]), ["no gain"]);
+    let future = (Future, 100, 1_000, 2_200, 2_200);
+    let far_in_the_money = (Call, 55, 1_000, 2_200, 2_200);
+    assert_eq!(list_doubts(&[future, far_in_the_money]), [""; 0]);
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! The margin rules that differ between revisions. Each predicate is false only in a replay of older
-//! requests. A rule that changes from now on gets a new logic version instead.
+//! The margin rules that differ between revisions. Each predicate is false only before its revision's
+//! activation, and in a replay of older requests.
 
 use selex_service::Revision;
 

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
-# The steps that the scripts of releases 0.3 and 0.4 share. It needs curl. The script that sources it
+# The steps that the scripts of releases 0.3 to 0.5 share. It needs curl. The script that sources it
 # gets the release's binary as $1, and defines `release`, `subnet`, `key_reuse_status` and
-# `send_release_operations`.
+# `send_release_operations`. From 0.5 on, it also defines `restore_flags`, `load_flags` and `token_file`.
 #
 # The fixture has the same parts as that of release 0.2. In addition:
 # - portfolio G has 7,000 keyed deposits of 1.00, so its table has several nodes;
@@ -42,10 +42,11 @@ kill_processes() {
 
 # Usage: send_deposits FIRST_KEY_NUMBER LAST_KEY_NUMBER
 send_deposits() {
+  local token=${token_file:+$(cat "$token_file")}
   for number in $(seq "$1" "$2"); do
     ((number == $1)) || echo next
     printf '%s\n' 'url = http://127.0.0.1:8470/v1/call' fail "header = \"Idempotency-Key: grown-$number\"" \
-      'json = {"operation":"adjust_collateral","portfolio":"G","amount":"1.00"}'
+      ${token:+"oauth2-bearer = $token"} 'json = {"operation":"adjust_collateral","portfolio":"G","amount":"1.00"}'
   done | curl --no-progress-meter --fail-early --parallel --config - >/dev/null
 }
 
@@ -60,10 +61,10 @@ send_deposits 6901 7000
 "$binary" backup --output grown-backup
 kill_processes
 mv cluster first-cluster
-"$binary" restore --backup grown-backup --source-cluster first-cluster --hosts hosts.toml
+"$binary" restore --backup grown-backup --source-cluster first-cluster --hosts hosts.toml "${restore_flags[@]}"
 # One round of operations must fit between two checkpoints.
 sed -i 's/^checkpoint_interval_ms = .*/checkpoint_interval_ms = 8000/' cluster/cluster.toml
-start_replicas --backup grown-backup
+start_replicas --backup grown-backup "${load_flags[@]}"
 
 # Usage: call_operation EXPECTED_EXIT_STATUS REPLY_NAME ARGUMENT...
 call_operation() {

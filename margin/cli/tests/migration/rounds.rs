@@ -33,7 +33,7 @@ fn assert_has_fields(actual: &Value, expected: &Value, path: &str) {
 
 /// Compares the portfolios of `round`, which must be the last one. Reservations are left out, since
 /// they expire.
-fn assert_same_portfolios(workspace: &Workspace, round: u32) {
+pub fn assert_same_portfolios(workspace: &Workspace, round: u32) {
     // The release removed a cancelled trade's identifier from its lot, so only a table has it.
     for round in 1..=round {
         let reply = workspace.call_operation(&format!("get_trade B{round} --trade-id T-5"));
@@ -55,7 +55,7 @@ fn assert_same_portfolios(workspace: &Workspace, round: u32) {
 }
 
 /// Repeats the keyed requests and a trade of `round`, and expects their first outcomes.
-fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
+pub fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
     let call_with_key = |key: &str, arguments: &str| {
         let command = format!("call --json --timeout 60 --idempotency-key {key}-{round}");
         workspace.create_command(&format!("{command} {arguments}")).output().unwrap()

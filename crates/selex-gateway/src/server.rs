@@ -233,6 +233,19 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic = "the connection is still open"]
+    async fn connection_that_stalls_in_pipelined_headers_is_closed() {
+        let mut socket = connect_to_empty_server().await;
+        // hyper buffers the start of the second request, so the connection seems idle.
+        socket.write_all(b"GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nHo").await.unwrap();
+        read_headers(&mut socket).await;
+        tokio::time::pause();
+        tokio::time::sleep(2 * OPERATION_TIMEOUT).await;
+        let result = tokio::time::timeout(OPERATION_TIMEOUT, socket.read_u8()).await;
+        assert!(result.expect("the connection is still open").is_err());
+    }
+
+    #[tokio::test]
     async fn caller_that_sends_its_whole_request_first_reads_an_early_response() {
         const BODY_BYTES: usize = 64 << 20;
         let length_header = format!("Content-Length: {BODY_BYTES}\r\n\r\n");

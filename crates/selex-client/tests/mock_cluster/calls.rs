@@ -458,3 +458,21 @@ async fn keyed_request_is_not_signed_anew_after_the_retention_of_its_key() {
         assert_eq!(cluster.client.resolve_request(&request, LONG_TIMEOUT).await, expected);
     }
 }
+
+/// A gateway dates the calls of a batch from its headers, so `age` is the time that the body took.
+/// See journal/bugs/clients2-8-idle-client-sheds-a-slow-batch.md.
+#[tokio::test]
+#[should_panic(expected = "calls with an age of 100s were shed")]
+async fn idle_client_sheds_no_call_that_has_most_of_its_timeout_left() {
+    let cluster = MockCluster::start(|_, _| reply_with("right")).await;
+    cluster.wait_for_cluster_time().await;
+    for age in [0, 100].map(Duration::from_secs) {
+        let mut context = selex_client::CallContext::new(Duration::from_secs(600));
+        context.started_at -= age;
+        let requests = [(); 100].map(|()| cluster.identity.prepare_request("payload".into()));
+        let calls = requests.iter().map(|it| cluster.client.send_request_with(it, context.clone()));
+        let errors = Vec::from_iter(join_all(calls).await.into_iter().filter_map(Result::err));
+        assert!(errors.iter().all(|it| matches!(it, CallError::Overloaded { .. })), "{errors:?}");
+        assert!(errors.is_empty(), "{} calls with an age of {age:?} were shed", errors.len());
+    }
+}

@@ -120,3 +120,11 @@ fn fill_of_a_reserved_order_closes_the_option() {
         assert_eq!(fixture.call(FIRM, "book_legs", fill)["status"], "applied");
     }
 }
+
+/// See journal/bugs/closing-1-trade-that-leaves-an-unvalued-position.md.
+#[test]
+#[should_panic(expected = "option C has no risk array")]
+fn firm_closes_a_part_of_an_option_without_an_array() {
+    let reply = create_unvalued_book(&[]).call(FIRM, "book_legs", create_booking(&[("C", -1)]));
+    assert_eq!(reply["status"], "applied");
+}

@@ -129,3 +129,21 @@ fn closing_acknowledges_concurrent_calls_but_no_held_request() {
     let cases = [(0, false), (1, false), (2, false), (2, true)];
     assert_eq!(cases.map(|(count, is_held)| count_acknowledgements(count, is_held)), [0, 0, 1, 0]);
 }
+
+/// See journal/bugs/clients2-4-keyed-creations-stall-their-client.md.
+#[test]
+#[should_panic(expected = "the reservation's reply is not acknowledged")]
+fn reservation_of_a_key_does_not_hold_back_the_acknowledgement_of_its_session() {
+    let mut fixture = Fixture::new();
+    let idempotency_key = Some(selex_types::IdempotencyKey::from_text("key"));
+    let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+    let request = fixture.identity.prepare_write(Bytes::new(), options, fixture.now);
+    let digest = fixture.send_request(&request, Duration::MAX);
+    let result = Err(selex_types::Failure::IdempotencyKeyReserved);
+    let answer = Answer::Ordered { sequence: Sequence(1), result };
+    for replica in (0..2).map(ReplicaId) {
+        fixture.tracker.handle_answer(replica, digest, answer.clone(), fixture.now);
+    }
+    let Attempt { id, acknowledged, .. } = sign_attempt(request.get_successor().unwrap());
+    assert!(acknowledged == id.number, "the reservation's reply is not acknowledged");
+}

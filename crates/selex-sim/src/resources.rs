@@ -105,6 +105,11 @@ impl WorkQueue {
         self.idle_at = arrival.max(self.idle_at) + duration;
         self.idle_at
     }
+
+    /// Returns the time from `now` until the queued work has finished.
+    pub fn get_delay(&self, now: Timestamp) -> Duration {
+        self.idle_at.max(now).duration_since(now)
+    }
 }
 
 pub(crate) fn compute_transfer_time(byte_count: u64, bytes_per_second: u64) -> Duration {

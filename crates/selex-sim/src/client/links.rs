@@ -10,7 +10,7 @@ use selex_protocol::coordinator::{
 };
 use selex_types::{
     Answer, CallProgress, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request,
-    RequestBody, ServerMessage, Timestamp, decode,
+    RequestBody, ServerMessage, Timestamp, decode, get_encoded_length,
 };
 
 use super::Clients;
@@ -48,6 +48,8 @@ pub(super) struct Links {
     outbound: WorkQueue,
     outbound_bytes_per_second: u64,
     outbound_delay: Duration,
+    inbound: WorkQueue,
+    inbound_bytes_per_second: u64,
 }
 
 impl Links {
@@ -61,6 +63,8 @@ impl Links {
             outbound: WorkQueue::default(),
             outbound_bytes_per_second: u64::MAX,
             outbound_delay: Duration::ZERO,
+            inbound: WorkQueue::default(),
+            inbound_bytes_per_second: u64::MAX,
         }
     }
 }
@@ -128,6 +132,24 @@ impl Cluster {
     /// Limits what the clients send to all replicas together.
     pub fn set_client_link_speed(&mut self, bytes_per_second: u64) {
         self.clients.links.outbound_bytes_per_second = bytes_per_second;
+    }
+
+    /// Limits what all replicas together send to the clients. The queue has no limit.
+    pub fn set_client_downlink_speed(&mut self, bytes_per_second: u64) {
+        self.clients.links.inbound_bytes_per_second = bytes_per_second;
+    }
+
+    /// Returns the time until the clients have received all that is queued for them.
+    pub fn get_client_downlink_delay(&self) -> Duration {
+        self.clients.links.inbound.get_delay(self.now())
+    }
+
+    /// Returns the delay until `message` has passed the clients' downlink.
+    pub(crate) fn pass_client_downlink(&mut self, message: &ServerMessage) -> Duration {
+        let (now, links) = (self.now(), &mut self.clients.links);
+        let byte_count = get_encoded_length(message) as u64;
+        let duration = compute_transfer_time(byte_count, links.inbound_bytes_per_second);
+        links.inbound.enqueue_work(now, duration).duration_since(now)
     }
 
     /// Adds `delay` to what the clients send, and so to their round trip.

@@ -1,10 +1,11 @@
 //! Stalled executions, and the workers' crash logs and watchdogs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use selex_types::{
-    AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, Timestamp, WorkerCommand,
-    WorkerEvent, WorkerId,
+    Attempt, AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, Timestamp,
+    WorkerCommand, WorkerEvent, WorkerId,
 };
 
 use super::NodeId;
@@ -74,6 +75,16 @@ impl Attempts {
         self.stalled.iter().copied().find(|key| (key.0, key.1) == (worker, sequence))
     }
 
+    /// Returns the limit that the stalled execution `key` exceeds, and the resulting record.
+    fn get_timeout(&self, key: TaskKey) -> (Duration, AttemptRecord) {
+        let retry_count = self.histories.get(&key).map_or(0, |history| history.retry_count);
+        let attempt = Attempt { retry_count, ..Attempt::default() };
+        match self.is_spinning {
+            true => (attempt.get_cpu_time_limit(), AttemptRecord::ExceededCpuLimit),
+            false => (attempt.get_elapsed_time_limit(), AttemptRecord::Hung),
+        }
+    }
+
     fn get_history(&self, worker: WorkerId, task: &Task) -> AttemptHistory {
         self.histories.get(&(worker, task.sequence, task.time)).copied().unwrap_or_default()
     }
@@ -121,11 +132,38 @@ impl Cluster {
         sequence: Sequence,
     ) {
         let Some(key) = self.nodes[node].attempts.find_stalled(worker, sequence) else { return };
-        let replica = self.nodes[node].replica;
-        self.record_timeout(replica, key, AttemptRecord::Hung);
+        self.restart_after_timeout(self.nodes[node].replica, key, AttemptRecord::Hung);
+    }
+
+    /// Runs until no call is open, or for `timeout`. Meanwhile, a stalled execution ends its
+    /// process at its time limit.
+    pub fn run_with_watchdogs(&mut self, timeout: Duration) {
+        let (end, mut start_times) = (self.now() + timeout, BTreeMap::new());
+        while self.now() < end && !self.clients.pending.is_empty() {
+            self.run_for(Duration::from_millis(50));
+            start_times.retain(|&(replica, key, limit), _| {
+                let attempts = &self.get_node(replica).attempts;
+                attempts.stalled.contains(&key) && attempts.get_timeout(key).0 == limit
+            });
+            for replica in self.get_replicas().iter() {
+                let (now, attempts) = (self.now(), &self.get_node(replica).attempts);
+                let timeouts = attempts.stalled.iter().map(|&key| {
+                    let (limit, record) = attempts.get_timeout(key);
+                    (*start_times.entry((replica, key, limit)).or_insert(now) + limit, key, record)
+                });
+                let first = timeouts.min_by_key(|&(deadline, ..)| deadline);
+                if let Some((_, key, record)) = first.filter(|&(deadline, ..)| deadline <= now) {
+                    self.restart_after_timeout(replica, key, record);
+                }
+            }
+        }
+    }
+
+    fn restart_after_timeout(&mut self, replica: ReplicaId, key: TaskKey, record: AttemptRecord) {
+        self.record_timeout(replica, key, record);
         match self.get_workers(replica).len() {
             1 => self.crash_replica(replica, DataLoss::None),
-            _ => self.crash_worker(replica, worker),
+            _ => self.crash_worker(replica, key.0),
         }
         self.resume_replica(replica);
     }
@@ -134,12 +172,7 @@ impl Cluster {
     fn record_oldest_timeout(&mut self, replica: ReplicaId) -> WorkerId {
         let attempts = &self.get_node(replica).attempts;
         let key = *attempts.stalled.first().expect("an execution is stalled");
-        let record = if attempts.is_spinning {
-            AttemptRecord::ExceededCpuLimit
-        } else {
-            AttemptRecord::Hung
-        };
-        self.record_timeout(replica, key, record);
+        self.record_timeout(replica, key, attempts.get_timeout(key).1);
         key.0
     }
 

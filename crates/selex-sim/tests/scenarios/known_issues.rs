@@ -1,6 +1,6 @@
 //! Open bugs. Each test asserts the correct behavior, and expects that assertion to fail.
 
-use selex_sim::{AgreementKind, Damage, Hardware, Operation};
+use selex_sim::{AgreementKind, Damage, Hardware, Operation, RequestHandle};
 use selex_types::{AccessMode, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
@@ -8,7 +8,7 @@ use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
 };
-use crate::stalls::expire_watchdogs;
+use crate::stalls::{expire_watchdogs, set_stalling};
 use crate::*;
 
 /// See journal/bugs/leads-5-new-request-after-start.md.
@@ -216,4 +216,109 @@ fn long_backlog_drains_steadily_while_one_replica_runs_at_a_time() {
 #[should_panic(expected = "reads the shared object has no answer")]
 fn keyed_shared_writes_block_no_request_while_a_bucket_has_no_holder() {
     crate::bucket_outages::assert_request_passes_shared_writes(true);
+}
+
+/// Returns a cluster whose clients have a downlink of `bytes_per_second`.
+fn start_cluster_with_downlink(max_faults: usize, bytes_per_second: u64) -> Cluster {
+    let mut cluster = start_cluster(max_faults);
+    cluster.shorten_attempts(CLIENT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.set_client_downlink_speed(bytes_per_second);
+    cluster
+}
+
+/// Sends `read_count` reads with replies of 64 KiB at once, with the default timeout.
+fn send_large_reads(cluster: &mut Cluster, read_count: u64) -> Vec<RequestHandle> {
+    let send_read = |index| {
+        let read = Operation::read(ObjectId(index % 40));
+        let read = Operation { cost_us: 100, max_reply_bytes: 64 << 10, ..read };
+        let request = cluster.prepare_operation(CLIENT, read, Default::default());
+        cluster.send_request(&request, 10 * SECOND)
+    };
+    (0..read_count).map(send_read).collect()
+}
+
+/// See journal/bugs/clients3-1-large-replies-close-the-connections.md.
+#[test]
+#[should_panic(expected = "unsent bytes per replica for 1000 reads")]
+fn batch_of_large_reads_stays_within_the_send_queues_of_the_replicas() {
+    const BYTES_PER_SECOND: u64 = 50_000_000;
+    // A replica closes a client's connection beyond this.
+    const MAX_UNSENT_BYTES: u64 = 16 << 20;
+    for read_count in [200, 1000] {
+        let mut cluster = start_cluster_with_downlink(1, BYTES_PER_SECOND);
+        let handles = send_large_reads(&mut cluster, read_count);
+        while handles.iter().any(|&handle| cluster.get_submission(handle).result.is_none()) {
+            cluster.run_for(10 * MILLISECOND);
+            let delay_ms = cluster.get_client_downlink_delay().as_millis() as u64;
+            let byte_count = delay_ms * BYTES_PER_SECOND / 1000 / 4;
+            assert!(
+                byte_count <= MAX_UNSENT_BYTES,
+                "{byte_count} unsent bytes per replica for {read_count} reads"
+            );
+        }
+    }
+}
+
+/// See journal/bugs/clients2-10-polls-multiply-large-replies.md.
+#[test]
+#[should_panic(expected = "the call after batches of 20 reads")]
+fn call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink() {
+    for batch_size in [1, 20] {
+        let mut cluster = start_cluster_with_downlink(3, 1_250_000);
+        for _ in 0..20 / batch_size {
+            for handle in send_large_reads(&mut cluster, batch_size) {
+                cluster.wait_for_answer(handle);
+            }
+        }
+        let handle = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        let latency = cluster.wait_for_answer(handle).get_latency().unwrap();
+        assert!(
+            latency < 3 * SECOND,
+            "the call after batches of {batch_size} reads took {latency:?}"
+        );
+    }
+}
+
+/// Sends `request_count` requests that never return, `batch_size` at a time, and allows 75 s for each.
+fn assert_hanging_requests_are_aborted(
+    mut cluster: Cluster,
+    request_count: u32,
+    batch_size: usize,
+) {
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let end = cluster.now() + request_count * 75 * SECOND;
+    let objects = Vec::from_iter((0..request_count.into()).map(ObjectId));
+    for batch in objects.chunks(batch_size) {
+        for &object in batch {
+            cluster.submit_operation(CLIENT, Operation::write(object));
+        }
+        cluster.run_with_watchdogs(end.duration_since(cluster.now()));
+    }
+    let answered = cluster.get_submissions().iter().filter(|call| call.get_answer().is_some());
+    let count = answered.filter(|call| *call.get_result() == Err(Failure::Aborted)).count();
+    assert!(count == objects.len(), "only {count} were aborted in batches of {batch_size}");
+}
+
+/// See journal/bugs/record9-2-endless-loops-erase-each-others-evidence.md.
+#[test]
+#[should_panic(expected = "were aborted in batches of 4")]
+fn simultaneous_endless_loops_are_aborted_while_a_replica_is_down() {
+    for batch_size in [1, 4] {
+        let mut cluster = start_cluster(1);
+        cluster.get_replicas().iter().for_each(|replica| cluster.set_spinning(replica));
+        cluster.crash_replica(ReplicaId(3), DataLoss::None);
+        assert_hanging_requests_are_aborted(cluster, 4, batch_size);
+    }
+}
+
+/// See journal/bugs/record9-3-deadlocks-on-separate-workers.md.
+#[test]
+#[should_panic(expected = "were aborted in batches of 6")]
+fn simultaneous_deadlocks_on_separate_workers_are_aborted() {
+    let start = |seed| Cluster::start(Options { seed, worker_count: 2, ..Options::new(1) });
+    assert_hanging_requests_are_aborted(start(1), 6, 1);
+    // About a quarter of the schedules show the bug.
+    (1..=32).for_each(|seed| assert_hanging_requests_are_aborted(start(seed), 6, 6));
 }

@@ -43,6 +43,8 @@ pub struct Options {
     pub execution: ExecutionMode,
     /// The revision in force at the start.
     pub revision: selex_types::Revision,
+    /// Random network faults also abandon blocks that their voters have checked.
+    pub abandons_blocks: bool,
     /// The initial objects are [`SHARED_OBJECT`] and those from 0 to `object_count - 1`.
     pub object_count: u64,
     /// Gives the objects log-normal sizes, in place of mostly tiny ones. They share their pages.
@@ -88,6 +90,7 @@ impl Options {
             max_faults,
             execution: ExecutionMode::Selective,
             revision: selex_types::Revision::NEWEST,
+            abandons_blocks: false,
             object_count: 40,
             mean_object_bytes: None,
             bucket_count: 11,

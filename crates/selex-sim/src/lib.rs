@@ -40,6 +40,6 @@ pub use genesis::{
 };
 pub use load::{Load, LoadReport};
 pub use network::Conditions;
-pub use random_run::{RunSummary, run_seed, run_seed_with_agreement};
+pub use random_run::{RunSummary, run_seed, run_seed_before_activation, run_seed_with_agreement};
 pub use resources::{DiskSpeed, Hardware};
 pub use service::{Ending, Operation, Predictor, compute_write_offset};

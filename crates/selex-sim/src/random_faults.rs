@@ -258,7 +258,7 @@ impl Cluster {
         Conditions {
             loss_probability: draw_value([0, 2, 10, 40]) as f64 / 100.0,
             duplication_probability: draw_value([0, 0, 5, 30]) as f64 / 100.0,
-            abandonment_probability: if self.options.seed.is_multiple_of(2) { 0.3 } else { 0.0 },
+            abandonment_probability: if self.options.abandons_blocks { 0.3 } else { 0.0 },
             max_message_delay: Duration::from_millis(draw_value([1, 10, 50, 300])),
             max_disk_delay: Duration::from_millis(draw_value([4, 4, 50, 500])),
             log_write_delay: Duration::ZERO,

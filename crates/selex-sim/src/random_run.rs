@@ -49,8 +49,18 @@ pub fn run_seed(seed: u64) -> RunSummary {
 
 /// Does what [`run_seed`] does, over a choice of agreement.
 pub fn run_seed_with_agreement(seed: u64, agreement: AgreementKind) -> RunSummary {
+    run_seed_with_options(seed, |options| Options { agreement, ..options })
+}
+
+/// Does what [`run_seed`] does, with the revision of an upgraded cluster and no abandoned blocks.
+pub fn run_seed_before_activation(seed: u64) -> RunSummary {
+    let revision = selex_types::Revision::CURRENT;
+    run_seed_with_options(seed, |options| Options { revision, abandons_blocks: false, ..options })
+}
+
+fn run_seed_with_options(seed: u64, change_options: impl FnOnce(Options) -> Options) -> RunSummary {
     let mut random = SmallRng::seed_from_u64(!seed);
-    let mut cluster = Cluster::start(Options { agreement, ..draw_options(seed, &mut random) });
+    let mut cluster = Cluster::start(change_options(draw_options(seed, &mut random)));
     let start = cluster.now();
     let rate = random.random_range(10..60);
     let overload =
@@ -125,6 +135,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         thread_count: random.random_range(1..=3),
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
         keyed_share: 0.2,
+        abandons_blocks: seed.is_multiple_of(2),
         predictor: PREDICTORS[(seed / 3) as usize % PREDICTORS.len()],
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
         max_verification_delay: Duration::from_millis([0, 1, 30][(seed / 3 % 3) as usize]),

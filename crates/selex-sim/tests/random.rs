@@ -1,6 +1,6 @@
 //! The quick set of random runs. The `selex-sim` binary runs more seeds.
 
-use selex_sim::{AgreementKind, run_seed, run_seed_with_agreement};
+use selex_sim::{AgreementKind, run_seed, run_seed_before_activation, run_seed_with_agreement};
 
 const SEED_COUNT: u64 = 60;
 
@@ -15,6 +15,13 @@ fn even_seeds_are_safe_and_live() {
 fn odd_seeds_are_safe_and_live() {
     for seed in (1..SEED_COUNT).step_by(2) {
         run_seed(seed);
+    }
+}
+
+#[test]
+fn seeds_are_safe_and_live_before_the_activation_of_the_newest_revision() {
+    for seed in 0..SEED_COUNT / 2 {
+        run_seed_before_activation(seed);
     }
 }
 
@@ -36,6 +43,7 @@ fn seeds_are_safe_live_and_reproducible_over_the_production_agreement() {
 #[test]
 fn new_member_fetches_the_certificates_before_an_epoch_without_one() {
     for seed in [2_120_331, 2_158_242, 2_184_483] {
+        run_seed_before_activation(seed);
         run_seed(seed);
     }
 }

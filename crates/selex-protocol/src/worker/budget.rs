@@ -195,6 +195,16 @@ mod tests {
     }
 
     #[test]
+    fn delay_stays_below_the_round_trip_when_the_bandwidth_of_a_long_link_changes() {
+        let mut link = Link::new();
+        // At the first bandwidth, `MAX_WINDOW_BYTES` limits the share.
+        for (bytes_per_second, min_share) in [(1e9, 0.6), (2e7, 0.95), (3e8, 0.95)] {
+            let (share, delay) = link.measure(&[50; 3], 0, bytes_per_second);
+            assert!(share > min_share && delay.as_millis() < 50, "{share}, {delay:?}");
+        }
+    }
+
+    #[test]
     fn link_is_filled_from_sources_at_any_distances() {
         for (round_trips_ms, max_delay_ms) in
             [(&[1, 1, 30, 30, 30, 30][..], 20), (&[1, 40, 100, 300], 90), (&[300; 3], 300)]

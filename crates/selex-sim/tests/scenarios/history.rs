@@ -53,7 +53,7 @@ fn acknowledge_archive(cluster: &mut Cluster, archived: Option<Sequence>) {
     }
 }
 
-fn start_with_retention(max_age: Duration) -> Cluster {
+pub fn start_with_retention(max_age: Duration) -> Cluster {
     let history_retention = HistoryRetention { max_age, max_bytes: Some(MAX_BYTES) };
     Cluster::start(Options { history_retention, ..Options::new(1) })
 }
@@ -64,7 +64,7 @@ fn start_unnamed_with_retention(max_age: Duration) -> Cluster {
 }
 
 /// Sends 2 MB/s of administrative commands that fail. Returns whether the last one was refused.
-fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
+pub fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
     let (end, mut is_refused) = (cluster.now() + duration, false);
     while cluster.now() < end {
         is_refused = send_failing_command(cluster, ADMINISTRATOR, 60_000, 30 * MILLISECOND);
@@ -80,7 +80,7 @@ fn set_flooder_weight(cluster: &mut Cluster, weight: u16) {
 }
 
 /// Returns whether the command was refused within `timeout` for the sender's share of the history.
-fn send_failing_command(
+pub fn send_failing_command(
     cluster: &mut Cluster,
     sender: ClientId,
     name_bytes: usize,
@@ -382,7 +382,7 @@ fn only_client_is_not_limited_after_restarts() {
     assert!(get_history_status(&cluster).first_sequence > Sequence(1));
 }
 
-fn restart_three_replicas_in_turn(cluster: &mut Cluster, loss: DataLoss) {
+pub fn restart_three_replicas_in_turn(cluster: &mut Cluster, loss: DataLoss) {
     cluster.wait_for_checkpoint();
     for replica in (0..3).map(ReplicaId) {
         restart_replicas(cluster, ReplicaSet::single(replica), loss);

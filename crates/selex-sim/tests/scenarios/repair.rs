@@ -262,6 +262,7 @@ fn lost_object_that_no_request_names_is_listed_and_ends_the_repair() {
 #[test]
 fn repair_finishes_after_a_congested_link_while_replicas_are_stopped() {
     for seed in [7_106_245, 7_112_316] {
+        selex_sim::run_seed_before_activation(seed);
         selex_sim::run_seed(seed);
     }
 }
@@ -269,6 +270,7 @@ fn repair_finishes_after_a_congested_link_while_replicas_are_stopped() {
 /// In this run, a worker owns a bucket only briefly, and writes its changes ahead of a checkpoint.
 #[test]
 fn temporary_owner_releases_what_it_has_written_ahead() {
+    selex_sim::run_seed_before_activation(5523);
     selex_sim::run_seed(5523);
 }
 

@@ -8,6 +8,9 @@ use selex_types::{
 
 use super::datasets::replace_version;
 use super::run_command;
+use crate::history::{
+    flood_history, restart_three_replicas_in_turn, send_failing_command, start_with_retention,
+};
 use crate::*;
 
 const FIRST: ArchiverId = ArchiverId([1; 8]);
@@ -96,6 +99,47 @@ fn acknowledgement_and_detachment_pass_a_full_history() {
         }
         cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
     }
+}
+
+#[test]
+fn one_client_cannot_displace_the_records_that_a_named_archiver_lacks() {
+    let mut cluster = start_with_retention(3600 * SECOND);
+    acknowledge_archive(&mut cluster, FIRST, Sequence(0), false);
+    assert!(flood_history(&mut cluster, 12 * SECOND));
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    let status = cluster.get_status(ReplicaId(0)).history;
+    assert_eq!((status.first_sequence, status.over_share_client_count), (Sequence(1), 1));
+
+    // The flooding client sends the acknowledgement too, which counts from its checkpoint on.
+    acknowledge_all_records(&mut cluster, FIRST, false);
+    cluster.wait_for_checkpoint();
+    assert!(!flood_history(&mut cluster, SECOND));
+}
+
+#[test]
+fn full_history_of_a_named_archiver_stays_full_across_wipes() {
+    let history_retention = HistoryRetention { max_bytes: Some(300_000), ..Default::default() };
+    let client_weights = vec![1; 40];
+    let mut cluster =
+        Cluster::start(Options { history_retention, client_weights, ..Options::new(1) });
+    acknowledge_archive(&mut cluster, FIRST, Sequence(0), false);
+    cluster.run_workload(8 * SECOND, 400);
+    let status = cluster.get_status(ReplicaId(0)).history;
+    assert!(send_failing_command(&mut cluster, OTHER_CLIENT, 1, SECOND / 2));
+    assert!(!send_failing_command(&mut cluster, ADMINISTRATOR, 1, SECOND / 2));
+
+    restart_three_replicas_in_turn(&mut cluster, DataLoss::Wipe);
+    let restarted = cluster.get_status(ReplicaId(0)).history;
+    assert_eq!((restarted.first_sequence, restarted.is_full), (Sequence(1), true));
+    assert!(restarted.byte_count < status.byte_count + 10_000, "{restarted:?}");
+}
+
+#[test]
+fn small_administrative_commands_count_against_a_share_with_a_named_archiver() {
+    let history_retention = HistoryRetention { max_bytes: Some(200_000), ..Default::default() };
+    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    acknowledge_archive(&mut cluster, FIRST, Sequence(0), false);
+    assert!((0..60).any(|_| send_failing_command(&mut cluster, CLIENT, 1500, 250 * MILLISECOND)));
 }
 
 #[test]

@@ -105,7 +105,7 @@ No test was newly ignored or skipped, and the simulator's oracle is unchanged.
 | Test | Verdict | Now |
 |---|---|---|
 | The simulator's random runs | **Weaker, with a changed workload.** All ran under revision 5, although an upgraded cluster has revision 4. Even seeds also abandon blocks, which changed two pinned regression seeds | 30 seeds and all six pinned ones also run under revision 4, without abandoned blocks |
-| Eight simulations of an archiver | **Weaker.** They moved to revision 4, so the clients' shares and wipes with a full history had no test with a named archiver | Three further tests under revision 5 |
+| Nine simulations of an archiver | **Weaker.** They moved to revision 4, so the clients' shares and wipes with a full history had no test with a named archiver | Three further tests under revision 5 |
 | `delay_stays_near_the_target…` | **Weaker.** Its round trip fell from 50 to 2 ms. At 50 ms, the longest wait is 42 ms, or four times the target, where the old model allowed 1.25 times. That is a [cost of the design](bugs/limits-1-K69-refill-across-sites.md) | A further test at 50 ms bounds the wait by one round trip |
 | `first_short_call_of_an_idle_client_succeeds` | **Changed timing,** after it failed: 200 ms at 80 ms, instead of 100 at 40. The old test was wrong: it fails with 17 of 20 seeds in 0.5, and 19 now. The new one passes with all 20, and fails with all 20 if the refresh interval ignores the latest round trip | Kept |
 | `former_versions_are_deleted_only_after…` | Changed retention and load, since versions now stay for the retention. The assertions are the same | Kept |
@@ -115,7 +115,7 @@ No test was newly ignored or skipped, and the simulator's oracle is unchanged.
 | verification's model, checker and generator | As strict, with the new refusals. Two further choices shift each seed's operations | Kept |
 | `backup_fills_a_link_with_a_round_trip_of_two_seconds` | As strict. The timeout is the same, and the delay begins exactly at the first fetch, where polling began it soon after | Kept |
 | The refusal of a mount point | Deleted with that refusal. Its replacement requires success | Kept |
-| `column_is_descriptive_only_if…` | Its two rows now have different instruments, since a column that describes the instrument must agree | Kept |
+| `column_is_descriptive_only_if…` | **Weaker.** Its two rows had different instruments for every column, although only one that describes the instrument must agree | The other columns have one instrument again |
 | Eight process tests with an unattached archiver | The assertions are the same. Their archive orders no acknowledgements, so they do not cover those | Kept |
 | Inputs with `confirm`, larger risk arrays, a further `--discard`, a key with the sender's role | As strict. Each follows a new check | Kept |
 | `signature_covers_each_byte…`, the search for comparisons of revisions, owners.rs, the admission fixture | As strict or stricter. No client signs revision 5 | Kept |

@@ -1,6 +1,6 @@
 # closing-1: a trade that leaves a position without a risk array is an error
 
-**Found by** the model that fixed [margin2-4](margin2-4-closing-trade-without-an-array.md).
+**Found by** the model that fixed [margin2-4](margin2-4-closing-trade.md).
 
 **Symptom.** A firm cannot close a part of an option that has no risk array, or one of two such options. Nor can a counterparty take the option. The error is "option C has no risk array".
 

@@ -167,7 +167,9 @@ fn only_an_export_has_cancelled_or_migrated_lots() {
 #[test]
 fn column_is_descriptive_only_if_all_its_words_are() {
     let import_column = |name: &str| {
-        let text = format!("{name},portfolio,instrument,quantity\nA,7,0,5\nB,9,1,5\n");
+        // The rows of one instrument must agree in a column that describes it.
+        let instrument = u8::from(name == "symbol_description");
+        let text = format!("{name},portfolio,instrument,quantity\nA,7,0,5\nB,9,{instrument},5\n");
         import_file("positions.csv", &text)
     };
     for name in ["side_name", "status_description", "instrument_type_name", "currency_name", ""] {

@@ -92,6 +92,13 @@ impl Account<'_> {
     }
 }
 
+/// Returns whether `legs` also trade the instrument of `leg` in the other direction. Such legs can lose
+/// any amount without changing the position.
+fn has_opposite_leg(legs: &[Order], leg: &Order) -> bool {
+    let is_opposite = |other: &Order| (other.quantity > 0) != (leg.quantity > 0);
+    legs.iter().any(|other| other.instrument == leg.instrument && is_opposite(other))
+}
+
 impl Execution<'_> {
     /// `price` defaults to the market price.
     pub(super) fn create_order(
@@ -324,7 +331,9 @@ impl Execution<'_> {
         }?;
         let is_improved = |compare: &dyn Fn(&Valuation) -> bool| {
             let before = self.compute_baseline(&previous, legs)?;
-            Ok::<_, MarginError>(before.map_or_else(is_reducing, |before| compare(&before)))
+            let is_closing =
+                || is_reducing() && !legs.iter().any(|leg| has_opposite_leg(legs, leg));
+            Ok::<_, MarginError>(before.map_or_else(is_closing, |before| compare(&before)))
         };
 
         let status = if legs.iter().any(|leg| self.is_past_trading(leg.instrument)) {
@@ -368,12 +377,13 @@ impl Execution<'_> {
             Err(_) if self.revision.accepts_unvalued_closing_trades() => {}
             result => return result.map(Some),
         }
-        let is_unvalued = |leg: &&Order| self.market.is_unvalued(leg.instrument);
-        if legs.iter().all(|leg| is_unvalued(&leg)) {
+        let is_closing =
+            |leg: &&Order| self.market.is_unvalued(leg.instrument) && !has_opposite_leg(legs, leg);
+        if legs.iter().all(|leg| is_closing(&leg)) {
             return Ok(None);
         }
         let mut closed = previous.clone();
-        for &leg in legs.iter().filter(is_unvalued) {
+        for &leg in legs.iter().filter(is_closing) {
             self.add_leg(&mut closed, leg, leg.compute_contract_credit());
         }
         Ok(self.compute_closing_valuation(&closed).ok())

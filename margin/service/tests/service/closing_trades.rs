@@ -77,6 +77,19 @@ fn other_legs_of_a_closing_trade_must_lower_the_risk() {
 }
 
 #[test]
+fn legs_that_buy_and_sell_an_option_without_an_array_are_no_closing_legs() {
+    let fixture = create_unvalued_book(&[]);
+    for (caller, refusal) in [(FIRM, "insufficient_margin"), (RESTRICTED, "reduce_only")] {
+        for further_legs in [&[][..], &[("1", -1)]] {
+            let legs = [&[("C", 1_000_000), ("C", -1_000_003)], further_legs].concat();
+            let mut booking = create_booking(&legs);
+            booking["legs"][0]["price"] = 6.into();
+            assert_eq!(fixture.clone().call(caller, "book_legs", booking)["status"], refusal);
+        }
+    }
+}
+
+#[test]
 fn open_orders_in_the_option_prevent_neither_the_closing_trade_nor_their_release() {
     let mut fixture = create_unvalued_book(&[create_order("A", 2), create_order("B", 1)]);
     let closing = create_booking(&[("C", -3)]);

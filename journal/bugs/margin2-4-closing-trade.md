@@ -9,7 +9,7 @@
 **Fix.** From revision 5, closing the option counts as an improvement, and any other legs must improve on the balance after it. Passing every trade whose earlier margin is unknown would let one leg close
 the option while others add any risk. Passing every reducing trade would let them remove a hedge. If the earlier margin has another error, such as an overflow, a trade must reduce each position.
 
-A reducing trade, an amendment, a repeat and a release are valued without the orders in such options. Withdrawals and other trades still fail, since those orders count again after an upload.
+A [closing trade](fixes4-2-margin-of-an-omitted-order.md), an amendment, a repeat and a release are valued without the orders in such options. Withdrawals and other trades still fail, since those orders count again after an upload.
 
 **Test.** margin/service/tests/service/closing_trades.rs.
 

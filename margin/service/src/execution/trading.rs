@@ -325,8 +325,18 @@ impl Execution<'_> {
         legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, leg.compute_contract_credit()));
         let is_reducing =
             || account.portfolio.is_reduced_by(legs.iter().map(|leg| leg.get_position()));
+        // Any other trade could use the margin that guarantees the fill of an omitted order.
+        let may_omit_orders = || {
+            is_clearing_house(self.caller)
+                || reservation.is_some()
+                || legs.iter().all(|leg| {
+                    self.market.is_unvalued(leg.instrument) && !has_opposite_leg(legs, leg)
+                })
+        };
         let valuation = match self.compute_valuation(&balance) {
-            Err(_) if is_reducing() => self.compute_closing_valuation(&balance),
+            Err(_) if is_reducing() && may_omit_orders() => {
+                self.compute_closing_valuation(&balance)
+            }
             result => result,
         }?;
         let is_improved = |compare: &dyn Fn(&Valuation) -> bool| {

@@ -119,6 +119,16 @@ fn open_orders_in_the_option_prevent_neither_the_closing_trade_nor_their_release
 }
 
 #[test]
+fn firm_cannot_trade_other_instruments_into_the_margin_of_an_order_without_an_array() {
+    let mut fixture = create_unvalued_book(&[create_order("A", 2)]);
+    assert_eq!(fixture.call(FIRM, "book_legs", create_booking(&[("C", -3)]))["status"], "applied");
+    fixture.adjust_collateral(HOUSE, 1, 100_000);
+    let trade = json!({"portfolio": 1, "trade_id": "HEDGE", "legs": create_legs(&[("1", -500)])});
+    fixture.assert_error(FIRM, "book_legs", trade.clone(), MISSING_ARRAY);
+    assert_eq!(fixture.call(HOUSE, "book_legs", trade)["status"], "applied");
+}
+
+#[test]
 fn fill_of_a_reserved_order_closes_the_option() {
     for quantity in [-3, -5] {
         let mut fixture = create_unvalued_book(&[create_order("A", quantity)]);

@@ -41,6 +41,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [feed-start-by-a-barrier](feed-start-by-a-barrier.md) | Why a feed starts at an ordered request instead of a time, and which sequence numbers it refuses |
 | [shared-feed-scans](shared-feed-scans.md) | How thousands of lagging feeds share their reads, and what they still cost live requests |
 | [sweep-priority](sweep-priority.md) | Why a sweep's tasks yield for a bounded number of requests, and do not lengthen the block interval |
+| [replayed-reads](replayed-reads.md) | Replays of reads that no session retains |
 
 ## Execution
 
@@ -135,6 +136,10 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [history-limits](history-limits.md) | Refusing clients before their records displace others, with and without an archiver |
 | [history-completeness](history-completeness.md) | How a replica knows that it has the history and the certificates, and the refill rate |
 | [stored-data](stored-data.md) | Opening the data of release 0.1 |
+| [safe-to-stop](safe-to-stop.md) | One decision on whether a process may stop, and drains that outlast links |
+| [replicated-archivers](replicated-archivers.md) | Archivers' identities and positions as replicated state |
+| [revision-5](revision-5.md) | Executing by the activated revision, and the conversion of wire version 7 |
+| [writing-files](writing-files.md) | One writer for files, on volumes and network file systems |
 
 ## Services
 
@@ -152,6 +157,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [import-refusals](import-refusals.md) | What the import refuses |
 | [import-skipped-rows](import-skipped-rows.md) | One rule for titles and footers, control totals, and implausible lot prices |
 | [generic-tools](generic-tools.md) | Commands, gateway and benchmark for any service |
+| [checking-risk-arrays](checking-risk-arrays.md) | Facts against which an import and an upload check risk arrays |
+| [disclosure](disclosure.md) | What a key may learn from proofs and repeats |
 
 ## Testing and measuring
 
@@ -195,6 +202,9 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [several-keys](several-keys.md) | Keys with their own roles, read-only keys without sessions, and the gateway's reload |
 | [owner-index](owner-index.md) | Listing a firm's portfolios without reading the book |
 | [forbidden-request-limit](forbidden-request-limit.md) | Unsigned requests used up a client's limit on forbidden requests |
+| [time-profile-of-release-0.5](time-profile-of-release-0.5.md) | Where the time goes at 40,000 requests/s on 136 machines |
+| [review-of-panics](review-of-panics.md) | The panics that release 0.5 added, and what can reach them |
+| [cost-of-the-fixes-of-0.6](cost-of-the-fixes-of-0.6.md) | The first fixes of release 0.6, timed against 0.5 |
 
 ## Bugs
 

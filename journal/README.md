@@ -186,6 +186,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [constants-and-control-loops](constants-and-control-loops.md) | The counts of constants and control loops, and what was deleted |
 | [client-identities](client-identities.md) | Owners that the order resolves, and identifiers that already own a portfolio |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes after release 0.3 cost |
+| [cost-of-the-fixes-of-0.6](cost-of-the-fixes-of-0.6.md) | What the fixes after release 0.5 cost |
 | [separate-connections](separate-connections.md) | A benchmark with separately connected firms, its baseline, and the generator's cost |
 | [checker-dependencies](checker-dependencies.md) | The checker runs writes by their dependencies |
 | [request-path-first-figures](request-path-first-figures.md) | The speed changes after release 0.4, measured together on a noisy host |

@@ -1,0 +1,100 @@
+# What the fixes of release 0.6 cost
+
+`9d31b021` has the first 45 commits after release 0.5 (`79a2c242`). It writes 2.5 to 3.4% more disk bytes per request in saturated `peak` and in `trading_day`. The ranges of all other figures overlap.
+`trading_day`'s saturated rate was lower in two of three pairs, so a loss there is neither shown nor excluded. Later commits were not measured.
+
+## Method
+
+One virtual machine had 32 AMD EPYC cores without AVX-512 IFMA, and 128 GiB of memory. Ten replicas had 3 pinned cores each, with disk syncs, signatures and TLS on, and without faults.
+The commits ran alternately, release 0.5 first, three times each and without a warm-up run. The pairs had the seeds 610841 to 610843. No run was discarded.
+
+**Every request was accepted, and every reply was checked without a violation:** 1,209,086 for each commit.
+
+```sh
+cargo build --release --locked -p selex
+
+# Replaces the workload's phase by one copy for each RATE:DURATION_S.
+run_workload() {
+    name=$1; shift
+    phases=$(python3 -c 'import re, sys
+lines = open(sys.argv[1]).read().split("[[phase]]")[1].splitlines()
+keys = ",".join(line for line in lines if line and not re.match("duration_s|rate|load", line))
+print("[" + ",".join("{rate=%s,duration_s=%s,%s}" % (*phase.split(":"), keys) for phase in sys.argv[2:]) + "]")' workloads/$name.toml "$@")
+    target/release/selex bench --workload workloads/$name.toml --report out/$name.json --seed $seed --shared-connections --set "phase=$phases"
+}
+
+seed=610841
+mkdir -p out
+run_workload peak 1000:2 1400:6 2000:2 2000:7
+run_workload trading_day 7500:2 15000:6 32000:2 32000:6
+run_workload hot_account 1200:8
+```
+
+The phases of 2 s count only in the figures of a whole run. The last phase of `peak` and `trading_day` gives the saturated figures, whose waits measure the backlog of the overload.
+CPU time is that of the mean replica's coordinator process, which includes its embedded worker and the executions. Bytes are summed over the replicas, and stolen time over the cores.
+
+A cell lists the runs in order, with the median in parentheses. The change compares the medians, and is **bold if the two ranges do not overlap**.
+
+## `peak`
+
+| Figure | Release 0.5 | `9d31b021` | Change |
+|---|---|---|---|
+| Stolen time, s | 0.2; 1.0; 15.0 (1.0) | 11.4; 14.7; 5.5 (11.4) |  |
+| Longest log sync, ms | 48; 192; 48 (48) | 192; 32; 48 (48) |  |
+| At 1,400/s: accepted per second | 1,364; 1,421; 1,406 (1,406) | 1,309; 1,420; 1,406 (1,406) | +0.0% |
+| p50, ms | 32.1; 29.2; 33.6 (32.1) | 36.2; 29.6; 29.6 (29.6) | -7.8% |
+| p99, ms | 54.9; 45.7; 56.7 (54.9) | 343.8; 48.1; 49.4 (49.4) | -10.0% |
+| CPU time per request, µs | 2,075; 1,993; 2,035 (2,035) | 2,044; 1,978; 1,994 (1,994) | -2.0% |
+| Saturated: accepted per second | 1,647; 1,611; 1,586 (1,611) | 1,571; 1,600; 1,622 (1,600) | -0.7% |
+| p50, ms | 892; 1,216; 995 (995) | 1,252; 1,050; 797 (1,050) | +5.5% |
+| p99, ms | 6,828; 6,664; 7,004 (6,828) | 7,026; 6,723; 6,931 (6,931) | +1.5% |
+| CPU time per request, µs | 1,819; 1,852; 1,880 (1,852) | 1,896; 1,848; 1,841 (1,848) | -0.2% |
+| Disk bytes per request | 8,460; 8,488; 8,616 (8,488) | 8,865; 8,686; 8,703 (8,703) | **+2.5%** |
+| Whole run: disk bytes per request | 11,398; 11,412; 11,443 (11,412) | 11,338; 11,573; 11,585 (11,573) | +1.4% |
+| Network bytes per request | 29,500; 27,105; 29,386 (29,386) | 29,455; 27,227; 29,324 (29,324) | -0.2% |
+
+## `trading_day`
+
+| Figure | Release 0.5 | `9d31b021` | Change |
+|---|---|---|---|
+| Stolen time, s | 0.1; 0.7; 34.0 (0.7) | 0.6; 4.5; 2.8 (2.8) |  |
+| Longest log sync, ms | 192; 256; 256 (256) | 192; 512; 128 (192) |  |
+| At 15,000/s: accepted per second | 14,933; 14,930; 15,034 (14,933) | 14,866; 14,861; 15,013 (14,866) | -0.4% |
+| p50, ms | 24.7; 26.9; 42.9 (26.9) | 26.6; 31.5; 27.6 (27.6) | +2.6% |
+| p99, ms | 37.1; 95.2; 161.3 (95.2) | 164.7; 115.6; 72.3 (115.6) | +21.4% |
+| CPU time per request, µs | 130.5; 134.7; 139.2 (134.7) | 130.4; 140.8; 136.2 (136.2) | +1.1% |
+| Disk bytes per request | 8,852; 8,682; 8,486 (8,682) | 8,841; 8,862; 8,985 (8,862) | +2.1% |
+| Saturated: accepted per second | 26,203; 26,226; 25,153 (26,203) | 24,229; 26,483; 24,569 (24,569) | -6.2% |
+| p50, ms | 916; 1,352; 1,240 (1,240) | 1,431; 1,019; 1,396 (1,396) | +12.6% |
+| p99, ms | 2,499; 2,671; 5,182 (2,671) | 3,051; 4,473; 4,011 (4,011) | +50.2% |
+| CPU time per request, µs | 108.2; 108.9; 110.0 (108.9) | 113.2; 107.5; 109.6 (109.6) | +0.6% |
+| Whole run: disk bytes per request | 9,244; 9,324; 9,141 (9,244) | 9,559; 9,586; 9,463 (9,559) | **+3.4%** |
+| Network bytes per request | 5,158; 5,161; 5,123 (5,158) | 5,186; 5,207; 5,053 (5,186) | +0.5% |
+
+The counters of the saturated phase are left out, because they are incomplete: they give as few as 2.94 executions per request for release 0.5 and 3.79 for `9d31b021`, where 4 are needed.
+
+## `hot_account` at 1,200/s
+
+The seeds offered 1,180, 1,204 and 1,210 requests/s.
+
+| Figure | Release 0.5 | `9d31b021` | Change |
+|---|---|---|---|
+| Stolen time, s | 0.1; 0.8; 7.9 (0.8) | 0.7; 2.3; 2.9 (2.3) |  |
+| Longest log sync, ms | 12; 8; 24 (12) | 8; 12; 12 (12) |  |
+| Accepted per second | 1,178; 1,199; 1,203 (1,199) | 1,177; 1,199; 1,205 (1,199) | +0.0% |
+| p50, ms | 27.1; 28.2; 33.4 (28.2) | 28.3; 30.5; 30.6 (30.5) | +8.2% |
+| p99, ms | 65.0; 42.1; 63.8 (63.8) | 44.4; 47.6; 44.4 (44.4) | -30.4% |
+| CPU time per request, µs | 2,039; 2,049; 2,108 (2,049) | 2,066; 2,081; 2,096 (2,081) | +1.6% |
+| Whole run: disk bytes per request | 16,119; 15,828; 15,563 (15,828) | 16,299; 15,964; 16,036 (16,036) | +1.3% |
+| Network bytes per request | 13,082; 12,917; 12,579 (12,917) | 13,070; 12,805; 12,739 (12,805) | -0.9% |
+
+## Conclusions
+
+- **Disk bytes per request are the only cost beyond the range of the runs:** 3.4% more over a whole run of `trading_day`, and 2.5% more in saturated `peak`.
+  The hot account wrote 0.9 to 3.0% more in each pair, with overlapping ranges. The cause was not looked for.
+- **`trading_day`'s median saturated rate is 6.2% lower, and below the range of release 0.5.** The pairs differ by -7.5%, +1.0% and -2.3%, and the highest of the six runs is one of `9d31b021`.
+  Stolen time does not explain the two lower runs: the first pair had under 1 s, and in the third, release 0.5 had twelve times as much. The median CPU time per request is 0.6% higher. Three runs of 6 s cannot settle this.
+- Five more medians are outside the range of release 0.5, with overlapping ranges: `peak`'s disk bytes over a whole run, and `trading_day`'s network bytes, saturated p50,
+  and accepted rate and disk bytes at 15,000/s.
+- `peak`'s saturated rate, every median CPU time and the median waits below saturation are within the range of release 0.5.
+- The worst p99 of `peak` at 1,400/s was 344 ms with the fixes, against 57 ms. That run had 11 s of stolen time and a log sync of up to 192 ms.

@@ -1,11 +1,13 @@
-# clients2-6: clients in forked processes share a reply address
+# clients2-6: forked processes shared one reply address
 
-**Found by** a model tester of the clients and connectors, without any fault.
+**Found by** a model tester of the clients and the gateway.
 
-**Symptom.** A Python program uses a client, and then forks workers that each create their own. Every call of all but one worker takes two round trips, 208 ms instead of 108.
+**Symptom.** A Python program used a client, and then forked four workers that each created their own. Three of them got no reply until they polled, so each call took two round trips.
 
-**Cause.** `Tracker::new` draws the secret of the reply address with `rand::random`, whose generator is not reseeded after a fork.
+**Cause.** The secret of the reply address came from `rand`'s thread-local generator, which is not reseeded after a fork. The choice of a replica for a proof or an upload used it too.
 
-**Open.** A fix would draw it from the operating system, as `Identity::new` does. The bug does not occur if the parent creates no client before the fork.
+**Fix.** Every random value of the client comes from `create_generator`, which the operating system seeds.
 
-**Expected to fail:** `clients_in_forked_processes_have_different_reply_addresses` (client).
+**Test.** `clients_in_forked_processes_have_different_reply_addresses`.
+
+**Cost.** One system call for each client, proof and upload connection.

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::delays::MIN_SILENCE_DELAY;
+use crate::random::create_generator;
 use crate::{CallContext, CallError, Client, DatasetUpload, Identity, run_upload_step};
 
 /// Why an operation on a dataset failed.
@@ -318,7 +319,7 @@ impl Upload<'_> {
     /// each is sent about once. Returns only if the file cannot be read.
     async fn send_chunks(&self) -> DatasetCallError {
         let mut replicas = Vec::from_iter(self.client.get_quorums().all().iter());
-        replicas.shuffle(&mut rand::rng());
+        replicas.shuffle(&mut create_generator());
         let (mut versions, mut replicas) = (self.version.subscribe(), replicas.iter().cycle());
         loop {
             let version = versions.wait_for(Option::is_some).await.ok().and_then(|it| *it);
@@ -350,7 +351,7 @@ impl Upload<'_> {
                 Ok(QueryResponse::Workers(workers)) => workers,
                 _ => Vec::new(),
             };
-        let worker = workers.choose(&mut rand::rng()).ok_or(DatasetError::NoWorker)?;
+        let worker = workers.choose(&mut create_generator()).ok_or(DatasetError::NoWorker)?;
         let connection = DatasetConnection::connect(&self.endpoint, worker).await?;
         connection.upload_file(&self.file, version.number).await
     }

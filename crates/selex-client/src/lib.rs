@@ -35,6 +35,7 @@ mod notices;
 mod pending;
 mod proofs;
 mod queries;
+mod random;
 mod refresh;
 mod status;
 mod stops;

@@ -13,6 +13,7 @@ use selex_types::{
 use tokio::time::sleep;
 
 use crate::delays::MAX_RETRY_DELAY;
+use crate::random::create_generator;
 use crate::{Client, Identity, QueryError};
 
 /// Why no proof was fetched.
@@ -82,7 +83,7 @@ impl Client {
     ) -> impl Stream<Item = (ReplicaId, Response)> {
         let quorums = self.watch_membership().borrow().quorums();
         let mut replicas = Vec::from_iter(quorums.all().iter());
-        replicas.shuffle(&mut rand::rng());
+        replicas.shuffle(&mut create_generator());
         let interval = MAX_RETRY_DELAY.min(timeout / (2 * quorums.replica_count as u32));
         let poll_replica = move |(index, replica): (u32, ReplicaId)| {
             Box::pin(stream::unfold(index * interval, move |delay| async move {

@@ -33,7 +33,6 @@ fn create_subscription_in_child() -> Vec<u8> {
 
 /// See journal/bugs/clients2-6-forked-clients-share-a-reply-address.md.
 #[test]
-#[should_panic(expected = "the children of a client's process share a reply address")]
 fn clients_in_forked_processes_have_different_reply_addresses() {
     assert_ne!(create_subscription_in_child(), create_subscription_in_child());
     create_subscription();

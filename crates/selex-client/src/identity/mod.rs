@@ -26,6 +26,7 @@ pub(crate) use self::reuse::ReuseGuard;
 use self::reuse::ReuseIndex;
 pub use self::session::CallGuard;
 use self::session::{Session, Signer};
+use crate::random::create_generator;
 
 /// A registered client with its key. Clones share one session.
 #[derive(Clone)]
@@ -80,9 +81,9 @@ impl Identity {
         // The random start separates containers, and the process identifier forks. The odd stride
         // gives the identities of one process different tags too.
         static NEXT_TAG: LazyLock<AtomicU64> =
-            LazyLock::new(|| AtomicU64::new(rand::random::<u32>().into()));
+            LazyLock::new(|| AtomicU64::new(create_generator().random::<u32>().into()));
         let tag = u64::from(std::process::id()) + NEXT_TAG.fetch_add(389, Ordering::Relaxed);
-        Self::with_random(cluster, client, key, tag, StdRng::from_os_rng())
+        Self::with_random(cluster, client, key, tag, create_generator())
     }
 
     /// Returns an identity whose sessions and numbers follow from `seed`, for simulations.

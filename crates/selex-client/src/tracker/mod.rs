@@ -38,6 +38,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rand::Rng;
 use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
     Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId, ServerMessage,
@@ -58,6 +59,7 @@ use crate::delays::{
     MIN_SILENCE_DELAY, add_jitter,
 };
 use crate::pending::{Pending, scale_lifetime};
+use crate::random::create_generator;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
 /// Totals since a client was created.
@@ -103,7 +105,7 @@ pub struct Tracker<S> {
 impl<S: ResultSender> Tracker<S> {
     /// Returns a tracker without connections or requests.
     pub fn new(quorums: Quorums, now: Instant) -> Self {
-        Self::with_secret(quorums, Digest(rand::random()), now)
+        Self::with_secret(quorums, Digest(create_generator().random()), now)
     }
 
     /// Does the same with the `secret` that determines the reply address and the first entry replica.

@@ -1,11 +1,15 @@
-# clients2-4: thousands of keyed creations stall their client
+# clients2-4: batches of keyed `open_portfolio` timed out on an idle cluster
 
-**Found by** a model tester of the clients and connectors, without any fault.
+**Found by** a model tester of the clients and the gateway.
 
-**Symptom.** Of 8,000 simultaneous keyed `open_portfolio` calls, 40% to 75% time out, and the firm's other calls wait for 9 s. Without keys they take 2 s.
+**Symptom.** Of eight batches of 1,000 keyed `open_portfolio`, 40 to 75% got 504, and the firm's other calls waited 9 s.
 
-**Cause.** A keyed creation is two requests. `renumber_with_reserved_key` keeps the first one's number until the call ends, so the session acknowledges no reservation. Once those fill the reply quota, the client sends one request per round trip.
+**Cause.** A keyed creation is two requests: one reserves the key, and its successor creates the object. The first held its number until the call ended, so the session
+could not acknowledge the reservations' replies. Once they filled the reply quota, the client sent one request per round trip. A successor after `TableNodeFull` or `EarlierCallsUnresolved` had the same fault.
 
-**Open.** A fix would release that number when the successor is created, as `try_renumber_after` does.
+**Fix.** Every request releases its number when it gets a successor. No call needs its reply from then on: a send continues with the successor, and a concurrent `resolve_request` reports an unknown outcome.
+The successor takes over the count of calls in progress. Otherwise a result that waits for Python's event loop would make its session look blocked.
 
-**Expected to fail:** `reservation_of_a_key_does_not_hold_back_the_acknowledgement_of_its_session` (client). It shows the cause, not the stall.
+**Tests.** `reservation_of_a_key_does_not_hold_back_the_acknowledgement_of_its_session`, `successor_acknowledges_the_reply_of_its_predecessor` and `call_guard_keeps_a_successor_from_blocking_its_session`.
+
+**Cost.** One small allocation per request. A keyed creation still takes two requests: in two runs of a test build on a busy machine, the 8,000 calls took 4.1 s, against about 2 s without keys.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT};
 use selex_types::{
@@ -260,10 +260,11 @@ impl PreparedRequest {
         }
     }
 
-    /// Counts as a call of the request while the guard exists. Hold one while a result travels to
-    /// another thread, or a delay there makes the identity leave the request's session.
+    /// Counts as a call of the request and its successors while the guard exists. Hold one while a result
+    /// travels to another thread, or a delay there makes the identity leave the request's session.
     pub fn start_call(&self) -> Option<CallGuard> {
-        self.0.contents.as_ref().map(|contents| contents.session.start_call(contents.number))
+        let contents = self.get_current().0.contents.as_ref()?;
+        contents.session.start_call(contents.number)
     }
 
     pub(crate) fn get_sends(&self) -> &Sends {
@@ -382,7 +383,7 @@ impl PreparedRequest {
             let idempotency_key = options.idempotency_key.map(IdempotencyKey::mark_reserved);
             RequestOptions { idempotency_key, ..options }
         };
-        self.create_successor_with(Identity::clone, mark_key, now);
+        self.create_successor_with(&self.0.attempt.lock(), Identity::clone, mark_key, now);
     }
 
     /// Numbers the command again and returns true, unless an attempt was signed with a later deadline
@@ -391,11 +392,7 @@ impl PreparedRequest {
         let latest = self.0.attempt.lock();
         let is_expired = latest.as_ref().map(|attempt| attempt.deadline) <= deadline;
         if is_expired {
-            self.create_successor(Identity::clone, now);
-            // Its caller keeps it until the successor ends, which may need this session's quota.
-            if let Some(contents) = &self.0.contents {
-                contents.session.release_number(contents.number);
-            }
+            self.create_successor_with(&latest, Identity::clone, std::convert::identity, now);
         }
         is_expired
     }
@@ -407,16 +404,24 @@ impl PreparedRequest {
     }
 
     fn create_successor(&self, get_identity: impl FnOnce(&Identity) -> Identity, now: Instant) {
-        self.create_successor_with(get_identity, std::convert::identity, now);
+        self.create_successor_with(
+            &self.0.attempt.lock(),
+            get_identity,
+            std::convert::identity,
+            now,
+        );
     }
 
+    /// Releases this request's number: its caller keeps it until the successor ends, which may need
+    /// the session's reply quota. `_attempt_guard` prevents an attempt that would acknowledge itself.
     fn create_successor_with(
         &self,
+        _attempt_guard: &MutexGuard<Option<Attempt>>,
         get_identity: impl FnOnce(&Identity) -> Identity,
         change_options: impl FnOnce(RequestOptions) -> RequestOptions,
         now: Instant,
     ) {
-        if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
+        if let Some(Contents { identity, session, number, options, command }) = &self.0.contents {
             self.0.successor.get_or_init(|| {
                 let successor = get_identity(identity).prepare_command(
                     command.clone(),
@@ -426,6 +431,8 @@ impl PreparedRequest {
                 if let Some(&expiry) = self.0.key_expiry.get() {
                     successor.0.key_expiry.get_or_init(|| expiry);
                 }
+                let contents = successor.0.contents.as_ref().expect("it was just numbered");
+                session.transfer_calls(*number, &contents.session, contents.number);
                 successor
             });
         }

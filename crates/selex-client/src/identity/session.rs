@@ -1,7 +1,7 @@
 //! A session: numbers and signs requests, and tracks which replies replicas must retain.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -56,24 +56,22 @@ pub(super) struct Session {
     numbers: Mutex<Numbers>,
 }
 
+/// The calls in progress of one request and its successors.
+type CallCount = Arc<AtomicU32>;
+
 /// See [`PreparedRequest::start_call`](crate::PreparedRequest::start_call).
-pub struct CallGuard {
-    session: Arc<Session>,
-    number: RequestNumber,
-}
+pub struct CallGuard(CallCount);
 
 impl Drop for CallGuard {
     fn drop(&mut self) {
-        if let Some(call_count) = self.session.numbers.lock().held.get_mut(&self.number.0) {
-            *call_count -= 1;
-        }
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
 struct Numbers {
     next: u64,
-    /// The numbers of the live [`super::PreparedRequest`] values, each with its calls in progress.
-    held: BTreeMap<u64, u32>,
+    /// The numbers of the live [`super::PreparedRequest`] values without a successor.
+    held: BTreeMap<u64, CallCount>,
     /// The lowest held number, and when it was first seen without a call.
     blocker: Option<(u64, Instant)>,
     /// The number that blocked the session when the reply quota refused one of its requests.
@@ -88,7 +86,7 @@ struct Numbers {
 
 impl Numbers {
     fn hold_next_number(&mut self) -> RequestNumber {
-        self.held.insert(self.next, 0);
+        self.held.insert(self.next, CallCount::default());
         self.next += 1;
         RequestNumber(self.next - 1)
     }
@@ -101,7 +99,7 @@ impl Numbers {
     /// a retry takes. None of its later replies can then be acknowledged.
     fn check_blocked(&mut self, now: Instant) -> bool {
         self.blocker = match self.held.first_key_value() {
-            Some((&number, 0)) => {
+            Some((&number, call_count)) if call_count.load(Ordering::Relaxed) == 0 => {
                 self.blocker.filter(|blocker| blocker.0 == number).or(Some((number, now)))
             }
             _ => None,
@@ -168,12 +166,22 @@ impl Session {
         !self.numbers.lock().held.is_empty()
     }
 
-    pub fn start_call(self: &Arc<Self>, number: RequestNumber) -> CallGuard {
-        // A request that has moved to another session has released its number.
-        if let Some(call_count) = self.numbers.lock().held.get_mut(&number.0) {
-            *call_count += 1;
-        }
-        CallGuard { session: self.clone(), number }
+    /// Returns `None` if `number` was released.
+    pub fn start_call(&self, number: RequestNumber) -> Option<CallGuard> {
+        let call_count = self.numbers.lock().held.get(&number.0)?.clone();
+        call_count.fetch_add(1, Ordering::Relaxed);
+        Some(CallGuard(call_count))
+    }
+
+    /// Releases `number`, and counts its calls for the newly allocated `new_number` of `new_session`.
+    pub fn transfer_calls(
+        &self,
+        number: RequestNumber,
+        new_session: &Self,
+        new_number: RequestNumber,
+    ) {
+        let Some(call_count) = self.numbers.lock().held.remove(&number.0) else { return };
+        new_session.numbers.lock().held.insert(new_number.0, call_count);
     }
 
     /// In a blocked session, waiting for the quota would not help.

@@ -1,10 +1,10 @@
 //! Recovery of a client whose reply quota is filled by several sessions.
 
 use selex_types::limits::SESSION_WINDOW;
-use selex_types::{Command, Request, RequestOptions};
+use selex_types::{Command, IdempotencyKey, ObjectId, Request, RequestOptions};
 
 use super::*;
-use crate::identity::Attempt;
+use crate::identity::{Attempt, CallGuard};
 
 impl Fixture {
     fn prepare_request(&self) -> PreparedRequest {
@@ -130,16 +130,54 @@ fn closing_acknowledges_concurrent_calls_but_no_held_request() {
     assert_eq!(cases.map(|(count, is_held)| count_acknowledgements(count, is_held)), [0, 0, 1, 0]);
 }
 
+impl Fixture {
+    /// Returns a keyed request that was ordered with `failure`, and has a successor.
+    fn create_renumbered_request(
+        &mut self,
+        failure: Failure,
+    ) -> (PreparedRequest, Option<CallGuard>) {
+        let idempotency_key = Some(IdempotencyKey::from_text("key"));
+        let options = RequestOptions { idempotency_key, ..Default::default() };
+        let request = self.identity.prepare_request_with(Bytes::new(), options);
+        let (guard, digest) = (request.start_call(), self.send_request(&request, Duration::MAX));
+        self.now += REFRESH_INTERVAL;
+        let answer = Answer::Ordered { sequence: Sequence(1), result: Err(failure) };
+        for replica in (0..2).map(ReplicaId) {
+            self.tracker.handle_answer(replica, digest, answer.clone(), self.now);
+        }
+        (request, guard)
+    }
+}
+
+#[test]
+fn successor_acknowledges_the_reply_of_its_predecessor() {
+    for failure in [Failure::TableNodeFull(ObjectId(1)), Failure::EarlierCallsUnresolved] {
+        let (request, _) = Fixture::new().create_renumbered_request(failure);
+        assert_acknowledges_session(request.get_successor().unwrap(), sign_attempt(&request).id);
+    }
+}
+
+#[test]
+fn call_guard_keeps_a_successor_from_blocking_its_session() {
+    for is_guarded in [true, false] {
+        let mut fixture = Fixture::new();
+        let (request, guard) = fixture.create_renumbered_request(Failure::IdempotencyKeyReserved);
+        let _guard = guard.filter(|_| is_guarded);
+        let later = fixture.prepare_request();
+        later.record_quota_refusal(fixture.now + MAX_RETRY_DELAY);
+        assert_eq!(later.must_move(), !is_guarded, "{request:?}");
+    }
+}
+
 /// See journal/bugs/clients2-4-keyed-creations-stall-their-client.md.
 #[test]
-#[should_panic(expected = "the reservation's reply is not acknowledged")]
 fn reservation_of_a_key_does_not_hold_back_the_acknowledgement_of_its_session() {
     let mut fixture = Fixture::new();
-    let idempotency_key = Some(selex_types::IdempotencyKey::from_text("key"));
+    let idempotency_key = Some(IdempotencyKey::from_text("key"));
     let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
     let request = fixture.identity.prepare_write(Bytes::new(), options, fixture.now);
     let digest = fixture.send_request(&request, Duration::MAX);
-    let result = Err(selex_types::Failure::IdempotencyKeyReserved);
+    let result = Err(Failure::IdempotencyKeyReserved);
     let answer = Answer::Ordered { sequence: Sequence(1), result };
     for replica in (0..2).map(ReplicaId) {
         fixture.tracker.handle_answer(replica, digest, answer.clone(), fixture.now);

@@ -177,7 +177,7 @@ impl Client {
     pub async fn send_request_with(
         &self,
         mut request: &PreparedRequest,
-        context: CallContext,
+        mut context: CallContext,
     ) -> Result<Accepted, CallError> {
         // Replicas would close the connection, which other requests share.
         let byte_count = request.get_command().map_or(0, get_encoded_length);
@@ -194,7 +194,6 @@ impl Client {
         }
         let order_by = context.started_at + get_ordering_timeout(context.timeout);
         let send_guard = request.get_sends().start_send(order_by);
-        let mut queued_at = context.started_at;
         loop {
             request = self.select_request(request)?;
             // A sample from after `now` would make the deadline late.
@@ -205,7 +204,6 @@ impl Client {
             }
             request.record_call(context.started_at);
             let mut waiter = Waiter::from_context(sender, context.clone());
-            waiter.queued_at = queued_at;
             let _guard = request.start_call();
             waiter.check_caller();
             if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now))
@@ -221,7 +219,7 @@ impl Client {
                 Err(error @ CallError::OutcomeUnknown(Uncertainty::EarlierCallsUnresolved)) => {
                     return Err(error);
                 }
-                Err(_) if request.get_successor().is_some() => queued_at = Instant::now(),
+                Err(_) if request.get_successor().is_some() => context = context.mark_ready(),
                 result => {
                     return result.map_err(|error| {
                         let error = widen_error(request, error);

@@ -116,10 +116,14 @@ impl Driver {
         }
     }
 
-    /// While `is_backlogged`, it refuses the calls that have waited too long to succeed.
+    /// While `is_backlogged`, it refuses the calls that have waited long and have little time left.
     fn handle_command(&mut self, command: Command, is_backlogged: bool, now: Instant) {
         match command {
-            Command::Send(_, waiter) if is_backlogged && waiter.has_queued_too_long(now) => {
+            Command::Send(_, waiter)
+                if is_backlogged
+                    && waiter.has_queued_too_long(now)
+                    && waiter.has_no_time_to_retry(now) =>
+            {
                 waiter.sender.send_result(Err(CallError::Overloaded { timeout: waiter.timeout }));
             }
             Command::Send(request, waiter) => self.tracker.submit_request(request, waiter, now),
@@ -229,9 +233,10 @@ impl Driver {
 mod tests {
     use std::time::Duration;
 
-    use selex_types::{ClusterId, Height, Member, SecretKey, Timestamp};
+    use selex_types::{ClientId, ClusterId, Height, Member, SecretKey, Timestamp};
 
     use super::*;
+    use crate::{CallContext, Identity};
 
     fn create_driver(replica_count: usize) -> Driver {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -250,6 +255,35 @@ mod tests {
             membership_check: Notify::new(),
         };
         Driver::new(Endpoint::new(ClusterId([0; 16]), None), Arc::new(shared))
+    }
+
+    #[tokio::test]
+    async fn backlog_ends_only_calls_that_were_ready_for_long_and_have_little_time_left() {
+        let (mut driver, started_at) = (create_driver(4), Instant::now());
+        let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
+        for (timeout_ms, ready_ms, elapsed_ms, is_refused) in [
+            (2000, None, 200, false),
+            (2000, None, 600, true),
+            (2000, Some(500), 600, false),
+            (2000, Some(300), 600, true),
+            (10_000, None, 2000, false),
+            (10_000, None, 8000, true),
+        ] {
+            let get_time = |offset_ms| started_at + Duration::from_millis(offset_ms);
+            let timeout = Duration::from_millis(timeout_ms);
+            let ready_at = ready_ms.map(get_time);
+            let context = CallContext { started_at, ready_at, ..CallContext::new(timeout) };
+            let (sender, mut receiver) = oneshot::channel();
+            let request = identity.prepare_request("payload".into());
+            let command = Command::Send(request, Waiter::from_context(sender, context));
+            driver.handle_command(command, true, get_time(elapsed_ms));
+            let expected = is_refused.then_some(Err(CallError::Overloaded { timeout }));
+            assert_eq!(
+                receiver.try_recv().ok(),
+                expected,
+                "{timeout_ms} {ready_ms:?} {elapsed_ms}"
+            );
+        }
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use selex_types::timing::GRACE_PERIOD;
 pub(crate) use selex_types::timing::MAX_TIMEOUT;
 use tokio::sync::oneshot;
 
@@ -41,6 +42,9 @@ impl ResultSender for oneshot::Sender<CallResult> {
 pub struct CallContext {
     /// When the caller made the call. `timeout` counts from here.
     pub started_at: Instant,
+    /// When the call became ready to be sent, if that was after `started_at`. Only the wait from
+    /// then on shows that the client cannot keep up with its callers.
+    pub ready_at: Option<Instant>,
     /// [`Duration::MAX`] never passes.
     pub timeout: Duration,
     /// Checked before each signature. Once it returns true, no attempt is signed that expires later
@@ -51,7 +55,12 @@ pub struct CallContext {
 impl CallContext {
     /// Returns the context of a call that starts now.
     pub fn new(timeout: Duration) -> Self {
-        Self { started_at: Instant::now(), timeout, is_cancelled: None }
+        Self { started_at: Instant::now(), ready_at: None, timeout, is_cancelled: None }
+    }
+
+    /// Returns the same context for a call that is ready to be sent only now.
+    pub fn mark_ready(self) -> Self {
+        Self { ready_at: Some(Instant::now()), ..self }
     }
 
     /// Returns the part of `timeout` that has not passed.
@@ -61,8 +70,8 @@ impl CallContext {
 
     /// Returns the context of a call that starts now, lasts at most `timeout`, and ends with this one.
     pub(crate) fn start_step(&self, timeout: Duration) -> Self {
-        let (started_at, is_cancelled) = (Instant::now(), self.is_cancelled.clone());
-        Self { started_at, timeout: timeout.min(self.get_remaining_time()), is_cancelled }
+        let is_cancelled = self.is_cancelled.clone();
+        Self { is_cancelled, ..Self::new(timeout.min(self.get_remaining_time())) }
     }
 }
 
@@ -73,8 +82,8 @@ pub struct Waiter<S> {
     pub(crate) ends_at: Instant,
     /// No attempt that is signed for this call expires later. `None` if it signs none.
     pub(crate) order_by: Option<Instant>,
-    /// The call's start, or when its request moved to a new session.
-    pub(crate) queued_at: Instant,
+    /// When the call became ready, or its request was numbered again.
+    queued_at: Instant,
     is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub(crate) guard: Option<CallGuard>,
 }
@@ -101,8 +110,9 @@ impl<S> Waiter<S> {
     }
 
     pub(crate) fn from_context(sender: S, context: CallContext) -> Self {
-        let CallContext { started_at, timeout, is_cancelled } = context;
-        Self { is_cancelled, ..Self::for_sending(sender, timeout, started_at) }
+        let CallContext { started_at, ready_at, timeout, is_cancelled } = context;
+        let queued_at = ready_at.unwrap_or(started_at);
+        Self { queued_at, is_cancelled, ..Self::for_sending(sender, timeout, started_at) }
     }
 
     /// Limits `order_by` if the caller has gone. Read the clock before it, and sign after it.
@@ -132,6 +142,11 @@ impl<S> Waiter<S> {
     /// Returns whether a call has waited for the driver for over an eighth of its timeout.
     pub(crate) fn has_queued_too_long(&self, now: Instant) -> bool {
         self.order_by.is_some() && now - self.queued_at > self.timeout / 8
+    }
+
+    /// Returns whether a refusal for overload ends the call.
+    pub(crate) fn has_no_time_to_retry(&self, now: Instant) -> bool {
+        self.order_by.is_some_and(|end| end <= now + GRACE_PERIOD)
     }
 
     /// Returns how long from `now` an attempt for this call may last.

@@ -110,6 +110,7 @@ async fn build_page<A: Api>(
     let reply = reply.map_err(|error| ErrorBody::from_call_error::<A>(&listing, error))?;
     let (reads, next_cursor) = (report.expand_listing)(decode_reply::<A>(&listing, &reply.reply)?);
     let _permit = gateway.acquire_permit(reads.len() as u32)?;
+    let context = context.mark_ready();
     // Each read is a task, so that all threads sign. Dropping the set cancels them.
     let mut tasks = JoinSet::new();
     for (index, read) in reads.iter().enumerate() {

@@ -44,10 +44,15 @@ impl Caller {
     }
 
     /// Returns the context of a call that ends `timeout` after the request's arrival, or with a disconnect.
+    /// The call is ready only now, so the time that its body took does not count as overload.
     pub fn create_context(&self, timeout: Duration) -> CallContext {
         let caller = self.clone();
-        let is_cancelled = Arc::new(move || caller.is_disconnected());
-        CallContext { started_at: self.received_at, timeout, is_cancelled: Some(is_cancelled) }
+        CallContext {
+            started_at: self.received_at,
+            ready_at: Some(Instant::now()),
+            timeout,
+            is_cancelled: Some(Arc::new(move || caller.is_disconnected())),
+        }
     }
 
     /// Returns whether the caller has closed the connection, or its sending side.
@@ -249,6 +254,18 @@ mod tests {
     use super::*;
 
     const IDLE_TIME: Duration = Duration::from_millis(500);
+
+    #[tokio::test]
+    async fn call_times_out_from_its_headers_but_is_ready_only_with_its_body() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let body_received_at = Instant::now();
+        let headers_received_at = body_received_at - IDLE_TIME;
+        let caller = Caller::new(socket.into(), headers_received_at, watch::Sender::new(true));
+        let context = caller.create_context(Duration::MAX);
+        assert_eq!(context.started_at, headers_received_at);
+        assert!(context.ready_at >= Some(body_received_at), "{:?}", context.ready_at);
+    }
 
     #[tokio::test]
     async fn only_input_other_than_empty_lines_before_a_response_dates_the_next_request() {

@@ -13,11 +13,6 @@ use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
-/// Returns whether a refusal for overload ends the call.
-fn has_no_time_to_retry<S>(waiter: &Waiter<S>, now: Instant) -> bool {
-    waiter.order_by.is_some_and(|end| end <= now + GRACE_PERIOD)
-}
-
 fn refuse_call<S: ResultSender>(Waiter { sender, timeout, .. }: Waiter<S>) {
     sender.send_result(Err(CallError::Overloaded { timeout }));
 }
@@ -41,7 +36,7 @@ impl<S: ResultSender> Tracker<S> {
         // A program that cannot keep up with its calls would read their replies late too.
         let is_delayed = waiter.has_queued_too_long(now) && self.flows.is_limited(flow, now);
         let is_shed = !is_repeat
-            && has_no_time_to_retry(&waiter, now)
+            && waiter.has_no_time_to_retry(now)
             && (is_delayed || self.flows.is_closed(flow, now));
         request.set_shedding(is_shed);
         if is_shed {
@@ -143,7 +138,7 @@ impl<S: ResultSender> Tracker<S> {
     ) -> bool {
         let flow = self.pending.get_mut(&digest).and_then(|pending| {
             let is_shed = pending.forwarding.is_some_and(|route| route.is_only_recipient(replica))
-                && pending.waiters.iter().all(|waiter| has_no_time_to_retry(waiter, now));
+                && pending.waiters.iter().all(|waiter| waiter.has_no_time_to_retry(now));
             pending.flow.take_if(|flow| is_shed && self.flows.is_limited(*flow, now))
         });
         let Some(flow) = flow else { return false };
@@ -209,7 +204,7 @@ impl<S: ResultSender> Tracker<S> {
 fn shed_calls<S: ResultSender>(pending: &mut Pending<S>, now: Instant) {
     // Replicas check the key before their load.
     pending.request.set_key_accepted(true);
-    let is_shed = |waiter: &mut Waiter<S>| has_no_time_to_retry(waiter, now);
+    let is_shed = |waiter: &mut Waiter<S>| waiter.has_no_time_to_retry(now);
     pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
     let backoff = (now - pending.submitted_at).clamp(POLL_INTERVAL, GRACE_PERIOD);
     pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));

@@ -462,7 +462,6 @@ async fn keyed_request_is_not_signed_anew_after_the_retention_of_its_key() {
 /// A gateway dates the calls of a batch from its headers, so `age` is the time that the body took.
 /// See journal/bugs/clients2-8-idle-client-sheds-a-slow-batch.md.
 #[tokio::test]
-#[should_panic(expected = "calls with an age of 100s were shed")]
 async fn idle_client_sheds_no_call_that_has_most_of_its_timeout_left() {
     let cluster = MockCluster::start(|_, _| reply_with("right")).await;
     cluster.wait_for_cluster_time().await;

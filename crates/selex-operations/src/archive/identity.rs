@@ -52,18 +52,21 @@ impl ArchiveIdentity {
         let digest = Digest::of_value("selex archiver", &(&location, inode));
         location.truncate(location.floor_char_boundary(MAX_TEXT_BYTES));
         let id = match saved {
-            Some(saved) if saved.is_same_directory(&location, inode) => saved.id,
+            Some(saved) if saved.is_same_directory(&location, inode, metadata.dev()) => saved.id,
             _ => ArchiverId(*digest.0.first_chunk().expect("a digest is longer")),
         };
         Ok(Self { id, location, inode })
     }
 
     /// A block-level copy has the same `inode`. So that counts only after a change of the host name alone,
-    /// or of the path alone if no archive remains at the earlier one.
-    fn is_same_directory(&self, location: &str, inode: (u64, Option<u128>)) -> bool {
+    /// or of the path alone if no other archive is at the earlier one, which may be a link to this one.
+    fn is_same_directory(&self, location: &str, inode: (u64, Option<u128>), device: u64) -> bool {
         let [(saved_host, saved_path), (host, path)] =
             [&self.location, location].map(|it| it.split_once(':').unwrap_or_default());
-        let is_renamed = host == saved_host && !get_identity_path(Path::new(saved_path)).exists();
+        let saved_directory = Path::new(saved_path);
+        let has_other_archive = get_identity_path(saved_directory).exists()
+            && saved_directory.metadata().is_ok_and(|it| (it.dev(), it.ino()) != (device, inode.0));
+        let is_renamed = host == saved_host && !has_other_archive;
         self.location == location || (self.inode == inode && (path == saved_path || is_renamed))
     }
 
@@ -97,6 +100,9 @@ mod tests {
         fs::remove_file(get_identity_path(&first)).unwrap();
         assert_eq!(resolve_id(&first), id);
         fs::rename(&first, &renamed).unwrap();
+        assert_eq!(resolve_id(&renamed), id);
+        fs::rename(&renamed, &first).unwrap();
+        std::os::unix::fs::symlink(&first, &renamed).unwrap();
         assert_eq!(resolve_id(&renamed), id);
         fs::copy(get_identity_path(&renamed), get_identity_path(&copy)).unwrap();
         assert_ne!(resolve_id(&copy), id);

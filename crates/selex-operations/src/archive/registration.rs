@@ -22,15 +22,25 @@ pub struct Registration {
     /// What the directory has.
     saved: Option<ArchiveIdentity>,
     mode: AttachMode,
+    /// A gap may follow an archive that ends before this request, so it is not attached.
+    min_attach_sequence: Sequence,
     /// The position and [`ArchiveAcknowledgement::replaces_unnamed`] of this run's latest acknowledgement.
     acknowledged: Option<(Sequence, bool)>,
 }
 
 impl Registration {
-    pub fn open(archiver: &Archiver, mode: AttachMode) -> Result<Self> {
+    /// `applied_sequence` is the cluster's last request, if it is known.
+    pub fn open(
+        archiver: &Archiver,
+        mode: AttachMode,
+        applied_sequence: Option<Sequence>,
+    ) -> Result<Self> {
         let saved = ArchiveIdentity::load(archiver.get_directory())?;
         let identity = ArchiveIdentity::resolve(archiver.get_directory(), saved.as_ref())?;
-        Ok(Self { identity, saved, mode, acknowledged: None })
+        // A new archive has no gap, and `Once` attaches only one whose records the replicas keep.
+        let must_catch_up = mode != AttachMode::Once && !archiver.has_continued();
+        let min_attach_sequence = applied_sequence.filter(|_| must_catch_up).unwrap_or_default();
+        Ok(Self { identity, saved, mode, min_attach_sequence, acknowledged: None })
     }
 
     pub fn get_id(&self) -> ArchiverId {
@@ -60,6 +70,7 @@ impl Registration {
         let entry = rules.archivers.find_entry(self.identity.id);
         // The archive's end may precede a detachment. Later, a command that is on its way must not undo one.
         let may_attach = (entry.is_none() || self.acknowledged.is_none())
+            && archived_sequence >= self.min_attach_sequence
             && (self.mode != AttachMode::Once
                 || (archiver.began_unnamed() && self.saved.is_none()));
         let is_due = may_attach

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use selex_operations::{
-    Archive, Archiver, Backup, LostObjectPolicy, OperationError, RecoveredState, ReplayOptions,
+    Archive, Archiver, AttachMode, Backup, LostObjectPolicy, OperationError, RecoveredState,
+    Registration, ReplayOptions,
 };
 use selex_service::{
     Context, ServiceFactory, add_key_tables, insert_unresolved_key, plan_request, resolve_tables,
@@ -483,4 +484,22 @@ async fn new_archive_starts_at_a_checkpoint_with_the_revision_in_force() {
     cluster.execute_requests(1);
     let archiver = Archiver::open_in_revision(&remote, directory.path(), revision).await.unwrap();
     assert_eq!(archiver.sequence(), Sequence(51));
+}
+
+#[tokio::test]
+async fn resumed_archive_is_attached_only_after_it_has_caught_up() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    cluster.lock_state().ledger.control.rules.revision = Revision::NEWEST;
+    cluster.execute_requests(1);
+    drop(Archiver::open(&cluster.connect(), directory.path()).await.unwrap());
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    let applied_sequence = Sequence(archiver.sequence().0 + 2);
+    let registration =
+        Registration::open(&archiver, AttachMode::Follow, Some(applied_sequence)).unwrap();
+    for is_attached in [false, true] {
+        cluster.execute_requests(1);
+        assert!(archiver.archive_records().await.unwrap());
+        let acknowledgement = registration.prepare_acknowledgement(&archiver);
+        assert_eq!(acknowledgement.is_some_and(|it| it.may_attach), is_attached);
+    }
 }

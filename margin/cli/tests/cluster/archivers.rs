@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::backup::{destroy_replicas, start_archiver};
@@ -87,6 +88,23 @@ fn archive_with_a_gap_is_not_attached() {
     });
     workspace.assert_error("archive --output archive --until-sequence 0", "GAP IN THE ARCHIVE");
     assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn interrupted_attachment_fails() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut replicas: Vec<_> = (0..4)
+        .map(|index| workspace.start_process(&format!("replica --replica {index}")))
+        .collect();
+    workspace.wait_until_healthy();
+    // The others offer a checkpoint, but cannot order the attachment.
+    replicas.truncate(2);
+    let mut command = workspace.create_command("archive --output archive --until-sequence 0");
+    let mut archiver = ChildGuard(command.spawn().unwrap());
+    let first_path = workspace.get_path(format!("archive/{:020}.history", 0));
+    crate::common::wait_until("the archive's first file", || first_path.exists());
+    kill_process(Pid::from_child(&archiver.0), Signal::TERM).unwrap();
+    assert_eq!(archiver.0.wait().unwrap().code(), Some(1));
 }
 
 #[test]

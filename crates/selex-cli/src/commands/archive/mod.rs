@@ -44,12 +44,14 @@ pub fn run_command(
         return block_on(detach_archiver(&administrator, detach.flatten()));
     };
     let mut archiver = None;
-    block_on_until_signal(async {
+    let outcome = block_on_until_signal(async {
         let cluster = administrator.connect()?;
         let monitor = ProgressMonitor::new("selex_archiver", OPERATION_TIMEOUT);
         monitor.serve_endpoints(&metrics_address).await?;
+        let mut applied_sequence;
         let archiver = archiver.insert(loop {
             let status = administrator.connect_as_caller()?.0.fetch_status().await;
+            applied_sequence = status.applied_sequence;
             let revision = status.find_revision().unwrap_or_default();
             match Archiver::open_in_revision(&cluster, &output, revision).await {
                 Err(error @ OperationError::CheckpointUnavailable { .. })
@@ -68,8 +70,8 @@ pub fn run_command(
             Some(Sequence(0)) => AttachMode::Start,
             Some(_) => AttachMode::Once,
         };
-        let mut acknowledger =
-            Acknowledger::new(&administrator, Registration::open(archiver, mode)?)?;
+        let registration = Registration::open(archiver, mode, applied_sequence)?;
+        let mut acknowledger = Acknowledger::new(&administrator, registration)?;
         acknowledger.attach_archive(archiver).await?;
         println!(
             "Archiving from request {} into {}.",
@@ -79,10 +81,7 @@ pub fn run_command(
         // Only the later records show whether the archive has a gap, and which revision is in force.
         let is_catching_up = mode == AttachMode::Start && !archiver.can_acknowledge();
         let until_sequence = match is_catching_up {
-            true => {
-                let status = administrator.connect_as_caller()?.0.fetch_status().await;
-                status.applied_sequence.context("too few replicas answer; see `selex status`")?
-            }
+            true => applied_sequence.context("too few replicas answer; see `selex status`")?,
             false => until_sequence.unwrap_or(Sequence(u64::MAX)),
         };
         let is_finished = |archiver: &Archiver| {
@@ -106,6 +105,10 @@ pub fn run_command(
         println!("The archive ends at request {sequence}.");
     }
     let Some(until_sequence) = until_sequence else { return Ok(()) };
+    anyhow::ensure!(
+        outcome.is_some() || until_sequence > Sequence(0),
+        "interrupted before the archive was attached; run this command again"
+    );
     anyhow::ensure!(
         last_sequence >= Some(until_sequence),
         "interrupted before request {until_sequence} was archived"

@@ -101,8 +101,9 @@ mod tests {
         assert_eq!(resolve_id(&first), id);
         fs::rename(&first, &renamed).unwrap();
         assert_eq!(resolve_id(&renamed), id);
-        fs::rename(&renamed, &first).unwrap();
-        std::os::unix::fs::symlink(&first, &renamed).unwrap();
+        let link_target = parent.path().join("target");
+        fs::rename(&renamed, &link_target).unwrap();
+        std::os::unix::fs::symlink(&link_target, &renamed).unwrap();
         assert_eq!(resolve_id(&renamed), id);
         fs::copy(get_identity_path(&renamed), get_identity_path(&copy)).unwrap();
         assert_ne!(resolve_id(&copy), id);

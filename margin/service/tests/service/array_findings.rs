@@ -58,6 +58,13 @@ fn array_without_the_multiplier_or_in_a_larger_unit_is_doubtful() {
 }
 
 #[test]
+fn expensive_option_does_not_hide_cheap_ones_without_the_multiplier() {
+    let expensive = (Call, 34_865, 100, 2_400_000, 4_900_000);
+    assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 28_800, 58_800)]), [""; 0]);
+    assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 288, 588)]), ["below value"]);
+}
+
+#[test]
 fn option_that_loses_more_than_it_gains_is_doubtful() {
     let reversed = (Call, 100_000, 50, 1_900_000, 900_000);
     assert_eq!(list_doubts(&[(Call, 100, 50, 4_501, 2_000)]), ["reversed sign"]);

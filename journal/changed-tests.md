@@ -119,3 +119,8 @@ No test was newly ignored or skipped, and the simulator's oracle is unchanged.
 | Eight process tests with an unattached archiver | The assertions are the same. Their archive orders no acknowledgements, so they do not cover those | Kept |
 | Inputs with `confirm`, larger risk arrays, a further `--discard`, a key with the sender's role | As strict. Each follows a new check | Kept |
 | `signature_covers_each_byte…`, the search for comparisons of revisions, owners.rs, the admission fixture | As strict or stricter. No client signs revision 5 | Kept |
+| `option_chain_with_skewed_scenarios…` | **Weaker,** with the [check itself](checking-risk-arrays.md). An option with an array of zeros now counts as worthless at a price of 400, so the test expects the refusal at 600 | Kept |
+| The status command's two tests, the dashboard's events, the stored-data scripts, Python's harness | Moved or extended, with the same assertions. The events at the first sample are now skipped | Kept |
+| The expected failures of clients2-4, clients2-6 and clients2-8 | Their fixes removed `should_panic`, and left the assertions | Kept |
+
+That review ends at 3278c338.

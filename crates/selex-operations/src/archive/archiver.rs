@@ -12,6 +12,7 @@ use super::Attachment;
 use super::history_file::{
     FORMAT, HistoryHeader, HistoryReader, get_file_path, list_history_files,
 };
+use super::superseding::DivergedFiles;
 use crate::RemoteCluster;
 use crate::datasets::find_activated_content;
 use crate::error::{OperationError, Result};
@@ -59,6 +60,7 @@ pub struct Archiver {
     /// This process has written a file, or found the archive up to date.
     has_continued: bool,
     certificate_attempt_count: u32,
+    superseded: Option<ArchivedRange>,
     /// That of the last file. The cluster file may have a much later membership.
     anchor: TrustAnchor,
     downloader: HistoryDownloader,
@@ -108,6 +110,7 @@ impl Archiver {
             attachment: None,
             has_continued: paths.is_empty(),
             certificate_attempt_count: 0,
+            superseded: None,
             anchor,
             downloader,
         })
@@ -163,6 +166,11 @@ impl Archiver {
         async move { Some(cluster.attach_archive(range?).await) }
     }
 
+    /// Returns, once, the requests that were archived again because the cluster has lost outcomes of them.
+    pub fn take_superseded_range(&mut self) -> Option<ArchivedRange> {
+        self.superseded.take()
+    }
+
     /// The last request that is durably archived.
     pub fn sequence(&self) -> Sequence {
         self.position.sequence
@@ -199,25 +207,41 @@ impl Archiver {
             return Ok(false);
         };
         self.cluster.adopt_membership(checkpoint.membership());
-        let header = HistoryHeader { base, checkpoint };
-        let create_sink = || create_file(&self.directory, &header);
-        let download =
-            self.downloader.download_records(base.sequence, header.get_end(), create_sink);
-        let (certified_base, file) = download.await?;
+        let mut header = HistoryHeader { base, checkpoint };
+        let (certified_base, mut path) = self.download_file(&header).await?;
+        let mut diverged = None;
         if certified_base != base {
-            let cause = format!("the cluster has another history up to request {}", base.sequence);
-            return Err(OperationError::invalid_file(&self.directory, cause));
+            let files =
+                DivergedFiles::find(&self.downloader, &self.directory, certified_base).await?;
+            header.base = files.base;
+            (_, path) = self.download_file(&header).await?;
+            files.verify_replacement(&path)?;
+            diverged = Some(files);
         }
-        let (path, rules) = (file.finish()?, &header.checkpoint.manifest.control.rules);
+        let rules = &header.checkpoint.manifest.control.rules;
         // Each activation changes the table for good.
         if rules.datasets != self.rules.datasets {
             self.archive_datasets(&path).await?;
+        }
+        if let Some(files) = diverged {
+            files.rename_files(&self.handle)?;
+            self.superseded =
+                Some(ArchivedRange { base: header.base.sequence, last: base.sequence });
         }
         publish_file(path, &header, &self.directory, &self.handle)?;
         self.rules.clone_from(rules);
         (self.position, self.has_continued) = (header.get_end(), true);
         self.anchor = TrustAnchor::from_checkpoint(self.cluster.id(), &header.checkpoint);
         Ok(true)
+    }
+
+    /// Returns the cluster's position at the base of `header`, and an unpublished file with the records.
+    async fn download_file(&self, header: &HistoryHeader) -> Result<(HistoryPosition, TempPath)> {
+        let create_sink = || create_file(&self.directory, header);
+        let download =
+            self.downloader.download_records(header.base.sequence, header.get_end(), create_sink);
+        let (certified_base, file) = download.await?;
+        Ok((certified_base, file.finish()?))
     }
 
     /// Downloads the datasets that the records in the file at `path` have activated.

@@ -7,6 +7,7 @@ mod identity;
 mod proving;
 mod reader;
 mod registration;
+mod superseding;
 
 pub use archiver::Archiver;
 pub use attachment::Attachment;

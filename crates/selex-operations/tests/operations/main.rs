@@ -6,6 +6,7 @@ mod increments;
 mod ledger;
 mod mock_cluster;
 mod slow_link;
+mod superseding;
 mod transfers;
 
 use std::fs;

@@ -322,3 +322,26 @@ fn simultaneous_deadlocks_on_separate_workers_are_aborted() {
     // About a quarter of the schedules show the bug.
     (1..=32).for_each(|seed| assert_hanging_requests_are_aborted(start(seed), 6, 6));
 }
+
+/// See journal/bugs/fixes4-4-restart-replaces-archived-history.md.
+#[test]
+#[should_panic(expected = "and Err(OutcomeLost)")]
+fn certified_checkpoint_keeps_its_outcomes_after_an_object_loss_and_a_restart() {
+    let mut cluster = start_cluster_after_checkpoint(1000);
+    let sequence = cluster.get_stable_snapshot().position().sequence.next();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    for replica in cluster.get_maintainers(OBJECT).iter() {
+        cluster.get_workers(replica).into_iter().for_each(|id| cluster.crash_worker(replica, id));
+    }
+    cluster.run_until(3 * SECOND, |cluster| {
+        match cluster.sum_statuses(|status| (status.certified_sequence < sequence).into()) {
+            0 => Ok(()),
+            count => Err(format!("{count} replicas have not certified request {sequence}")),
+        }
+    });
+    assert!(cluster.get_stable_snapshot().position().sequence < sequence);
+    cluster.lose_object(OBJECT);
+    cut_power(&mut cluster);
+    // The oracle accepts `OutcomeLost` only for a request that no certified checkpoint covers.
+    cluster.wait_for_checkpoint();
+}

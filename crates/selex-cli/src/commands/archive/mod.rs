@@ -141,6 +141,14 @@ async fn follow_history(
     while !is_finished(archiver) {
         let result = archiver.archive_records().await;
         monitor.set_sequence(archiver.sequence());
+        if let Some(range) = archiver.take_superseded_range() {
+            queue_warning(format_args!(
+                "the cluster has lost outcomes of requests {} to {}, which a restore executes again; \
+                 their files are now named *.superseded, so also rename them in copies of the archive",
+                range.base.next(),
+                range.last
+            ));
+        }
         acknowledger.advance_position(archiver).await?;
         if let Some(Attachment::WaitingForOtherArchive { sequence }) = archiver.attachment()
             && reported_sequence.replace(sequence) != Some(sequence)

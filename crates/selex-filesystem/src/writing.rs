@@ -101,6 +101,11 @@ impl PendingFile {
         if path.metadata().is_ok_and(|target| target.file_type().is_block_device()) {
             return Err(io::Error::other("it is a block device"));
         }
+        // Opening it again would truncate a file to which the shell appends.
+        if is_standard_output(&path) {
+            let file = io::stdout().as_fd().try_clone_to_owned()?.into();
+            return Ok(Self { file, path, options, location: Location::InPlace });
+        }
         let flags = (flags | OFlags::NOCTTY).bits() as i32;
         let mut open_options = File::options();
         open_options.write(true).truncate(true).mode(options.mode).custom_flags(flags);

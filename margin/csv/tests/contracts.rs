@@ -148,7 +148,7 @@ fn empty_term_beside_a_stated_one_marks_another_contract() {
 
 #[test]
 fn placeholder_states_nothing() {
-    for text in ["N/A", "NULL", "#N/A", "-", "XX", "0", "FUT"] {
+    for text in ["N/A", "NULL", "#N/A", "-", "XX", "0", "FUT", "N", "None", "F"] {
         let book = import_terms(&["put_call", text], &["put_call", text]).unwrap();
         assert!(!book.market.instruments[0].terms.is_option);
     }

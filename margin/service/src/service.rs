@@ -157,7 +157,14 @@ impl Service for MarginService {
     }
 
     fn is_access_denial(&self, caller: Caller, error: &str) -> bool {
+        let is_denied_release = |create_error: fn(Name) -> MarginError| {
+            let example = create_error(Name::Number(0)).to_string();
+            let (prefix, suffix) = example.split_once('0').expect("it names the order");
+            error.starts_with(prefix) && error.ends_with(suffix)
+        };
         error.starts_with(&format!("client {} may not access portfolio ", caller.client))
+            || is_denied_release(MarginError::ReservedByClearingHouse)
+            || is_denied_release(MarginError::UnknownReservationOrigin)
     }
 
     fn authorize_result(

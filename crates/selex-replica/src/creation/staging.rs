@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::Access;
 use selex_config::ClusterDirectory;
-use selex_filesystem::{create_directories, create_private_file, is_mount_point, sync_directory};
+use selex_filesystem::{
+    copy_owner, create_directories, create_private_file, is_mount_point, sync_directory,
+};
 
 /// The name of the staging directory within a final path that cannot be replaced.
 const INNER_NAME: &str = "selex-partial";
@@ -48,6 +50,9 @@ impl StagingDirectory {
             path.display()
         );
         let lock = Self::prepare_directory(&staging_path).with_context(describe_error)?;
+        if let Ok(replaced) = final_path.metadata() {
+            copy_owner(&lock, &replaced).with_context(describe_error)?;
+        }
         Ok(Self { directory: ClusterDirectory::new(staging_path), final_path, lock })
     }
 

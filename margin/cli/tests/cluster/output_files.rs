@@ -45,7 +45,22 @@ fn fifo_and_standard_output_receive_exactly_the_bytes_of_an_output() {
     assert_eq!(command.output().unwrap().stdout, expected);
     let redirected_path = workspace.get_path("redirected");
     assert!(command.stdout(File::create(&redirected_path).unwrap()).status().unwrap().success());
-    assert_eq!(fs::read(redirected_path).unwrap(), expected);
+    assert_eq!(fs::read(&redirected_path).unwrap(), expected);
+    let appended = File::options().append(true).open(&redirected_path).unwrap();
+    assert!(command.stdout(appended).status().unwrap().success());
+    assert_eq!(fs::read(redirected_path).unwrap(), expected.repeat(2));
+}
+
+#[test]
+fn prepared_directory_keeps_its_owner() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("cluster");
+    fs::create_dir(&directory).unwrap();
+    if chown(&directory, Some(SERVICE_USER_ID), None).is_err() {
+        return eprintln!("skipped: only root can change a file's owner");
+    }
+    workspace.run_command("init --replicas 4");
+    assert_owner(&directory);
 }
 
 #[test]

@@ -180,13 +180,14 @@ fn get_stated_text(cell: Cell<'_>) -> &[u8] {
 }
 
 /// Whether `put_call` has what systems write for a linear instrument: a placeholder, a filler of zeros
-/// or of `X`, or the instrument's type.
+/// or of `X`, a negation, or the instrument's type.
 #[inline]
 fn denotes_no_right(put_call: Cell) -> bool {
     let is_filled_with =
         |filler: &u8| put_call.bytes().iter().all(|it| it.eq_ignore_ascii_case(filler));
     put_call.is_placeholder()
         || b"0X".iter().any(is_filled_with)
+        || ["N", "NONE", "F"].iter().any(|it| put_call.bytes().eq_ignore_ascii_case(it.as_bytes()))
         || find_linear_type(put_call.bytes()).is_some()
 }
 

@@ -51,6 +51,15 @@ fn firm_reaches_only_its_own_portfolios() {
 }
 
 #[test]
+fn release_that_needs_the_clearing_house_is_an_access_denial() {
+    let (fixture, order) = (Fixture::with_empty_portfolios(), Name::Number(70));
+    let is_denial = |error: MarginError| fixture.service.is_access_denial(FIRM, &error.to_string());
+    assert!(is_denial(MarginError::ReservedByClearingHouse(order.clone())));
+    assert!(is_denial(MarginError::UnknownReservationOrigin(order.clone())));
+    assert!(!is_denial(MarginError::UnmatchedOrder { portfolio: order.clone(), order_id: order }));
+}
+
+#[test]
 fn privileged_operations_are_refused_before_ordering_and_in_execution() {
     let mut fixture = Fixture::with_empty_portfolios();
     let listing = json!({"instrument": "X", "type": "future", "price": 1, "multiplier": 1, "risk_class": "A"});

@@ -1,17 +1,17 @@
 //! The measurements of one load generator, and their merge with those of the others.
 
-use std::fs::File;
-use std::io::{BufReader, BufWriter};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_filesystem::{PendingFile, WriteOptions};
+use selex_filesystem::{WriteOptions, write_file};
+use selex_types::since_wire_7::{decode_version_6, encode_version_6};
 use selex_types::{Digest, Sequence, WallTime};
 
 use crate::recording::Recording;
 use crate::share::Share;
 
+/// Its replicas' statuses have wire version 6, so that generators of two releases can share a run.
 const MAGIC: [u8; 16] = *b"selex samples 4\n";
 
 /// What all generators of one run have in common.
@@ -33,20 +33,16 @@ pub struct Part {
 
 impl Part {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let write_file = || {
-            let mut file = BufWriter::new(PendingFile::create(path, WriteOptions::OUTPUT)?);
-            (MAGIC, self).serialize(&mut file)?;
-            file.into_inner()?.commit()
-        };
-        write_file().with_context(|| format!("cannot write {}", path.display()))
+        write_file(path, &encode_version_6(&(MAGIC, self)), WriteOptions::OUTPUT)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let read_file = || {
-            let mut file = BufReader::new(File::open(path)?);
-            let magic = <[u8; 16]>::deserialize_reader(&mut file)?;
-            ensure!(magic == MAGIC, "it is not a samples file of this release");
-            Ok(borsh::from_reader(&mut file)?)
+        let read_file = || -> anyhow::Result<Self> {
+            let bytes = std::fs::read(path)?;
+            let body =
+                bytes.strip_prefix(&MAGIC).context("it is not a samples file of this release")?;
+            Ok(decode_version_6(body)?)
         };
         read_file().with_context(|| format!("cannot read {}", path.display()))
     }
@@ -74,5 +70,30 @@ impl Part {
             merged.recording.add_requests_of(part.recording);
         }
         Ok(merged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recording::StatusSample;
+
+    #[test]
+    fn samples_have_the_status_format_of_release_0_5() {
+        let run = RunIdentity {
+            workload_digest: Digest([1; 32]),
+            start_time: WallTime(2),
+            start_sequence: Sequence(3),
+            roofline_per_s: 4.0,
+        };
+        let statuses = vec![StatusSample { time_us: 5, status: Default::default() }];
+        let recording = Recording { statuses, ..Default::default() };
+        let part = Part { run, share: Share::WHOLE, recording };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("share-0.samples");
+        part.save(&path).unwrap();
+        let expected = encode_version_6(&(*b"selex samples 4\n", &part));
+        assert!(std::fs::read(&path).unwrap() == expected);
+        assert_eq!(Part::load(&path).unwrap().recording.statuses[0].time_us, 5);
     }
 }

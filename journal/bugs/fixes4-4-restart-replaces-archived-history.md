@@ -19,17 +19,21 @@ So a second history is certified for the same sequence numbers. The archiver req
 2. It compares them with the archived ones. Each request must be equal. So must its result, unless the new one only states a loss and a restore gives it the same effect.
 3. It renames the diverged files to `*.superseded`, the last one first, and publishes the new file. A crash in between leaves a shorter archive without a gap.
 
-Replicas, messages and file formats are unchanged, so it needs no revision, and no replica can diverge through it. Only certified records are used.
+An archiver that was *behind* stalled for another reason. A replica stores a checkpoint for it after each 32 MiB of records, and kept offering one of the first history, for which no replica has records.
+Now a replica forgets such a checkpoint when it reads it, if its verified records have another running hash there, and offers the next one. Within f faults, that never happens.
+
+Ordering, execution, messages and file formats are unchanged. So neither change needs a revision, or can make replicas diverge.
 
 **Tests.** `superseding.rs` in `selex-operations` has both the continuation, with each faulty behavior, and five refusals. With real processes, the steps above passed in 9 of 9 runs, and so did the control.
 Eight of them also started the restored cluster, where all 60 portfolios had every accepted deposit.
+`periodic_checkpoints_of_a_superseded_history_are_not_offered` tests the replica. With real processes, a stopped archiver and over 40 MB of records after step 1, the archiver stalled in 1 of 1 runs without that change. With it, 2 of 2 restores were complete.
 
 **Cost.** The archive lists `OutcomeLost` for those requests, and only the superseded files have their replies. A copy of the archive must rename the same files. The diverged records are downloaded twice.
 
 ## Open
 
 - The cluster still certifies a second history. `certified_checkpoint_keeps_its_outcomes_after_an_object_loss_and_a_restart` shows it, with each of 200 seeds.
-- By reading: a replica stores a checkpoint for archivers after each 32 MiB of records and for each epoch, and keeps one of the first history. An archiver that is behind it selects it, and no replica has matching records.
+- By reading: an epoch's first checkpoint is kept for good, also if it is of the first history, so an archiver that is behind it stalls. Proofs read the stored checkpoints too, and are untested in this case.
 - The archiver still exits if the second history replaces a result in another way, or if its oldest file has diverged.
 - The tester saw correct replicas demoted for `wrong object bytes` in 3 of 4 runs. It did not recur in the runs above. By reading, a fetch names a version and usually no digest, so a worker that has the first history's bytes of that version would count as a liar. That is not confirmed.
 

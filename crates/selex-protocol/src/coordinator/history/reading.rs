@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    ClientId, ClusterId, Command, EncodedOutcome, HistoryChunk, HistoryEntry, HistoryItem,
-    HistoryLocation, HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt,
+    CheckpointHeader, ClientId, ClusterId, Command, EncodedOutcome, HistoryChunk, HistoryEntry,
+    HistoryItem, HistoryLocation, HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt,
     ReceiptContent, ReplicaId, Sequence, decode, verify_trust,
 };
 
@@ -19,8 +19,8 @@ use crate::coordinator::Requester;
 pub(super) enum Reader {
     /// An administrator who asked for records.
     Records { requester: Requester, first: Sequence },
-    /// An archiver who asked for its next checkpoint.
-    Checkpoint(Requester),
+    /// An archiver who asked for its next checkpoint after `after`.
+    Checkpoint { requester: Requester, after: Sequence },
     /// A peer that asked for the records through `last`, or else for a checkpoint.
     Backfill { peer: ReplicaId, last: Option<Sequence> },
     /// This replica, to verify a peer's checkpoint with `trusted` or else with a stored membership.
@@ -40,13 +40,29 @@ pub(super) enum Reader {
 #[derive(Debug)]
 pub(super) enum Response {
     Client(Requester, QueryResponse),
+    Checkpoint {
+        requester: Requester,
+        after: Sequence,
+        header: Box<CheckpointHeader>,
+        entry: HistoryEntry,
+    },
     Peer(ReplicaId, Vec<PeerMessage>),
-    Verified { fetched: FetchedCheckpoint, is_trusted: bool },
+    Verified {
+        fetched: FetchedCheckpoint,
+        is_trusted: bool,
+    },
     Receipts(ReplicaId, Vec<Receipt<EncodedOutcome>>),
     Changes(Vec<ChunkChanges>),
     Proof(ProofProgress),
-    Retried { entry: HistoryEntry, is_lost: bool },
-    Calls { base: Sequence, last: Sequence, calls: Vec<(ClientId, Sequence)> },
+    Retried {
+        entry: HistoryEntry,
+        is_lost: bool,
+    },
+    Calls {
+        base: Sequence,
+        last: Sequence,
+        calls: Vec<(ClientId, Sequence)>,
+    },
 }
 
 /// Work for a thread that may block on the history store.
@@ -87,7 +103,7 @@ impl HistoryRead {
         is_item_lost: impl FnOnce(HistoryLocation) -> bool,
     ) -> Result<Box<HistoryReadOutput>, E> {
         let (mut chunks, mut checkpoint, mut damaged_entry) = (Vec::new(), None, None);
-        for entry in self.entries {
+        for &entry in &self.entries {
             match read_item(entry.location)?.filter(|item| item.summarize() == entry.summary) {
                 Some(HistoryItem::Chunk(chunk)) => chunks.push(chunk),
                 Some(HistoryItem::Checkpoint(header) | HistoryItem::EpochCheckpoint(header)) => {
@@ -104,9 +120,12 @@ impl HistoryRead {
                 requester,
                 QueryResponse::History { oldest_retained: first, chunks },
             ),
-            Reader::Checkpoint(requester) => {
-                Response::Client(requester, QueryResponse::HistoryCheckpoint(checkpoint))
-            }
+            Reader::Checkpoint { requester, after } => match checkpoint {
+                Some(header) => {
+                    Response::Checkpoint { requester, after, header, entry: self.entries[0] }
+                }
+                None => Response::Client(requester, QueryResponse::HistoryCheckpoint(None)),
+            },
             Reader::Backfill { peer, last } => {
                 let records = last.map(|last| PeerMessage::HistoryResponse { last, chunks });
                 let checkpoint = checkpoint.map(PeerMessage::HistoryCheckpoint);

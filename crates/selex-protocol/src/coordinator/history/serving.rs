@@ -6,8 +6,8 @@ use std::time::Duration;
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
-    HistoryEntry, HistorySummary, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId,
-    Sequence,
+    CheckpointHeader, HistoryEntry, HistoryPosition, HistorySummary, LocalTime, PeerMessage,
+    QueryResponse, RateLimiter, ReplicaId, Sequence,
 };
 
 use super::backfill::{MAX_RESPONSE_BYTES, MAX_RESPONSE_CHUNK_COUNT};
@@ -79,7 +79,7 @@ impl History {
         after: Sequence,
     ) -> Option<QueryResponse> {
         let entries = self.index.find_checkpoint_after(after).into_iter().collect();
-        if self.start_client_read(outbox, entries, Reader::Checkpoint(requester)) {
+        if self.start_client_read(outbox, entries, Reader::Checkpoint { requester, after }) {
             return None;
         }
         let latest = self.certified.as_ref().filter(|header| header.sequence() > after);
@@ -179,6 +179,18 @@ impl History {
                 self.read_limits.client_read_count -= 1;
                 outbox.respond_to_query(requester, response);
             }
+            Response::Checkpoint { requester, after, header, entry } => {
+                self.read_limits.client_read_count -= 1;
+                let response = if self.is_checkpoint_superseded(entry, &header) {
+                    self.index.remove_entry(entry);
+                    self.serve_checkpoint(outbox, requester, after)
+                } else {
+                    Some(QueryResponse::HistoryCheckpoint(Some(header)))
+                };
+                if let Some(response) = response {
+                    outbox.respond_to_query(requester, response);
+                }
+            }
             Response::Retried { entry, is_lost } => {
                 let is_intact = output.damaged_entry.is_none();
                 self.read_retries.finish_read(
@@ -203,6 +215,16 @@ impl History {
                 outbox.send_receipts(peer, &receipts);
             }
         }
+    }
+
+    /// Returns whether `entry` is a periodic checkpoint whose `header` certifies other records than the
+    /// verified ones. That takes more than f faults: a restart after an object loss has certified them again.
+    fn is_checkpoint_superseded(&self, entry: HistoryEntry, header: &CheckpointHeader) -> bool {
+        let position = HistoryPosition::from_manifest(&header.manifest);
+        let end =
+            self.index.iter_chunks_from(position.sequence).next().map(|chunk| chunk.range.end);
+        matches!(entry.summary, HistorySummary::Checkpoint(_))
+            && end.is_some_and(|end| end.sequence == position.sequence && end != position)
     }
 
     /// Returns the first record from `first` on that this replica has, or may still get.

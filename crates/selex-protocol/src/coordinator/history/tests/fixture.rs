@@ -142,6 +142,16 @@ impl Fixture {
             .filter(|response| !matches!(response, QueryResponse::Changes(_)))
     }
 
+    /// Returns the last request of the checkpoint that an archiver at `after` gets.
+    pub fn query_next_checkpoint(&mut self, after: Sequence) -> Option<Sequence> {
+        let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
+        let response = self.history.serve_checkpoint(&mut self.outbox, requester, after);
+        match response.unwrap_or_else(|| self.run_until_response()) {
+            QueryResponse::HistoryCheckpoint(header) => header.map(|header| header.sequence()),
+            response => panic!("{response:?}"),
+        }
+    }
+
     /// Certifies all of `chunks` at a later height.
     pub fn certify_checkpoint(&mut self, block_time: Duration, running_time: Duration) {
         self.now = self.now + MILLISECOND;

@@ -289,3 +289,22 @@ fn damaged_periodic_checkpoint_is_replaced_by_the_nearest_valid_one() {
         assert_eq!(summaries, [HistorySummary::Checkpoint(Sequence(expected_last))]);
     }
 }
+
+#[test]
+fn periodic_checkpoints_of_a_superseded_history_are_not_offered() {
+    let mut fixture = Fixture::new(5, 1, 0);
+    // Only replies of one byte give the fixture's history.
+    for (chunk_count, reply_bytes) in [(1, 2), (2, 2), (3, 1), (4, 2)] {
+        let header =
+            Fixture::new(chunk_count, reply_bytes, 0).create_header(0, 0, Default::default());
+        fixture.history.next_write.items.push(HistoryItem::Checkpoint(header.into()));
+    }
+    fixture.run_until_complete();
+    for _ in 0..2 {
+        let offers = [0, 30, 0].map(|after| fixture.query_next_checkpoint(Sequence(after)));
+        assert_eq!(offers, [30, 50, 30].map(|last| Some(Sequence(last))));
+        assert!(fixture.history.is_complete());
+        fixture.restart_history();
+        fixture.run_until_complete();
+    }
+}

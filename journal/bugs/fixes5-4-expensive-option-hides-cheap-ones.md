@@ -1,4 +1,4 @@
-# fixes5-4: an expensive option hid the wrong arrays of cheap ones
+# fixes5-4, fixes6-3, fixes6-4: an expensive option hid the wrong arrays of cheap ones
 
 **Found by** a model tester of the fix of margin3-1.
 
@@ -6,8 +6,9 @@
 
 **Cause.** Instruments with one multiplier count as one product. An option worth at most 1% of that group's largest move had no lower bound, since its price may be the smallest increment.
 
-**Fix.** That exemption also needs a price that can be a few increments: one of at most two significant digits, or a binary fraction such as 0.015625.
+**Fix.** That exemption also needs the shape of an option far out of the money: a gain of at least eight times the loss. The ratio does not depend on the unit.
+A first fix asked for a price of at most two significant digits. Another model tester showed that it passed all prices below 1.00 (fixes6-3), and refused converted minimum prices (fixes6-4).
 
 **Test.** `expensive_option_does_not_hide_cheap_ones_without_the_multiplier`.
 
-**Open.** If all such rows have prices like 4.20, they still pass. The market data has neither an underlying nor a price increment.
+**Open.** If all such rows are far out of the money, they still pass. The market data has neither an underlying nor a price increment.

@@ -20,8 +20,8 @@ const MAX_VALUE_RATIO: i128 = 20;
 const MIN_DETECTABLE_MULTIPLIER: i128 = 4 * UNIT_MULTIPLIER;
 /// An option's price is negligible up to its group's largest move divided by this.
 const NEGLIGIBLE_VALUE_DIVISOR: i128 = 100;
-/// A price of a few increments has a mantissa below this, unless the increment is a binary fraction.
-const MAX_INCREMENT_MANTISSA: i128 = 100;
+/// An option far out of the money gains at least this many times its loss, in any unit.
+const MIN_FAR_OPTION_GAIN_RATIO: i128 = 8;
 /// Unusual arrays are outliers if a group has more than this many options for each.
 const OPTIONS_PER_OUTLIER: usize = 4;
 /// Time decay explains a loss up to the group's largest move divided by this.
@@ -85,12 +85,6 @@ impl<'a> ListedArray<'a> {
     /// Returns the amount that `reference` is compared with.
     fn get_size(&self) -> i128 {
         if self.is_option() { self.extremes.loss } else { self.extremes.get_largest() }
-    }
-
-    /// Returns whether the price may be a few increments, such as 0.05, 0.15 or 0.015625.
-    fn has_coarse_price(&self) -> bool {
-        let mantissa = self.instrument.price.normalize().get_mantissa().abs();
-        mantissa < MAX_INCREMENT_MANTISSA || mantissa % 125 == 0
     }
 
     /// Returns whether the array would also fit a contract of one unit.
@@ -212,13 +206,15 @@ fn check_option(
     // An option deep in the money moves like its underlying, whatever its price.
     let moves_like_linear = (1..=2 * loss).contains(&group.largest_linear_move);
     let is_below_value = loss * MAX_VALUE_RATIO < value && !moves_like_linear;
+    // The array is rounded.
+    let is_far_out_of_the_money = gain >= MIN_FAR_OPTION_GAIN_RATIO * (loss - 1);
     let decay = group.largest_move / TIME_DECAY_DIVISOR;
     Some(match (loss, gain) {
         (_, 0) if is_negligible => Verdict::Definite(FindingKind::Worthless),
         (0, 0) => Verdict::Definite(FindingKind::NoGain),
         (1.., _) if !group.has_scaled_option => Verdict::Definite(below_value),
         // A group may also have options on a far more expensive underlying.
-        _ if is_negligible && (array.has_coarse_price() || !is_below_value) => return None,
+        _ if is_negligible && (is_far_out_of_the_money || !is_below_value) => return None,
         _ if loss > gain && compute_excess(group.option_sums, MAX_GROUP_LOSS_PERCENT) > 0 => {
             Verdict::Definite(reversed_sign)
         }

@@ -62,6 +62,8 @@ fn expensive_option_does_not_hide_cheap_ones_without_the_multiplier() {
     let expensive = (Call, 34_865, 100, 2_400_000, 4_900_000);
     assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 28_800, 58_800)]), [""; 0]);
     assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 288, 588)]), ["below value"]);
+    assert_eq!(list_doubts(&[expensive, (Call, 83, 100, 57, 117)]), ["below value"]);
+    assert_eq!(list_doubts(&[expensive, (Call, 453, 100, 20, 9_000)]), [""; 0]);
 }
 
 #[test]

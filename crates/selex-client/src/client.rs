@@ -232,7 +232,8 @@ impl Client {
 
     /// Learns the outcome of a request that was sent, without extending its deadline. While the
     /// cluster is reachable, it gives a reply or a final error soon after that deadline. During a
-    /// concurrent send, or for a restored request, one that was not ordered has an unknown outcome.
+    /// concurrent send, with an idempotency key, or for a restored request, one that was not ordered has an
+    /// unknown outcome.
     pub async fn resolve_request(
         &self,
         request: &PreparedRequest,
@@ -243,10 +244,8 @@ impl Client {
         let waiter = Waiter::for_resolving(sender, timeout, Instant::now());
         let command = Command::Send(self.select_request(request)?.clone(), waiter);
         let result = self.wait_for_result(command, receiver).await;
-        // A keyed request moves without proof that it had no effect.
-        let has_moved = request.get_successor().is_some();
         result.map_err(|error| {
-            let error = if has_moved { widen_error(request, error) } else { error };
+            let error = widen_error(request, error);
             widen_to_other_attempts(request, error, request.get_sends().has_send_since(ended_count))
         })
     }

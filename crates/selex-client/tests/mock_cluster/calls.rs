@@ -331,6 +331,16 @@ fn create_keyed_options() -> RequestOptions {
 }
 
 #[tokio::test]
+async fn unsent_keyed_request_says_nothing_about_its_key() {
+    let cluster = MockCluster::start(|_, _| reply_with("right")).await;
+    cluster.replicas[..2].iter().for_each(|replica| replica.abort());
+    let request = cluster.identity.prepare_request_with("payload".into(), create_keyed_options());
+    let sent = cluster.client.send_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+    let resolved = cluster.client.resolve_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+    assert!(!sent.is_final() && !resolved.is_final(), "{sent}; {resolved}");
+}
+
+#[tokio::test]
 async fn request_that_was_sent_to_another_cluster_is_not_reported_as_rejected() {
     let cluster = MockCluster::start(|_, message| match message {
         Submit(request, _) if request.is_signed_by(CLUSTER, request.body.key) => {

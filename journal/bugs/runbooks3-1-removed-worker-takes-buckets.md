@@ -8,7 +8,8 @@ Erasing it and one further permitted disk lost 7 to 15 of 100 portfolios.
 **Cause.** The coordinator read `workers` only for a new connection, so a removed worker stayed a drained one. A replica whose only worker was drained also used no tolerated fault.
 
 **Fix.** The coordinator closes the link of a worker that its settings no longer have. `remove-worker` returns only after that, and once the other workers have all the data; otherwise it restores the entry.
-A replica whose connected workers are all draining counts as drained.
+A replica whose connected workers are all draining counts as drained in the check of a stop.
+At first it also lowered the tolerated faults in status while such a worker held the buckets and had to keep running. The reproduction of workers2-6 showed that; see `last_worker_that_must_keep_running_uses_no_tolerated_fault`.
 
 **Cost.** `remove-worker` takes 2 to 3 s longer. Under a coordinator of release 0.5, the worker must be stopped first.
 

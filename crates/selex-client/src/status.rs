@@ -15,7 +15,7 @@ use selex_types::{
 use serde::Serialize;
 
 use crate::QueryError;
-use crate::stops::{count_faults, list_draining_replicas, list_faulty_replicas};
+use crate::stops::{count_faults, list_drained_replicas, list_faulty_replicas};
 
 /// A replica whose stable checkpoint is older than the cluster's by this much, and which has not
 /// applied the cluster's, is catching up whatever it claims. On a slow cluster, that is the age of the
@@ -239,7 +239,7 @@ impl ClusterStatus {
             Health::Unknown => None,
             Health::Outage(_) | Health::PartialOutage(PartialOutage::NoHolder) => Some(0),
             _ => {
-                let used_count = count_faults(&replicas, list_draining_replicas(&replicas));
+                let used_count = count_faults(&replicas, list_drained_replicas(&replicas));
                 Some(quorums.max_faults().saturating_sub(used_count))
             }
         };

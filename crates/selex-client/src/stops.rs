@@ -140,12 +140,22 @@ fn select_replicas(
 }
 
 /// Returns the replicas whose coordinator, or each of whose connected workers, may stop at any time.
-pub(crate) fn list_draining_replicas(reports: &[ReplicaReport]) -> ReplicaSet {
+fn list_draining_replicas(reports: &[ReplicaReport]) -> ReplicaSet {
     select_replicas(reports, |report| {
         report.status.as_ref().is_some_and(|own| {
             own.is_draining || (1..=own.draining_workers.len()).contains(&own.worker_count.into())
         })
     })
+}
+
+/// Like [`list_draining_replicas`], without those whose draining workers hold data, and so must keep running.
+pub(crate) fn list_drained_replicas(reports: &[ReplicaReport]) -> ReplicaSet {
+    let relying_on_workers = select_replicas(reports, |report| {
+        report.status.as_ref().is_some_and(|own| {
+            !own.is_draining && own.draining_workers.iter().any(|&(_, count)| count > 0)
+        })
+    });
+    list_draining_replicas(reports).difference(relying_on_workers)
 }
 
 /// Returns the replicas that are faulty for all buckets.

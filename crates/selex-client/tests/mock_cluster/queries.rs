@@ -268,6 +268,17 @@ fn drained_replicas_and_lost_holders_count_once_against_a_stop() {
 }
 
 #[test]
+fn last_worker_that_must_keep_running_uses_no_tolerated_fault() {
+    for (needed_count, expected) in [(0, 0), (7, 1)] {
+        let mut statuses = create_statuses(4);
+        statuses[0].draining_workers = vec![(WorkerId(1), needed_count)];
+        let status = compare_statuses(&statuses);
+        assert_eq!(status.tolerated_fault_count, Some(expected));
+        assert!(status.check_stop(Stop::Replicas(ReplicaSet::single(ReplicaId(1)))).is_err());
+    }
+}
+
+#[test]
 fn worker_may_stop_only_if_its_replica_is_complete_without_it() {
     let check_stop = |connected: &[u16], draining: &[(u16, u32)], unrecovered: Option<u16>| {
         let mut statuses = create_statuses(4);

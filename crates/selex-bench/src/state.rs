@@ -1,7 +1,7 @@
 //! Records a cluster's state in the history, before and after the traffic.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
@@ -94,6 +94,7 @@ pub async fn record_final_state(
     let digests = snapshot.iter_objects().map(|entry| (entry.object, entry.digest)).collect();
     let sequence = snapshot.position().sequence;
     history.write_record(&Record::FinalState(FinalState { sequence, digests }))?;
+    history.write_record(&Record::RevisionUntil(sequence, snapshot.control().rules.revision))?;
 
     let mut objects = Vec::from_iter(
         snapshot.iter_objects().filter(|e| e.object.0 < cluster.generator.get_object_count()),
@@ -114,8 +115,8 @@ pub async fn record_final_state(
 }
 
 /// Records what only the cluster's history knows about the requests after `start` up to `end`:
-/// which failed requests took effect, which requests were retried, and the time of each block. Reads
-/// nothing if none of that is needed.
+/// which failed requests took effect, which requests were retried, the time of each block, and
+/// activations of revisions. Reads nothing if none of that is needed.
 pub async fn record_order(
     cluster: &Cluster,
     (start, end): (Sequence, Sequence),
@@ -132,7 +133,9 @@ pub async fn record_order(
     }
     let failed_ids = HashSet::<_>::from_iter(failed_ids);
     let (mut late_requests, mut retried, mut block_times) = (Vec::new(), Vec::new(), Vec::new());
+    let mut last_sequences = BTreeMap::new();
     let handle_record = |record: HistoryRecord| {
+        last_sequences.extend(record.get_revision().map(|revision| (revision, record.sequence)));
         let may_be_repeat = read_backs.may_be_repeat(&record);
         let HistoryRecord { sequence, time, running_time, request, outcome, .. } = record;
         let times = RequestTimes { block: time, running: running_time };
@@ -149,6 +152,9 @@ pub async fn record_order(
         }
     };
     connect_administrator(cluster)?.read_history(start, end, handle_record).await?;
+    for (revision, sequence) in last_sequences {
+        history.write_record(&Record::RevisionUntil(sequence, revision))?;
+    }
     history.write_record(&Record::LateRequests(late_requests))?;
     history.write_record(&Record::RetriedSequences(retried))?;
     Ok(history.write_record(&Record::BlockTimes(block_times))?)

@@ -16,7 +16,7 @@ use selex_types::Revision;
 use crate::{Header, Record};
 
 const MAGIC: [u8; 14] = *b"selex history\n";
-/// The checker executes requests under the current revision, so each revision has its own version.
+/// The checker plans requests under the revision that clients sign, so each of those has its own version.
 const FORMAT_VERSION: u16 = Revision::CURRENT as u16;
 const BUFFER_BYTES: usize = 256 << 10;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use selex_types::{LogicVersion, Object, ObjectId, Sequence};
+use selex_types::{LogicVersion, Object, ObjectId, Revision, Sequence};
 
 use crate::clocks::Clock;
 use crate::file::HistoryReader;
@@ -43,6 +43,8 @@ pub(crate) struct History {
     pub late_requests: Option<Vec<LateRequest>>,
     pub retried_sequences: BTreeSet<Sequence>,
     block_times: BTreeMap<Sequence, RequestTimes>,
+    /// See [`Record::RevisionUntil`].
+    revisions: BTreeMap<Sequence, Revision>,
     initial_objects: HashMap<ObjectId, RecordLocation>,
 }
 
@@ -73,6 +75,7 @@ impl History {
             late_requests: None,
             retried_sequences: BTreeSet::new(),
             block_times: BTreeMap::new(),
+            revisions: BTreeMap::new(),
             initial_objects: HashMap::new(),
         };
         for (mut reader, header) in readers.into_iter().zip(&headers) {
@@ -116,6 +119,9 @@ impl History {
                     self.late_requests.get_or_insert_default().extend(late)
                 }
                 Some(Record::BlockTimes(times)) => self.block_times.extend(times),
+                Some(Record::RevisionUntil(sequence, revision)) => {
+                    self.revisions.insert(sequence, revision);
+                }
                 Some(Record::InitialObject { object, .. }) => {
                     // Those of a later run follow from the earlier run's requests.
                     if start_sequence == self.start_sequence {
@@ -156,6 +162,12 @@ impl History {
 
     pub fn get_file(&self, location: RecordLocation) -> &HistoryFile {
         &self.files[location.file_index as usize]
+    }
+
+    /// Returns the revision in force for the request at `sequence`.
+    pub fn get_revision(&self, sequence: Sequence) -> Revision {
+        let entry = self.revisions.range(sequence..).next().or(self.revisions.last_key_value());
+        entry.map_or(Revision::CURRENT, |(_, &revision)| revision)
     }
 
     /// Returns the block time of the request at `sequence`, if the histories have it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use selex_types::{
-    AccessMode, LogicVersion, RequestId, RequestResult, Sequence, Timestamp, WallTime,
+    AccessMode, LogicVersion, RequestId, RequestResult, Revision, Sequence, Timestamp, WallTime,
 };
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
@@ -47,6 +47,7 @@ pub(crate) struct OrderedRequest {
     /// The records have both times.
     pub has_times: bool,
     pub logic_version: LogicVersion,
+    pub revision: Revision,
     /// How often the caller accepted the result. It is 0 for a failed request.
     pub acceptance_count: u32,
 }
@@ -70,6 +71,7 @@ impl OrderEntry {
             running_time: times.map_or(default_time, |times| times.running),
             has_times: times.is_some(),
             logic_version: history.get_file(self.location).logic_version,
+            revision: history.get_revision(self.sequence),
             acceptance_count: self.acceptance_count,
         })
     }

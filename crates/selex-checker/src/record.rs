@@ -56,6 +56,9 @@ pub enum Record {
     /// According to the cluster, the administrative commands and the requests that failed on a full table
     /// node, which clients repeat with new numbers. The replay verifies that they changed no object.
     RetriedSequences(Vec<Sequence>),
+    /// The revision in force up to this request, since the previous such record. The last one also holds
+    /// after it. Release 0.5 wrote none, and had [`Revision::CURRENT`] in force.
+    RevisionUntil(Sequence, Revision),
 }
 
 /// The values of [`selex_service::Context::time`] and [`selex_service::Context::running_time`].

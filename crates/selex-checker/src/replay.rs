@@ -115,6 +115,7 @@ impl<'a> Step<'a> {
         let request = &self.ordered.request;
         Context {
             logic_version: self.ordered.logic_version,
+            revision: self.ordered.revision,
             running_time: self.ordered.running_time,
             idempotency_key: request.action.get_idempotency_key().map(|key| key.0),
             ..Context::new(self.ordered.sequence, self.ordered.time, request.caller)

@@ -1,7 +1,7 @@
 //! A write with an idempotency key has one result and one effect, however often it is repeated.
 
 use selex_checker::*;
-use selex_types::{Digest, Failure, ObjectId, Sequence};
+use selex_types::{Digest, Failure, ObjectId, Revision, Sequence};
 
 use crate::server::*;
 use crate::service::Operation;
@@ -122,4 +122,24 @@ fn only_a_keyed_creation_explains_a_sequence_number_before_it() {
         let violations = server.check_history().violations;
         assert_eq!(violations.is_empty(), is_explained, "{violations:?}");
     }
+}
+
+#[test]
+fn keys_are_checked_under_the_revision_in_force() {
+    let mut server = Server::new();
+    server.call_with_key(&Operation::Write(vec![1]), Some("before"));
+    server.revision = Revision::NEWEST;
+    server.call_with_key(&Operation::Write(vec![2]), Some("after"));
+    let count_violations = |revisions: &[(u64, Revision)]| {
+        let mut records = server.list_records();
+        records.extend(
+            revisions
+                .iter()
+                .map(|&(last, revision)| Record::RevisionUntil(Sequence(last), revision)),
+        );
+        check_files(&[(&server.header, records)], &CheckOptions::default()).violations.len()
+    };
+    let revisions = [(1, Revision::CURRENT), (2, server.revision)];
+    assert_eq!(count_violations(&revisions), 0);
+    assert!(count_violations(&revisions[..1]) > 0 && count_violations(&revisions[1..]) > 0);
 }

@@ -23,6 +23,8 @@ pub struct Server {
     pub requests: Vec<RequestRecord>,
     /// The table nodes that get children.
     pub full_nodes: Vec<ObjectId>,
+    /// That in force.
+    pub revision: Revision,
     model: CounterModel,
 }
 
@@ -42,6 +44,7 @@ impl Server {
             sequence: Sequence(0),
             requests: Vec::new(),
             full_nodes: Vec::new(),
+            revision: Revision::CURRENT,
             model,
         }
     }
@@ -63,6 +66,7 @@ impl Server {
         let mut plan = plan_request(&*service, &payload).unwrap();
         let caller = Caller { client: ClientId(1), roles: u32::MAX };
         let mut context = Context::new(sequence, Timestamp(sequence.0), caller);
+        context.revision = self.revision;
         let mut action = Action::Service(payload.clone());
         if let Some(key) = key.map(IdempotencyKey::from_text) {
             add_key_tables(&mut plan, caller.client, key, Revision::CURRENT).unwrap();

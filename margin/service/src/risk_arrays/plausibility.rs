@@ -206,8 +206,12 @@ fn check_option(
     // An option deep in the money moves like its underlying, whatever its price.
     let moves_like_linear = (1..=2 * loss).contains(&group.largest_linear_move);
     let is_below_value = loss * MAX_VALUE_RATIO < value && !moves_like_linear;
+    // An option near its expiry has that ratio too, but can lose most of its price.
+    let loses_price_of_one_unit =
+        array.fits_one_unit() && 2 * loss * array.multiplier >= value * UNIT_MULTIPLIER;
     // The array is rounded.
-    let is_far_out_of_the_money = gain >= MIN_FAR_OPTION_GAIN_RATIO * (loss - 1);
+    let is_far_out_of_the_money =
+        gain >= MIN_FAR_OPTION_GAIN_RATIO * (loss - 1) && !loses_price_of_one_unit;
     let decay = group.largest_move / TIME_DECAY_DIVISOR;
     Some(match (loss, gain) {
         (_, 0) if is_negligible => Verdict::Definite(FindingKind::Worthless),

@@ -63,6 +63,7 @@ fn expensive_option_does_not_hide_cheap_ones_without_the_multiplier() {
     assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 28_800, 58_800)]), [""; 0]);
     assert_eq!(list_doubts(&[expensive, (Call, 418, 100, 288, 588)]), ["below value"]);
     assert_eq!(list_doubts(&[expensive, (Call, 83, 100, 57, 117)]), ["below value"]);
+    assert_eq!(list_doubts(&[expensive, (Call, 116, 100, 115, 1_200)]), ["below value"]);
     assert_eq!(list_doubts(&[expensive, (Call, 453, 100, 20, 9_000)]), [""; 0]);
 }
 

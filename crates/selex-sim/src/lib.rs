@@ -31,7 +31,7 @@ mod simplex;
 mod workload;
 
 pub use abort_run::run_abort_seed;
-pub use client::{RequestHandle, Submission};
+pub use client::{Direction, MessageCounts, MessageKind, RequestHandle, Submission};
 pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss, OutdatedCopyFault};
 pub use genesis::{

@@ -138,6 +138,7 @@ impl Cluster {
         });
         let Some(Delivery { message, delay }) = delivery else { return };
         let sender = self.nodes[node].replica;
+        let delay = delay + self.queue_server_message(node, &message);
         let delay = delay + self.get_site_delay(sender, None) + self.pass_client_downlink(&message);
         for arrival in self.draw_arrivals() {
             let event = ClientEvent::Message { sender, message: message.clone() };

@@ -256,6 +256,7 @@ impl Cluster {
                 compute_transfer_time(frame.len() as u64, links.outbound_bytes_per_second);
             let link_delay = links.outbound.enqueue_work(now, duration).duration_since(now)
                 + links.outbound_delay;
+            let link_delay = self.queue_client_message(node, &message, link_delay);
             for delay in self.draw_arrivals() {
                 let event = match (&message, submitted.clone()) {
                     (_, Some(Ok(submitted))) => NodeEvent::Submitted(submitted),

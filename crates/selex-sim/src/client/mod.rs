@@ -3,6 +3,7 @@
 //! One tracker carries the requests of all identities, as in a gateway or a load generator.
 
 mod links;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,6 +23,7 @@ use selex_types::{
 };
 
 pub(crate) use self::links::{ClientEvent, Submitted};
+pub use self::traffic::{Direction, MessageCounts, MessageKind};
 use crate::genesis::{CLUSTER, create_client_key};
 use crate::service::DigestService;
 use crate::{Cluster, Operation};
@@ -112,6 +114,7 @@ pub(crate) struct Clients {
     /// The tracker's instant at the simulated time 0. Only differences of instants matter.
     epoch: Instant,
     links: links::Links,
+    traffic: traffic::Traffic,
     identities: BTreeMap<ClientId, Identity>,
     /// The requests that were signed for a test, and are not yet sent.
     unsent: BTreeMap<Digest, PreparedRequest>,
@@ -133,6 +136,7 @@ impl Clients {
             tracker: Tracker::with_secret(quorums, Digest::of_value("secret", &seed), epoch),
             epoch,
             links: links::Links::new(quorums),
+            traffic: traffic::Traffic::default(),
             identities: BTreeMap::new(),
             unsent: BTreeMap::new(),
             submissions: Vec::new(),

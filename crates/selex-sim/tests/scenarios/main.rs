@@ -8,6 +8,7 @@ mod barriers;
 mod bucket_outages;
 mod catch_up;
 mod checkpoints;
+mod client_messages;
 mod deadlines;
 mod demotion;
 mod distant_clients;

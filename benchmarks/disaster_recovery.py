@@ -17,7 +17,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from run import format_toml
+from schedule import format_toml
 
 ROOT = Path(__file__).resolve().parent.parent
 REPLICA_COUNT = 4

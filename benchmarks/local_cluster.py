@@ -10,7 +10,7 @@ import tomllib
 from pathlib import Path
 
 from request_path import ROOT, WARM_UP_S
-from run import format_toml
+from schedule import format_workload
 
 STEP_TIMEOUT_S = 60
 POLL_INTERVAL_S = 0.1
@@ -103,8 +103,7 @@ class Cluster:
         phase.pop("load", None)
         phases = [phase | {"duration_s": seconds} for seconds in (WARM_UP_S, duration_s)]
         workload |= {"phase": phases, "fault": []}
-        lines = (f"{key} = {format_toml(value)}\n" for key, value in workload.items())
-        self.workload_path.write_text("".join(lines))
+        self.workload_path.write_text(format_workload(workload))
         flags = [
             f"--replicas={self.options.replicas}",
             f"--workers={self.options.workers}",

@@ -2,7 +2,6 @@
 """This machine's part of a measurement on many machines. See README.md in this directory."""
 
 import argparse
-import re
 import subprocess
 import time
 from pathlib import Path
@@ -11,25 +10,7 @@ from checking import check_runs
 from cluster import HOST_NAME, Cluster, create_cluster
 from processes import reset_machine, start_processes, stop_processes
 from run import Run, list_observations, run_concurrently, show_run
-
-
-def match_argument(pattern, text, example):
-    if match := re.fullmatch(pattern, text):
-        return match.groups()
-    raise argparse.ArgumentTypeError(f"{text} is invalid; expected a value such as {example}")
-
-
-def parse_phase(text):
-    rate, duration_s, timeout_ms = match_argument(r"(\d+)x(\d+)(?:/(\d+))?", text, "40000x30")
-    phase = {"rate": int(rate), "duration_s": int(duration_s)}
-    return phase | ({"timeout_ms": int(timeout_ms)} if timeout_ms else {})
-
-
-def parse_fault(text):
-    pattern = r"(\w+):(\d+(?:,\d+)*)@(\d+)\+(\d+)"
-    kind, replicas, at_s, duration_s = match_argument(pattern, text, "kill:2,5@10+30")
-    replicas = [int(replica) for replica in replicas.split(",")]
-    return {"kind": kind, "replicas": replicas, "at_s": int(at_s), "duration_s": int(duration_s)}
+from schedule import match_argument, parse_fault, parse_phase
 
 
 def parse_profile(text):

@@ -87,7 +87,7 @@ def select_faults(faults, role):
     return [fault for fault in faults if role.replica in fault["replicas"]]
 
 
-def sleep_until(unix_time):
+def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 

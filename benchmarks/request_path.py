@@ -11,7 +11,7 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-from run import format_toml
+from schedule import format_toml
 
 ROOT = Path(__file__).resolve().parent.parent
 WARM_UP_S = 3

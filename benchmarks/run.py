@@ -14,20 +14,13 @@ from cluster import HOST_NAME
 from processes import list_local_processes, select_faults, sleep_until
 from profiling import profile_threads, summarize_threads
 from rendezvous import Collector, Participant
+from schedule import create_phases, format_toml
 from summary import print_seconds, print_summary
 
 # A generator connects its clients, and reads its keys and the replicas' clocks, in this time.
 START_DELAY_S = 20
 # It first waits for unhealthy replicas, and for its queries to them to time out.
 UNHEALTHY_START_DELAY_S = 40
-
-
-def format_toml(value):
-    if isinstance(value, dict):
-        return "{" + ",".join(f"{key}={format_toml(item)}" for key, item in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ",".join(map(format_toml, value)) + "]"
-    return json.dumps(value)
 
 
 def list_observers(role_name, options):
@@ -70,8 +63,7 @@ class Run:
         workload = tomllib.loads(self.workload_path.read_text())
         self.phases, self.faults = workload["phase"], workload.get("fault", [])
         if options.phases:
-            template = {key: value for key, value in self.phases[0].items() if key != "load"}
-            self.phases, self.faults = [template | phase for phase in options.phases], []
+            self.phases, self.faults = create_phases(workload, options.phases), []
         self.faults = options.faults or self.faults
         if any(override.startswith("fault") for override in options.set):
             raise SystemExit("--set cannot change a fault; use --faults")

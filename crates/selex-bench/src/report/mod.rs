@@ -21,7 +21,7 @@
 //! | `fetched_bytes_per_request` | Object bytes that all workers fetched |
 //! | `capacity_per_s`, `saturated_per_s` | With `--find-capacity`, which lists each probe in `phases` |
 //! | `send_delay_p99_ms`, `generator_cpu_s` | If these are high, the load generator was the limit |
-//! | `phases` | `offered_per_s`, `accepted_per_s`, `p50_ms` to `max_ms`; `refused_share`, refused by f + 1 replicas at first; `cold_p99_ms`, of requests without a hot portfolio; `failed_share`; `failure_p99_ms`, until the caller knows of the failure |
+//! | `phases` | `offered_per_s`, `accepted_per_s`, `mean_ms`, `p50_ms` to `max_ms`; `refused_share`, refused by f + 1 replicas at first; `cold_p99_ms`, of requests without a hot portfolio; `failed_share`; `failure_p99_ms`, until the caller knows of the failure |
 //! | `phases[i].send_delay_ms` | The p50 and the p99 of how late the load generator sent requests, which is part of their waits |
 //! | `phases[i].first_reply_ms`, `last_reply_ms` | The p50 and the p99 from the actual send time until the first reply, and until the last of f + 1 matching ones |
 //! | `phases[i].*_per_request` | Executions and bytes, per request that was accepted during the phase |

@@ -70,7 +70,7 @@ fn percentiles_use_the_nearest_rank() {
     });
     let phase = &compute_report(requests.collect(), vec![]).phases[0];
     assert_eq!([phase.p50_ms, phase.p99_ms, phase.p999_ms, phase.max_ms], [500., 990., 999., 1e3]);
-    assert_eq!((phase.cold_p99_ms, phase.refused_share), (99.0, 0.25));
+    assert_eq!((phase.mean_ms, phase.cold_p99_ms, phase.refused_share), (500.5, 99.0, 0.25));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Exact percentiles of waits.
 
+use super::compute_ratio;
 use crate::recording::{RequestKind, RequestSample, RequestState};
 
 /// Sorted durations in microseconds.
@@ -24,6 +25,11 @@ impl Waits {
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         let rank = (quantile * self.0.len() as f64).ceil() as usize;
         self.0.get(rank.saturating_sub(1)).map_or(0.0, |&wait_us| f64::from(wait_us) / 1000.0)
+    }
+
+    /// Returns 0 if there are no waits.
+    pub fn get_mean_ms(&self) -> f64 {
+        compute_ratio(self.0.iter().copied().map(u64::from).sum(), self.0.len() as u64) / 1000.0
     }
 
     pub fn get_p50_and_p99_ms(&self) -> [f64; 2] {

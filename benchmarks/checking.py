@@ -5,8 +5,8 @@ import tempfile
 from pathlib import Path
 
 from cluster import HOST_NAME
-from rendezvous import Collector, Participant
-from run import find_finished_run, get_merge_command
+from rendezvous import Collector
+from run import create_rendezvous, find_finished_run, get_merge_command
 
 
 def check_runs(cluster, options):
@@ -14,35 +14,40 @@ def check_runs(cluster, options):
     # The workers' hosts come last in the roles, and have the most cores to spare.
     candidates = [cluster.generator_hosts[0], *(role.host for role in reversed(cluster.roles))]
     hosts = list(dict.fromkeys(candidates))[: options.machine_count]
-    port = int(cluster.settings["FIRST_PORT"]) - 1
-    if hosts[0] == HOST_NAME:
-        lead_check(cluster, options, hosts, port)
+    rendezvous = create_rendezvous(cluster, f"check {options.name}", options.timeout, None)
+    if rendezvous.is_collector():
+        with Collector(rendezvous, hosts) as collector:
+            lead_check(cluster, options, collector, len(hosts))
     elif HOST_NAME in hosts:
-        participant = Participant((hosts[0], port), f"check-{options.name}", options.timeout)
-        check_shard(cluster, participant, f"{hosts.index(HOST_NAME)}/{len(hosts)}")
+        check_shard(cluster, rendezvous.join_step(), f"{hosts.index(HOST_NAME)}/{len(hosts)}")
 
 
-def lead_check(cluster, options, hosts, port):
+def lead_check(cluster, options, collector, shard_count):
     directory = find_finished_run(cluster, options.name)
-    collector = Collector(port, f"check-{options.name}", hosts[1:], options.timeout)
     earlier = [path for path in directory.parent.glob("*/*.history") if path.parent != directory]
     command = get_merge_command(cluster, directory, "checked.json")
-    command += ["--shard", options.shard or f"0/{len(hosts)}"]
+    command += ["--shard", options.shard or f"0/{shard_count}"]
     subprocess.run([*command, *(["--earlier-history", *earlier] if earlier else [])], check=True)
     # The merge has added the history with the final state.
-    collector.send_files([*earlier, *directory.glob("*.history")])
-    results = collector.receive_results()
+    paths = enumerate([*earlier, *directory.glob("*.history")])
+    paths_by_name = {f"{index}-{path.name}": path for index, path in paths}
+
+    def request_check(_, channel):
+        channel.send_files(paths_by_name)
+        return channel.receive_message()
+
+    results = collector.call_each(request_check).values()
     print(*(text for _, text in results), sep="", end="")
-    failed_count = sum(not is_success for is_success, _ in results)
+    failed_count = shard_count - 1 - sum(is_success for is_success, _ in results)
     if failed_count:
-        raise SystemExit(f"{failed_count} of {len(hosts)} shards failed")
+        raise SystemExit(f"{failed_count} of {shard_count} shards failed")
 
 
-def check_shard(cluster, participant, shard):
+def check_shard(cluster, channel, shard):
     cluster.data_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=cluster.data_directory) as directory:
-        participant.receive_files(Path(directory))
+        channel.receive_files(Path(directory))
         command = [cluster.selex, "check", "--shard", shard, *Path(directory).iterdir()]
         result = subprocess.run(command, capture_output=True, text=True)
     text = f"shard {shard} on {HOST_NAME}: {result.stdout}{result.stderr}"
-    participant.send_result(result.returncode == 0, text)
+    channel.send_message([result.returncode == 0, text])

@@ -47,22 +47,38 @@ class Cluster:
             raise SystemExit(f"`selex status` failed: {result.stderr}")
         return json.loads(result.stdout)
 
-    def wait_until_healthy(self, timeout_s, max_unhealthy_count):
-        """Also waits until no request is being ordered. Returns the count of unhealthy replicas."""
-        deadline, previous_sequence = time.monotonic() + timeout_s, None
+    def list_hosts(self):
+        return {*self.generator_hosts, *(role.host for role in self.roles)}
+
+    def get_metrics_address(self, role):
+        [path] = (self.directory / role.name).glob("*.toml")
+        return tomllib.loads(path.read_text())["metrics_address"]
+
+    def wait_until_healthy(self, options, absent_hosts):
+        """Also waits until no request is being ordered. Returns the count of unhealthy replicas.
+
+        It does not wait for the replicas that have a process on one of `absent_hosts`.
+        """
+        exempt_replicas = {role.replica for role in self.roles if role.host in absent_hosts}
+        deadline, previous_sequence = time.monotonic() + options.health_timeout, None
         while True:
             status = self.get_status()
-            unhealthy = [report for report in status["replicas"] if not is_healthy(report)]
+            states = {it["replica"]: it["state"] for it in status["replicas"] if not is_healthy(it)}
             sequence = status["applied_sequence"]
             is_idle = sequence is not None and sequence == previous_sequence
-            if is_idle and len(unhealthy) <= max_unhealthy_count:
-                return len(unhealthy)
+            if is_idle and len(states.keys() - exempt_replicas) <= options.unhealthy_count:
+                return len(states)
             if time.monotonic() > deadline:
-                states = {report["replica"]: report["state"] for report in unhealthy}
-                raise SystemExit(
-                    f"after {timeout_s} s the cluster is not idle and healthy: it is at request "
-                    f"{sequence}, and these replicas are faulty or lack workers: {states}"
+                message = (
+                    f"after {options.health_timeout:g} s the cluster is not idle and healthy: "
+                    f"it is at request {sequence}, and these replicas are faulty or lack workers: "
+                    f"{states}"
                 )
+                is_tolerable = is_idle and len(states) <= status["max_fault_count"]
+                if options.straggler_timeout is None or not is_tolerable:
+                    raise SystemExit(message)
+                print(f"warning: {message}")
+                return len(states)
             previous_sequence = sequence
             time.sleep(STATUS_INTERVAL_S)
 

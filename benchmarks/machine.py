@@ -11,6 +11,7 @@ from cluster import HOST_NAME, Cluster, create_cluster
 from processes import reset_machine, start_processes, stop_processes
 from run import Run, list_observations, run_concurrently, show_run
 from schedule import match_argument, parse_fault, parse_phase
+from startup import start_cluster
 
 
 def parse_profile(text):
@@ -59,8 +60,17 @@ def add_run_options(parser):
     add_list_option(parser, "--set", "KEY=VALUE", "as in `selex bench`")
     add("--max-waiting-count", type=int, metavar="COUNT", help="as in `selex bench`")
     add("--shared-connections", action="store_true", help="as in `selex bench`")
+    add("--start-delay", type=float, default=20, metavar="SECONDS", help="for clients to connect")
+    add_rendezvous_options(parser)
+
+
+def add_rendezvous_options(parser):
+    add = parser.add_argument
     add("--all-machines", action="store_true", help="every machine joins, and waits for the end")
-    add("--timeout", type=float, default=60, metavar="SECONDS", help="for machines and for health")
+    add("--timeout", type=float, default=300, metavar="SECONDS", help="for machines")
+    help_text = "go on without the last 10%% of the machines after this time, and without health"
+    add("--straggler-timeout", type=float, metavar="SECONDS", help=help_text)
+    add("--health-timeout", type=float, default=60, metavar="SECONDS")
     add("--unhealthy-count", type=int, default=0, metavar="COUNT", help="tolerated at the start")
 
 
@@ -69,7 +79,8 @@ def parse_options():
     parser.add_argument("cluster", type=Path, help="the cluster directory")
     add = parser.add_subparsers(dest="command", required=True).add_parser
     add_init_options(add("init", help="write the cluster directory, to copy to every machine"))
-    add("start", help="start this machine's processes, and load their state the first time")
+    help_text = "start this machine's processes, and load their state the first time"
+    add_rendezvous_options(add("start", help=help_text))
     add("stop", help="kill them")
     add("reset", help="kill them, and delete their state, logs and runs")
     add_run_options(add("run", help="wait for health, send traffic and print a summary"))
@@ -90,9 +101,11 @@ def run_command(options):
         create_cluster(options)
         return
     cluster = Cluster(options.cluster)
-    if HOST_NAME not in [*cluster.generator_hosts, *(role.host for role in cluster.roles)]:
+    if HOST_NAME not in cluster.list_hosts():
         raise SystemExit(f"HOSTS lacks {HOST_NAME}; set HOST_NAME to this machine's name there")
     match options.command:
+        case "start" if options.all_machines:
+            start_cluster(cluster, options)
         case "start":
             start_processes(cluster)
         case "stop":

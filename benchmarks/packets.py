@@ -95,12 +95,17 @@ def print_phase(phase: Table, first: Sample, last: Sample) -> None:
         f" failed {phase['failed_share']:.0%}; {last.drop_count - first.drop_count} packets dropped"
     )
     request_count = max(phase["offered_per_s"] * phase["duration_s"], 1)
+    accepted_count = max(phase["accepted_per_s"] * phase["duration_s"], 1)
     counts = last.packet_counts - first.packet_counts
     for direction in traffic_control.DIRECTION_SELECTORS:
         kinds = (kind for kind, _, _ in traffic_control.KIND_FLAGS)
         ratios = {kind: counts[direction, kind] / request_count for kind in kinds}
         parts = ", ".join(f"{kind} {ratio:.2f}" for kind, ratio in ratios.items())
-        print(f"  packets per request {direction:3} {sum(ratios.values()):5.2f}: {parts}")
+        total = sum(ratios.values())
+        print(
+            f"  packets per request {direction:3} {total:5.2f}: {parts};"
+            f" per accepted one {total * request_count / accepted_count:.2f}"
+        )
 
 
 def run_measurement(options: argparse.Namespace, directory: Path) -> int:

@@ -114,7 +114,7 @@ def stop_processes(cluster):
 
 def reset_machine(cluster):
     stop_processes(cluster)
-    for pattern in ("loaded-*", "replica-*", "runs"):
+    for pattern in ("loaded-*", "replica-*", "runs", "absent-hosts"):
         for path in cluster.data_directory.glob(pattern):
             if path.is_dir():
                 shutil.rmtree(path)

@@ -14,7 +14,7 @@ MIN_LISTED_CORES = 0.01
 SAMPLES_PER_S = 1999
 
 
-def read_threads(process_id):
+def read_threads(process_id: int) -> dict[str, tuple[str, float, float]]:
     """Returns each thread's name, and its seconds on a core and in the run queue, by identifier."""
     threads = {}
     for path in Path(f"/proc/{process_id}/task").glob("*"):
@@ -23,6 +23,10 @@ def read_threads(process_id):
             name = (path / "comm").read_text().strip()
             threads[path.name] = (name, cpu_ns / 1e9, queued_ns / 1e9)
     return threads
+
+
+def get_thread_group(name: str) -> str:
+    return re.sub(r"-\d+$", "", name)
 
 
 def read_machine_cpu_s():
@@ -38,7 +42,7 @@ def summarize_threads(process_id, duration_s):
     cores, queued = defaultdict(float), defaultdict(float)
     for thread_id, (name, cpu_s, queued_s) in read_threads(process_id).items():
         _, earlier_cpu_s, earlier_queued_s = earlier.get(thread_id, (name, 0, 0))
-        group = re.sub(r"-\d+$", "", name)
+        group = get_thread_group(name)
         cores[group] += (cpu_s - earlier_cpu_s) / duration_s
         queued[group] += (queued_s - earlier_queued_s) / duration_s
     listed = [

@@ -33,8 +33,13 @@ grep -q 'executions SLEEP for [345]\.' "$directory/summary"
 grep -q '^replica-0-worker-1 .* cores' "$directory/summary"
 [[ $(grep -c 'fault injection is enabled' "$directory/data-2/replica-3-worker-1.log") == 2 ]]
 run_on_all_hosts stop
-run_on_all_hosts start
-run_on_all_hosts run second --phases 100x4 --faults wrong_result:1@1+2 --observe-for 1 --seconds 1 --all-machines
+run_on_all_hosts start --all-machines | tee "$directory/start"
+grep -q '^4 workers: half/90%/all started' "$directory/start"
+run_on_all_hosts run second --phases 100x4 --faults wrong_result:1@1+2 --observe-for 1 --seconds 1 --all-machines |
+  tee "$directory/summary"
+grep -qE 'per accepted request: .* executions [12]\.' "$directory/summary"
+grep -q '^workers  *0+4 s: 3 ' "$directory/summary"
+grep -qE '^ mean ms execution +[345]\.' "$directory/summary"
 python3 - "$directory/data/runs/second/report.json" <<'END'
 import json, sys
 report = json.load(open(sys.argv[1]))
@@ -42,6 +47,10 @@ assert report["connected_client_count"] > 200, "the firms share connections"
 assert report["wrong_answer_count"] > 0, "the remote replica did not lie"
 assert report["phases"][0]["cpu_us_per_request"]["workers"] > 0, "no remote metrics were read"
 END
-run_on_all_hosts check second --machine-count 2 | tee "$directory/check"
+# The second host is absent, so the first one's generator sends all traffic.
+run_on_host "${hosts[0]}" run third --phases 100x2 --start-delay 10 --straggler-timeout 1 | tee "$directory/summary"
+grep -q "^warning: run third lacks ${hosts[1]}" "$directory/summary"
+grep -qE '^phase .* of (7[5-9]|[89].|1..)/s' "$directory/summary"
+run_on_all_hosts check third --machine-count 2 | tee "$directory/check"
 grep -qE ' [1-9][0-9]* replies and .* 0 violations' "$directory/check"
 grep -qE '^shard 1/2 .* [1-9][0-9]* replies, .* 0 violations' "$directory/check"

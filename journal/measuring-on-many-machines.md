@@ -39,3 +39,20 @@ Pairs are p50/p99 in ms. These are single runs of release 0.2 with sleeping exec
 One process offers 20,000/s in full, but it is not shown to be neutral there. Its send delay had a p99 of 12 ms, and waits were longer with one process than with
 four in both pairs, though that machine was too busy to resolve the cause. The same comparison on quiet machines was among the lost runs. So the setups use six processes,
 which is 6,700/s each at 40,000/s, and every summary prints the send delay and the generators' CPU time.
+
+## Slow and missing machines, and the time table
+
+At the full size, one run waited for seven failed machines until its timeout, and the table of [where the time goes](time-profile-of-release-0.5.md) needed a sampler that the project did not have.
+
+| Option | Result |
+|---|---|
+| A daemon on each machine that samples every second | It needs its own start, and its files must be copied before any figure is known |
+| The first generator scrapes every process | Its queries cross the congested network, and it sees no steal time or packets |
+| **Each machine of a run samples itself at the end of each phase** | Chosen. The samples return with the run's other files, so the summary has the table at once |
+
+A step may now lack a tenth of the machines. The next step waits for those only for 1 s, and a late machine waits in the listen queue until the step ends.
+With 36 network namespaces as machines, a run with one worker and one generator cut off began after 5 s of waiting, and its replies passed the check.
+
+## Packets on one machine
+
+`benchmarks/packets.py` counts with `tc` filters on the TCP flags, in place of a capture and a patched client. For release 0.5 without faults, it gave 5.3/5.0 to 5.6/5.1 packets per request, out/in, where a capture had given 5.3/5.0.

@@ -15,7 +15,7 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use selex_types::timing::{IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
+use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, MAX_BLOCK_TIME_LEAD, Quorums, ReplicaId, Timestamp};
 
 use crate::delays::MIN_POLL_DELAY;
@@ -47,17 +47,6 @@ pub(crate) struct TimeSample {
     refreshed_at: Instant,
     /// How long the report was awaited.
     round_trip: Duration,
-    /// The least of that since the connection was opened, which load does not raise.
-    min_round_trip: Duration,
-}
-
-/// Returns the interval that keeps the reports of a distant link recent enough for a timeout of
-/// one round trip. The first call with a short timeout then need not wait for new ones.
-fn compute_refresh_interval(round_trip: Duration) -> Duration {
-    match round_trip < MIN_POLL_DELAY {
-        true => MAX_REFRESH_INTERVAL,
-        false => get_max_report_age(round_trip).max(REFRESH_INTERVAL),
-    }
 }
 
 impl TimeSample {
@@ -110,7 +99,8 @@ pub(crate) struct ClusterClock {
     refresh_interval: Duration,
     /// When a call last needed that interval.
     limited_at: Instant,
-    called_at: Instant,
+    /// When a call last started, or was found to be waiting.
+    active_at: Option<Instant>,
     is_doubtful: bool,
 }
 
@@ -126,7 +116,7 @@ impl ClusterClock {
             requested_at: now,
             refresh_interval: MAX_REFRESH_INTERVAL,
             limited_at: now,
-            called_at: now,
+            active_at: None,
             is_doubtful: false,
         }
     }
@@ -144,21 +134,13 @@ impl ClusterClock {
         round_trip: Duration,
         now: Instant,
     ) {
-        let mut min_round_trip = round_trip;
         if let Some(previous) = self.samples[replica.index()] {
-            min_round_trip = round_trip.min(previous.min_round_trip);
             time = (previous.time + previous.get_min_advance(now)).clamp(time, time + round_trip);
             block_clock =
                 previous.get_earliest_block_clock(now).clamp(block_clock, block_clock + round_trip);
         }
-        self.samples[replica.index()] = Some(TimeSample {
-            time,
-            block_clock,
-            received_at: now,
-            refreshed_at: now,
-            round_trip,
-            min_round_trip,
-        });
+        self.samples[replica.index()] =
+            Some(TimeSample { time, block_clock, received_at: now, refreshed_at: now, round_trip });
         self.update_median();
     }
 
@@ -185,10 +167,15 @@ impl ClusterClock {
         self.is_doubtful = true;
     }
 
+    /// Records that the client has a call.
+    pub fn record_activity(&mut self, now: Instant) {
+        self.active_at = Some(now);
+    }
+
     /// Keeps the reports recent enough for calls with `timeout`, until there has been none for
     /// [`IDLE_TIMEOUT`]. The last eighth of the reports' age is longer than `timeout`, so it covers the round trip.
     pub fn limit_refresh_interval(&mut self, timeout: Duration, now: Instant) {
-        self.called_at = now;
+        self.record_activity(now);
         let interval =
             (get_max_report_age(timeout) * 7 / 8).clamp(POLL_INTERVAL, MAX_REFRESH_INTERVAL);
         if interval <= self.refresh_interval {
@@ -196,16 +183,24 @@ impl ClusterClock {
         }
     }
 
-    /// While calls continue, only the least round trip counts. Otherwise a load that delays the reports would
-    /// make every client ask for five times as many.
+    /// While calls continue, only their timeouts set the interval. Otherwise a load that delays the
+    /// reports would make every client ask for five times as many.
     pub fn get_refresh_time(&self) -> Instant {
-        let median = self.median.filter(|_| !self.is_doubtful);
-        let interval = median.map_or(POLL_INTERVAL, |sample| {
-            let [least, latest] =
-                [sample.min_round_trip, sample.round_trip].map(compute_refresh_interval);
-            least.min(latest + self.called_at.saturating_duration_since(self.requested_at))
-        });
-        self.requested_at + interval.min(self.refresh_interval)
+        let Some(median) = self.median.filter(|_| !self.is_doubtful) else {
+            return self.requested_at + POLL_INTERVAL;
+        };
+        let idle_refresh_at = self.requested_at + self.compute_idle_interval(median.round_trip);
+        let idle_at = self.active_at.map_or(self.requested_at, |time| time + GRACE_PERIOD);
+        idle_refresh_at.max(idle_at).min(self.requested_at + self.refresh_interval)
+    }
+
+    /// An idle client does not know its next timeout. On a distant link, its reports stay recent enough for the
+    /// shortest one that a call could meet, since that call has no time to wait for new ones.
+    fn compute_idle_interval(&self, round_trip: Duration) -> Duration {
+        match round_trip < MIN_POLL_DELAY {
+            true => MAX_REFRESH_INTERVAL,
+            false => get_max_report_age(round_trip + self.ordering_delay).max(REFRESH_INTERVAL),
+        }
     }
 
     /// Returns whether to ask the replicas for their times now. If they are asked anyway, that counts
@@ -237,7 +232,6 @@ impl ClusterClock {
                 received_at: latest,
                 refreshed_at: oldest.received_at,
                 round_trip: select_median(samples.iter().map(|sample| sample.round_trip)),
-                min_round_trip: select_median(samples.iter().map(|sample| sample.min_round_trip)),
             }
         });
     }
@@ -286,14 +280,22 @@ mod tests {
     fn delayed_report_shortens_the_refresh_interval_only_without_calls() {
         let (start, delay) = (Instant::now(), 2 * MIN_POLL_DELAY);
         let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
-        for round_trip in [Duration::ZERO, delay] {
-            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), round_trip, start + delay);
-        }
+        clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), delay, start + delay);
+        assert_eq!(clock.get_refresh_time() - start, REFRESH_INTERVAL);
         let intervals = [0, 2, 9].map(|elapsed_s| {
             clock.limit_refresh_interval(IDLE_TIMEOUT, start + Duration::from_secs(elapsed_s));
             (clock.get_refresh_time() - start).as_secs()
         });
-        assert_eq!(intervals, [1, 3, 5]);
+        assert_eq!(intervals, [2, 4, 5]);
+    }
+
+    #[test]
+    fn slow_ordering_lengthens_the_refresh_interval_of_an_idle_client() {
+        let (start, delay) = (Instant::now(), Duration::from_millis(40));
+        let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+        clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), delay, start + delay);
+        clock.record_ordering_delay(ReplicaId(0), Duration::from_millis(200));
+        assert_eq!(clock.get_refresh_time() - start, Duration::from_secs(3));
     }
 
     #[test]

@@ -15,6 +15,9 @@ use crate::{CallError, ResultSender, Uncertainty, Waiter};
 impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
+        if !self.pending.is_empty() {
+            self.clock.record_activity(now);
+        }
         let is_marker_due = self.link.get_marker_time().is_some_and(|time| time <= now);
         let is_refresh_due = self.clock.start_refresh(is_marker_due, now);
         if is_refresh_due || is_marker_due {

@@ -57,7 +57,11 @@ pub(crate) struct Pending<S> {
     /// Replicas that have asked for a newer acknowledgement since the last retry.
     pub over_quota: ReplicaSet,
     /// Replicas that have refused because of overload, the quota or catch-up, at any time.
-    busy: ReplicaSet,
+    pub busy: ReplicaSet,
+    /// Those of them that were overloaded, or throttled it.
+    pub shedding: ReplicaSet,
+    /// Whether its entry replica has refused it since the last retry, so that no replica has it.
+    pub is_unpooled: bool,
     unauthorized: ReplicaSet,
     /// Replicas that have said that the request needs a newer version of the logic.
     unsupported: ReplicaSet,
@@ -127,6 +131,8 @@ impl<S: ResultSender> Pending<S> {
             overloaded: ReplicaSet::EMPTY,
             over_quota: ReplicaSet::EMPTY,
             busy: ReplicaSet::EMPTY,
+            shedding: ReplicaSet::EMPTY,
+            is_unpooled: false,
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
             awaiting_archiver: ReplicaSet::EMPTY,
@@ -280,7 +286,9 @@ impl<S: ResultSender> Pending<S> {
     /// Returns whether to send the request to `replica` again at once, instead of after a backoff.
     pub fn record_refusal(&mut self, replica: ReplicaId, reason: Refusal) -> bool {
         match reason {
-            Refusal::UnknownRequest if self.resubmitted.insert(replica) => return true,
+            Refusal::UnknownRequest if !self.is_unpooled && self.resubmitted.insert(replica) => {
+                return true;
+            }
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
             Refusal::Overloaded => {
@@ -298,14 +306,29 @@ impl<S: ResultSender> Pending<S> {
         if !matches!(reason, Refusal::UnknownRequest | Refusal::Unauthorized) {
             self.busy.insert(replica);
         }
+        self.shedding = self.shedding.union(self.overloaded);
         self.refusing.insert(replica);
         false
+    }
+
+    /// Returns whether the next retry is likely to be refused too, and so asks only an entry replica.
+    pub fn needs_entry(&self, quorums: Quorums) -> bool {
+        let restricted = [
+            self.unsupported,
+            self.awaiting_archiver,
+            self.over_history_share,
+            self.lacking_holder,
+        ];
+        let declining = restricted.into_iter().fold(self.overloaded, ReplicaSet::union);
+        (self.is_unpooled || declining.intersection(self.refusing).len() >= quorums.weak())
+            && self.first_answer_at.is_none()
     }
 
     /// Returns the replicas to which the request is sent again now.
     pub fn start_retry(&mut self, now: Instant) -> ReplicaSet {
         self.retry_due_at = None;
         self.is_retry_queued = false;
+        self.is_unpooled = false;
         self.retried_at = Some(now);
         self.resubmitted = ReplicaSet::EMPTY;
         self.overloaded = ReplicaSet::EMPTY;

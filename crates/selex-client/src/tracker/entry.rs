@@ -60,12 +60,6 @@ pub(crate) struct Forwarding {
     pub(super) awaited: ReplicaSet,
 }
 
-impl Forwarding {
-    pub(super) fn is_only_recipient(self, replica: ReplicaId) -> bool {
-        self.recipients == ReplicaSet::single(replica)
-    }
-}
-
 impl EntrySelector {
     pub fn new(quorums: Quorums, secret: Digest) -> Self {
         let draw = Digest::of_value("selex entry replica", &secret);
@@ -86,6 +80,13 @@ impl EntrySelector {
 
     pub fn get_entry(&self) -> Option<ReplicaId> {
         find_next_replica(self.subscribed, self.first_slot)
+    }
+
+    /// Returns the entry replica if it is among `candidates`, or else the next subscribed one, active if possible.
+    pub fn select_entry(&self, candidates: ReplicaSet) -> Option<ReplicaId> {
+        let find_entry =
+            |replicas| find_next_replica(candidates.intersection(replicas), self.first_slot);
+        find_entry(self.list_active()).or(find_entry(self.subscribed))
     }
 
     pub fn record_message(&mut self, replica: ReplicaId, now: Instant) {
@@ -218,6 +219,17 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn send_first_submission(&mut self, pending: &mut Pending<S>, now: Instant) {
         pending.link_offset = self.link.get_offset();
         self.credits.record_submission(pending);
+        let entry = self.entries.get_entry().filter(|_| !pending.request.was_sent());
+        self.send_to_entry(pending, entry, now);
+    }
+
+    /// Sends a request to all replicas, through `entry` if possible. That replica must not have it.
+    pub(super) fn send_to_entry(
+        &mut self,
+        pending: &mut Pending<S>,
+        entry: Option<ReplicaId>,
+        now: Instant,
+    ) {
         pending.poll_due_at = Some(now + self.get_silence_delay());
         // A low priority waits by design, which says nothing about its entry replica.
         let has_low_priority = pending.request.has_low_priority();
@@ -227,14 +239,12 @@ impl<S: ResultSender> Tracker<S> {
         let lifetime = pending.expires_at.saturating_duration_since(now);
         let is_hop_short = self.clock.get_ordering_delay() < MAX_RETRY_DELAY.max(lifetime / 8);
         let has_subscription = self.entries.subscribe_key(pending.attempt.key, &mut self.link);
-        let entry = self
-            .entries
-            .get_entry()
-            .filter(|_| has_subscription && is_hop_short && !pending.request.was_sent());
+        let entry = entry.filter(|_| has_subscription && is_hop_short);
         let mut recipients = self.connected;
         if let Some(entry) = entry {
             let entries = ReplicaSet::single(entry);
-            self.link.push_frame(entries, pending.encode_routed_submission(true, false, now), now);
+            let frame = pending.encode_routed_submission(true, !pending.busy.is_empty(), now);
+            self.link.push_frame(entries, frame, now);
             // A replica without the subscription could not reply.
             recipients = recipients.difference(self.entries.subscribed);
             let delay = delay.min(lifetime / 4) + self.link.round_trip.get_tentative_estimate();
@@ -298,10 +308,8 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn send_fallback(&mut self, pending: &Pending<S>, forwarding: &mut Forwarding, now: Instant) {
-        let candidates = self.entries.subscribed.difference(forwarding.recipients);
-        let active = candidates.intersection(self.entries.list_active());
-        let find_entry = |replicas| find_next_replica(replicas, self.entries.first_slot);
-        if let Some(entry) = find_entry(active).or(find_entry(candidates)) {
+        let candidates = self.connected.difference(forwarding.recipients);
+        if let Some(entry) = self.entries.select_entry(candidates) {
             let frame = pending.encode_routed_submission(true, true, now);
             self.link.push_frame(ReplicaSet::single(entry), frame, now);
             forwarding.entries.insert(entry);

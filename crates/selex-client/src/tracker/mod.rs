@@ -3,7 +3,8 @@
 //! | Event | Response |
 //! |---|---|
 //! | a new request | submit to the entry replica, once the link's window and the identity's congestion window allow it |
-//! | a refusal from the entry replica | submit to all others at once, and change the entry replica |
+//! | a refusal from the entry replica | change the entry replica, and submit to the new one: at once, or with backoff after f + 1 [refusals] |
+//! | the same for the key or the reply quota, or `NotForwarded` | submit to all others at once, and change the entry replica |
 //! | no answer for twice the typical latency | probe one other replica, for the newest such request |
 //! | `UnknownRequest` for a probe, or a closed connection | change the entry replica, and submit its requests to the new one |
 //! | a new connection | subscribe, and submit all pending requests |
@@ -14,7 +15,7 @@
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
 //! | `Overloaded` from the entry replica, within 2 s of that | the same, and end the calls with little time left |
-//! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
+//! | `Overloaded` or `Throttled` from f + 1 entry replicas, or from 2f + 1 and every shedding replica | end the calls with little time left, and back off |
 //! | `ReplyQuotaExceeded` from f + 1 | lower the reply credit, and move the session's requests if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `TableNodeFull` from f + 1 | number the command again, once the request is 1 s old |
@@ -30,6 +31,7 @@ mod entry;
 mod flows;
 mod link;
 mod quota;
+mod refusals;
 mod scheduling;
 mod silence;
 mod timeouts;
@@ -55,8 +57,8 @@ use self::quota::ReplyCredits;
 use self::silence::Silence;
 use crate::clock::{ClusterClock, MAX_REFRESH_INTERVAL, TimeSample};
 use crate::delays::{
-    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_POLL_DELAY, MIN_RETRY_DELAY,
-    MIN_SILENCE_DELAY, add_jitter,
+    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_POLL_DELAY, MIN_SILENCE_DELAY,
+    add_jitter,
 };
 use crate::pending::{Pending, scale_lifetime};
 use crate::random::create_generator;
@@ -285,8 +287,8 @@ impl<S: ResultSender> Tracker<S> {
         self.entries.record_message(replica, now);
         match message {
             ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}
-            ServerMessage::Refusal { request_digest, reason: Refusal::Overloaded }
-                if self.try_shed_at_entry(replica, request_digest, now) =>
+            ServerMessage::Refusal { request_digest, reason }
+                if self.try_handle_entry_refusal(replica, request_digest, reason, now) =>
             {
                 return;
             }
@@ -405,51 +407,6 @@ impl<S: ResultSender> Tracker<S> {
         let id = pending.attempt.id;
         pending.notify_waiters(result);
         self.send_deferred_requests(id, now);
-    }
-
-    fn handle_refusal(
-        &mut self,
-        replica: ReplicaId,
-        digest: Digest,
-        reason: Refusal,
-        now: Instant,
-    ) {
-        let Some(pending) = self.pending.get_mut(&digest) else { return };
-        pending.has_late_response |= pending.is_response_late(now);
-        // An almost idle replica refuses such an attempt too. The next one shows whether it is overloaded.
-        let is_stale = reason == Refusal::Overloaded
-            && pending.has_aged_on_link(
-                self.link.round_trip.get_tentative_estimate(),
-                self.quorums,
-                now,
-            );
-        let reason = if is_stale { Refusal::NotReady } else { reason };
-        if pending.record_refusal(replica, reason) {
-            let recipient = ReplicaSet::single(replica);
-            self.link.push_frame(recipient, pending.encode_submission(now), now);
-            self.link.push_frame(recipient, pending.attempt.encode_poll(), now);
-            return;
-        }
-        let congested = pending.congested;
-        let refused_flow = pending.flow.take_if(|_| congested.len() >= self.quorums.weak());
-        let is_over_quota = reason == Refusal::ReplyQuotaExceeded
-            && pending.over_quota.len() >= self.quorums.weak();
-        if pending.overloaded.union(pending.over_quota).len() >= self.quorums.weak() {
-            pending.unordered_at = Some(now);
-        }
-        let is_shed = matches!(reason, Refusal::Overloaded | Refusal::Throttled);
-        // The other replicas may have queued the request, so it is likely to be ordered anyway.
-        let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
-        schedule_retry(pending, min_delay, now);
-        update_timer(&mut self.timers, pending, self.quorums);
-        if let Some(flow) = refused_flow {
-            self.flows.record_overload(flow, congested, self.quorums.weak(), digest, now);
-        }
-        if is_shed {
-            self.handle_overload(replica, digest, now);
-        } else if is_over_quota {
-            self.handle_quota_refusal(digest, now);
-        }
     }
 
     fn remove_request(&mut self, digest: Digest) -> Option<Box<Pending<S>>> {

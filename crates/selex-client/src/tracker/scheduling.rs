@@ -1,19 +1,18 @@
-//! When a call or a repeat leaves its [flow's queue](super::flows), and which calls an overload ends.
+//! When a call or a repeat leaves its [flow's queue](super::flows).
 
 use std::time::Instant;
 
 use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL};
-use selex_types::{Digest, ReplicaId, ReplicaSet};
+use selex_types::{Digest, ReplicaSet};
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
 use crate::clock::is_short_timeout;
-use crate::delays::{MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
-fn refuse_call<S: ResultSender>(Waiter { sender, timeout, .. }: Waiter<S>) {
+pub(super) fn refuse_call<S: ResultSender>(Waiter { sender, timeout, .. }: Waiter<S>) {
     sender.send_result(Err(CallError::Overloaded { timeout }));
 }
 
@@ -128,30 +127,6 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Ends the calls of a limited flow's request that `replica` has refused as overloaded, if no other
-    /// replica was sent it and the calls have no time to retry. Returns whether it has ended them.
-    pub(super) fn try_shed_at_entry(
-        &mut self,
-        replica: ReplicaId,
-        digest: Digest,
-        now: Instant,
-    ) -> bool {
-        let flow = self.pending.get_mut(&digest).and_then(|pending| {
-            let is_shed = pending.forwarding.is_some_and(|route| route.is_only_recipient(replica))
-                && pending.waiters.iter().all(|waiter| waiter.has_no_time_to_retry(now));
-            pending.flow.take_if(|flow| is_shed && self.flows.is_limited(*flow, now))
-        });
-        let Some(flow) = flow else { return false };
-        let entry = ReplicaSet::single(replica);
-        self.entries.replace_entry(entry);
-        self.flows.record_overload(flow, entry, self.quorums.weak(), digest, now);
-        self.modify_request(digest, now, |this, pending| {
-            pending.refusing = this.quorums.all();
-            pending.waiters.drain(..).for_each(refuse_call);
-        });
-        true
-    }
-
     /// Returns whether `pending` has only short calls of a limited flow. Their silence is the overload's,
     /// so a probe or a poll for their expiry would only add to it.
     pub(super) fn has_only_limited_calls(&self, pending: &Pending<S>, now: Instant) -> bool {
@@ -177,35 +152,4 @@ impl<S: ResultSender> Tracker<S> {
             }
         }
     }
-
-    /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is
-    /// shedding load. If one of those has queued it, it is about to be ordered. A replica that is
-    /// silent, or never refuses, delays only the refusal of a call that is about to end. A client
-    /// with few such calls cannot know which replicas are shedding.
-    pub(super) fn handle_overload(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
-        self.overloaded_at[replica.index()] = Some(now);
-        let pending = &self.pending[&digest];
-        let is_about_to_end = pending.last_timeout_at < now + MIN_SILENCE_DELAY;
-        let is_shedding = |replica: ReplicaId| {
-            is_about_to_end
-                || self.overloaded_at[replica.index()]
-                    .is_some_and(|time| now < time + MIN_SILENCE_DELAY)
-        };
-        if pending.overloaded.len() >= self.quorums.strong()
-            && pending.first_answer_at.is_none()
-            && !self.connected.difference(pending.overloaded).iter().any(is_shedding)
-        {
-            self.modify_request(digest, now, |_, pending| shed_calls(pending, now));
-        }
-    }
-}
-
-/// Ends the calls with little time left. The others retry with a backoff.
-fn shed_calls<S: ResultSender>(pending: &mut Pending<S>, now: Instant) {
-    // Replicas check the key before their load.
-    pending.request.set_key_accepted(true);
-    let is_shed = |waiter: &mut Waiter<S>| waiter.has_no_time_to_retry(now);
-    pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
-    let backoff = (now - pending.submitted_at).clamp(POLL_INTERVAL, GRACE_PERIOD);
-    pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));
 }

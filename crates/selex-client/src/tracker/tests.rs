@@ -340,7 +340,7 @@ fn expiry_is_not_final_after_a_later_attempt_was_signed_elsewhere() {
 }
 
 #[test]
-fn overload_ends_a_short_call_at_once_and_a_long_one_retries_soon() {
+fn overload_ends_a_short_call_at_once_and_a_long_one_retries_after_500_ms() {
     let mut fixture = Fixture::new();
     for timeout in [2 * SECOND, 30 * SECOND] {
         let digest = fixture.send_request(&fixture.identity.prepare_request(Bytes::new()), timeout);
@@ -350,7 +350,7 @@ fn overload_ends_a_short_call_at_once_and_a_long_one_retries_soon() {
     }
     let errors = [0, 1].map(|index| fixture.take_error(index));
     assert_eq!(errors, [Some(CallError::Overloaded { timeout: 2 * SECOND }), None]);
-    assert_eq!([70, 60].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
+    assert_eq!([370, 260].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
 }
 
 #[test]

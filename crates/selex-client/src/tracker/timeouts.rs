@@ -156,11 +156,14 @@ impl<S: ResultSender> Tracker<S> {
         self.credits.record_submission(pending);
         pending.poll_due_at.get_or_insert(now + self.bound_silence_delay(Duration::ZERO));
         let is_extended = self.renew_attempt(pending, now);
+        let needs_entry = pending.needs_entry(self.quorums);
         let refusing = pending.start_retry(now);
-        let recipients = if is_extended { self.connected } else { refusing };
-        self.link.push_frame(recipients, pending.encode_submission(now), now);
-        if pending.polled_at.is_some() {
-            self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
+        if !(needs_entry && self.try_retry_at_entry(pending, refusing, now)) {
+            let recipients = if is_extended { self.connected } else { refusing };
+            self.link.push_frame(recipients, pending.encode_submission(now), now);
+            if pending.polled_at.is_some() {
+                self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
+            }
         }
         // An outage or an overload expires attempts too, but must not lengthen them: a call that ends
         // early has to expire soon. So only a measured round trip does.

@@ -1,5 +1,5 @@
 use rand::Rng;
-use selex_types::{AddressProof, Digest, ForwardedRequest, ReplicaId, ReplicaSet};
+use selex_types::{AddressProof, Digest, ForwardedRequest, Refusal, ReplicaId, ReplicaSet};
 
 use super::{Behavior, Rewritten, Sender, send_at_once};
 
@@ -47,5 +47,15 @@ impl Behavior for FaultyEntry {
             }
         }
         send_at_once(batch)
+    }
+}
+
+/// Refuses every submission with this reason.
+#[derive(Clone, Copy, Debug)]
+pub struct FalseRefusals(pub Refusal);
+
+impl Behavior for FalseRefusals {
+    fn get_refusal(&self) -> Option<Refusal> {
+        Some(self.0)
     }
 }

@@ -21,11 +21,11 @@ use selex_faults::Delivery;
 use selex_protocol::coordinator::ConnectionId;
 use selex_types::{
     Block, FetchMessage, ForwardedRequest, PeerMessage, Placement, Receipt, ReceiptContent,
-    ReplicaId, SecretKey, ServerMessage, Signable, Signed, Timestamp,
+    Refusal, ReplicaId, SecretKey, ServerMessage, Signable, Signed, Timestamp,
 };
 
 pub use self::empty_claims::EmptyClaims;
-pub use self::entry::FaultyEntry;
+pub use self::entry::{FalseRefusals, FaultyEntry};
 pub use self::false_claims::FalseClaims;
 pub use self::false_heights::FalseHeights;
 pub use self::false_reports::FalseReports;
@@ -109,6 +109,11 @@ pub trait Behavior: std::fmt::Debug {
         batch: Vec<ForwardedRequest>,
     ) -> Rewritten<Vec<ForwardedRequest>> {
         send_at_once(batch)
+    }
+
+    /// Returns the response to each submission, which the replica then ignores.
+    fn get_refusal(&self) -> Option<Refusal> {
+        None
     }
 
     fn rewrite_proposal(&self, _: &mut Sender, payload: Bytes) -> Bytes {

@@ -179,6 +179,11 @@ impl Cluster {
 
     /// Does what a replica's driver does with a submission.
     pub(crate) fn handle_submitted(&mut self, node: NodeId, submitted: Submitted) {
+        if let Some(reason) = self.nodes[node].behaviors.iter().find_map(|it| it.get_refusal()) {
+            let request_digest = submitted.unverified.request().compute_digest();
+            let message = ServerMessage::Refusal { request_digest, reason };
+            return self.send_to_client(node, CONNECTION, message);
+        }
         let needs_forwarding = submitted.unverified.needs_forwarding();
         let new_requests = self.call_ordering(node, |ordering, now| {
             ordering.filter_new_requests(now, vec![(CONNECTION, submitted.unverified)])

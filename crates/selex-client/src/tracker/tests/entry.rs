@@ -100,15 +100,15 @@ impl Fixture {
         fixture
     }
 
-    /// Starts a short call that `replica_count` replicas refuse, its entry replica first. Returns whether
+    /// Starts a short call that up to `replica_count` entry replicas refuse. Returns whether
     /// it was sent, and whether it has ended.
     fn refuse_short_call(&mut self, replica_count: u8) -> (bool, bool) {
-        let entry = self.tracker.get_entry_replica().unwrap();
         let request = self.start_call(SHORT_TIMEOUT);
         let request_digest = request.get_encoded_attempt().unwrap().digest;
-        for offset in 0..replica_count {
+        for _ in 0..replica_count {
+            let entry = self.tracker.get_entry_replica().unwrap();
             let message = ServerMessage::Refusal { request_digest, reason: Refusal::Overloaded };
-            self.tracker.handle_message(ReplicaId((entry.0 + offset) % 4), message, self.now);
+            self.tracker.handle_message(entry, message, self.now);
         }
         (request.was_sent(), self.take_error(self.receivers.len() - 1).is_some())
     }
@@ -172,9 +172,41 @@ fn call_that_was_delayed_in_its_program_is_shed_only_in_a_limited_flow() {
 #[test]
 fn short_call_waits_for_a_replica_that_may_have_pooled_it() {
     let mut fixture = Fixture::with_subscriptions();
-    assert_eq!(fixture.refuse_short_call(3), (true, false));
+    let entry = fixture.tracker.get_entry_replica().unwrap();
+    let digest = fixture.start_call(SHORT_TIMEOUT).get_encoded_attempt().unwrap().digest;
+    for replica in ReplicaSet::all(4).without(entry).iter() {
+        fixture.deliver_refusals(replica.0..replica.0 + 1, digest, Refusal::Overloaded);
+    }
+    assert_eq!(fixture.take_error(0), None);
     fixture.advance_clock(100);
     assert_eq!(fixture.take_error(0), Some(CallError::Overloaded { timeout: SHORT_TIMEOUT }));
+}
+
+#[test]
+fn request_that_all_replicas_refuse_is_retried_at_one_after_another() {
+    for (reason, expected_counts) in
+        [(Refusal::Overloaded, 5..=7), (Refusal::ArchiverBehind, 12..=18)]
+    {
+        let mut fixture = Fixture::with_subscriptions();
+        let (request_digest, mut entries) = (fixture.submit_request(), Vec::new());
+        for _ in 0..5000 {
+            while let Some((recipients, frame)) = fixture.tracker.link.frames.pop() {
+                match decode(&frame).unwrap() {
+                    ClientMessage::Submit(..) => entries.extend(recipients.iter()),
+                    ClientMessage::Poll { .. } => panic!("a refused request was polled"),
+                    _ => continue,
+                }
+                for replica in recipients.iter() {
+                    let message = ServerMessage::Refusal { request_digest, reason };
+                    fixture.tracker.handle_message(replica, message, fixture.now);
+                }
+            }
+            fixture.advance_clock(1);
+        }
+        assert!(expected_counts.contains(&entries.len()), "{reason:?}: {entries:?}");
+        assert_eq!(ReplicaSet::from_iter(entries[..4].iter().copied()).len(), 4, "{entries:?}");
+        assert!(entries.windows(2).all(|pair| pair[0] != pair[1]), "{entries:?}");
+    }
 }
 
 #[test]

@@ -3,15 +3,16 @@
 //! A request is refused if it could miss its deadline: if its estimated wait exceeds a quarter to a
 //! half of its time, since later arrivals can double it. The replicas decide without talking to each other, and a request
 //! that only some of them pool is ordered late, or after its caller has given up. So the limit is not
-//! sharp. Each attempt draws its own limit from its signature, and replicas with similar queues then
-//! refuse the same attempts.
+//! sharp. Each submission draws its own limit, and replicas with similar queues then refuse the same ones.
+//! Once an entry replica has admitted a request, the others allow it a longer wait.
 
 use std::time::Duration;
 
 use selex_service::call_service;
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
-    Caller, ClientId, ClientRecord, Command, HistoryRefusals, ObjectId, RateLimit, RateLimiter,
-    Refusal, RequestPriority, Signature, Timestamp,
+    CallProgress, Caller, ClientId, ClientRecord, Command, HistoryRefusals, ObjectId, RateLimit,
+    RateLimiter, Refusal, RequestPriority, Signature, Timestamp,
 };
 
 use super::fairness::Timeout;
@@ -26,6 +27,9 @@ use crate::coordinator::ordering::Context;
 /// The range of the share of the time to its deadline that a request may wait.
 const MIN_WAIT_SHARE: f64 = 0.25;
 const MAX_WAIT_SHARE: f64 = 0.5;
+/// How much longer a forwarded request may wait. Each replica that refuses it sends its client a message,
+/// although it will probably be ordered. A faulty entry replica gains at most this factor.
+const FORWARDED_WAIT_FACTOR: f64 = 1.2;
 /// A client may have these requests ordered that the service forbids it to send, so that a mistaken
 /// caller gets the service's error.
 const FORBIDDEN_REQUEST_LIMIT: RateLimit =
@@ -72,7 +76,7 @@ impl Admission {
         }
         let is_urgent = demand.get_normal_time_ns() > 0
             && self.pool.queue.timeouts.sum_longer_time_ns(demand.timeout) > 0
-            && self.is_wait_too_long(context, request, demand);
+            && self.estimate_wait_s(context, demand) > self.draw_wait_limit_s(context, request);
         Demand { is_urgent, ..demand }
     }
 
@@ -124,15 +128,10 @@ impl Admission {
         self.compute_remaining_s(context, request) * MIN_WAIT_SHARE
     }
 
-    fn is_wait_too_long(
-        &self,
-        context: &Context,
-        request: &PlannedRequest,
-        demand: Demand,
-    ) -> bool {
-        let wait_share = draw_wait_share(&request.request.signature);
-        self.estimate_wait_s(context, demand)
-            > self.compute_remaining_s(context, request) * wait_share
+    /// Returns the seconds that `request` may wait, unless it was forwarded.
+    fn draw_wait_limit_s(&self, context: &Context, request: &PlannedRequest) -> f64 {
+        self.compute_remaining_s(context, request)
+            * draw_wait_share(&request.request.signature, request.call_progress)
     }
 
     /// Returns the seconds until `request` must be proposed, so that it is also executed by its deadline.
@@ -194,7 +193,8 @@ impl Admission {
         if let Some(refusal) = self.find_restriction(context, request) {
             return Some(refusal);
         }
-        if self.is_wait_too_long(context, request, demand)
+        let factor = if request.route.is_some() { FORWARDED_WAIT_FACTOR } else { 1.0 };
+        if self.estimate_wait_s(context, demand) > factor * self.draw_wait_limit_s(context, request)
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
         {
             return Some(demand.get_refusal());
@@ -297,8 +297,27 @@ pub(super) fn is_history_limited(
             || request.byte_count > MAX_EXEMPT_COMMAND_BYTES)
 }
 
-/// Returns the share of its remaining time that an attempt may wait.
-fn draw_wait_share(signature: &Signature) -> f64 {
-    let uniform = f64::from(u16::from_le_bytes([signature.0[0], signature.0[1]])) / 65536.0;
-    MIN_WAIT_SHARE + (MAX_WAIT_SHARE - MIN_WAIT_SHARE) * uniform
+/// Returns the share of its remaining time that a submission may wait. A retry after a backoff draws again.
+fn draw_wait_share(signature: &Signature, progress: CallProgress) -> f64 {
+    let step_count = progress.wait_ms / POLL_INTERVAL.as_millis() as u16;
+    // Multiples of the golden ratio are spread evenly.
+    let draw = u16::from_le_bytes([signature.0[0], signature.0[1]])
+        .wrapping_add(step_count.wrapping_mul(40_503));
+    MIN_WAIT_SHARE + (MAX_WAIT_SHARE - MIN_WAIT_SHARE) * f64::from(draw) / 65536.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_retry_after_a_backoff_draws_another_limit() {
+        let draw_share = |wait_ms| {
+            draw_wait_share(&Signature([0; 64]), CallProgress { wait_ms, ..Default::default() })
+        };
+        assert_eq!([0, 20].map(draw_share), [MIN_WAIT_SHARE; 2]);
+        let shares = [500, 1000, 2000, 4000].map(draw_share);
+        assert!(shares.iter().all(|share| (MIN_WAIT_SHARE..MAX_WAIT_SHARE).contains(share)));
+        assert!(shares.iter().any(|&share| share > 0.4), "{shares:?}");
+    }
 }

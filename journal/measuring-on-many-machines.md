@@ -56,3 +56,15 @@ With 36 network namespaces as machines, a run with one worker and one generator 
 ## Packets on one machine
 
 `benchmarks/packets.py` counts with `tc` filters on the TCP flags, in place of a capture and a patched client. For release 0.5 without faults, it gave 5.3/5.0 to 5.6/5.1 packets per request, out/in, where a capture had given 5.3/5.0.
+
+**The lasting fall of the accepted rate needs the peers' packets in the queues.** These are single runs of release 0.5 at 800 requests/s, on six cores of a busy machine. One replica is killed and two lie from second 8 on.
+
+| Queues | Limit, packets/s | Accepted per second: without faults; then for 5, 10 and 10 s | Mean wait in the last phase, ms |
+|---|---|---|---|
+| Clients only, two runs | 620 | All; then 675 and 682 for 3 s, 794 and 778 for 10 s | 1,136 and 791 |
+| With `--limit-peers` | 2,400 | 794; 796, 806, 748 | 684 |
+| | 2,000 | 764; 484, 540, 810. And 764; 683, 788, 759 | 4,789 and 1,034 |
+| | 1,800 | 811; 470, 523, 529. And 554; 278, 199, 42 | 8,916 and 30,347 |
+| | 1,200 | 50; 37, 20, 4 | 69,384 |
+
+The first run at 1,800 resembles the 136 machines, with 65% accepted and 12 packets per offered request. But peers send most of the queued packets here, and a quarter there. So the recipe shows the collapse, and does not predict its threshold.

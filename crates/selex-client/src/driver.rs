@@ -137,6 +137,8 @@ impl Driver {
                 let frame = self.queries.start_query(replica, query, responder);
                 if self.tracker.get_connected().contains(replica) {
                     self.links.queue_frame(replica, frame, now);
+                } else {
+                    self.links.resume_dialing(replica);
                 }
             }
             Command::SetMembership(membership) => self.set_membership(membership),

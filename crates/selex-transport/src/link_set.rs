@@ -2,6 +2,9 @@
 //!
 //! The links share one timer, and have no task, channel or lock. Each has a waker that sets its bit in
 //! a mask, so that a wake-up visits only the links with an event.
+//!
+//! Thousands of clients must not dial a dead replica four times a second. So a link *pauses* between its
+//! attempts for a quarter of its outage, but only while 2f + 1 others are open.
 
 use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
@@ -15,12 +18,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
-use selex_types::{Member, ReplicaId, ReplicaSet};
+use selex_types::timing::GRACE_PERIOD;
+use selex_types::{Member, Quorums, ReplicaId, ReplicaSet};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::time::Sleep;
 
-use crate::dialer::Dialer;
+use crate::dialer::{Dialer, MAX_BACKOFF};
 use crate::liveness::TICK_INTERVAL;
 use crate::polled_connection::{MAX_WRITE_BYTES, PolledConnection, Progress};
 use crate::queue::Lane;
@@ -68,10 +72,14 @@ impl Wake for LinkWaker {
 struct ReplicaLink {
     waker: Waker,
     state: LinkState,
+    /// When its last connection ended, or else when it was created.
+    closed_at: Instant,
 }
 
 enum LinkState {
     Dialing(BoxFuture<'static, (Dialer, Result<Connection, TransportError>)>),
+    /// Dialing resumes at the first tick from that time on. Each client has its own ticks.
+    Paused(Box<Dialer>, Instant),
     Open(Box<OpenLink>),
 }
 
@@ -115,6 +123,23 @@ impl LinkSet {
     /// No event of the previous member follows.
     pub fn replace_member(&mut self, replica: ReplicaId, member: &Member) {
         self.links[replica.index()] = self.create_link(replica, member);
+        self.resume_needed_links();
+    }
+
+    /// Ends the pause of the link to `replica`, so that its next event follows soon.
+    pub fn resume_dialing(&mut self, replica: ReplicaId) {
+        self.links[replica.index()].resume_dialing();
+    }
+
+    fn count_open_links(&self) -> usize {
+        self.links.iter().filter(|link| matches!(link.state, LinkState::Open(_))).count()
+    }
+
+    /// Ends all pauses unless 2f + 1 links are open.
+    fn resume_needed_links(&mut self) {
+        if self.count_open_links() < (Quorums { replica_count: self.links.len() }).strong() {
+            self.links.iter_mut().for_each(ReplicaLink::resume_dialing);
+        }
     }
 
     fn create_link(&self, replica: ReplicaId, member: &Member) -> ReplicaLink {
@@ -122,7 +147,7 @@ impl LinkSet {
             Dialer::new(&self.endpoint, &member.client_address, member.key, Purpose::Client);
         let waker = Waker::from(Arc::new(LinkWaker(self.wakeups.clone(), replica)));
         waker.wake_by_ref();
-        ReplicaLink { waker, state: LinkState::start_dialing(dialer) }
+        ReplicaLink { waker, state: LinkState::start_dialing(dialer), closed_at: Instant::now() }
     }
 
     /// Is ready when [`Self::receive_events`] and then [`Self::write_frames`] have work.
@@ -151,6 +176,7 @@ impl LinkSet {
             let link = &mut self.links[replica.index()];
             link.run_turn(self.limits, max_frame_count, |event| handle_event(replica, event));
         }
+        self.resume_needed_links();
     }
 
     /// Queues `frame` until the next [`Self::write_frames`].
@@ -166,12 +192,12 @@ impl LinkSet {
     pub fn write_frames(&mut self, now: Instant) {
         if self.tick_at <= now {
             self.tick_at = now + TICK_INTERVAL;
-            self.handle_tick();
+            self.handle_tick(now);
         }
         self.write_at = None;
         let mut sent_bytes = 0;
         for replica in std::mem::take(&mut self.unsent).iter() {
-            let ReplicaLink { waker, state: LinkState::Open(link) } =
+            let ReplicaLink { waker, state: LinkState::Open(link), .. } =
                 &mut self.links[replica.index()]
             else {
                 continue;
@@ -190,9 +216,12 @@ impl LinkSet {
         self.endpoint.sent_bytes.fetch_add(sent_bytes as u64, Ordering::Relaxed);
     }
 
-    fn handle_tick(&mut self) {
+    fn handle_tick(&mut self, now: Instant) {
         for (replica, link) in ReplicaSet::all(self.links.len()).iter().zip(&mut self.links) {
-            let ReplicaLink { waker, state: LinkState::Open(link) } = link else { continue };
+            if matches!(link.state, LinkState::Paused(_, end) if end <= now) {
+                link.resume_dialing();
+            }
+            let ReplicaLink { waker, state: LinkState::Open(link), .. } = link else { continue };
             if link.connection.is_write_blocked() {
                 link.connection.liveness.record_write(true);
             }
@@ -207,6 +236,13 @@ impl LinkSet {
 }
 
 impl ReplicaLink {
+    fn resume_dialing(&mut self) {
+        if let LinkState::Paused(dialer, _) = &self.state {
+            self.state = LinkState::start_dialing(Dialer::clone(dialer));
+            self.waker.wake_by_ref();
+        }
+    }
+
     fn run_turn(
         &mut self,
         limits: Limits,
@@ -234,10 +270,15 @@ impl ReplicaLink {
                         }
                         Err(error) => {
                             handle_event(LinkEvent::Disconnected(error));
-                            LinkState::start_dialing(dialer)
+                            let pause = (self.closed_at.elapsed() / 4).min(GRACE_PERIOD);
+                            match pause > MAX_BACKOFF {
+                                true => LinkState::Paused(Box::new(dialer), Instant::now() + pause),
+                                false => LinkState::start_dialing(dialer),
+                            }
                         }
                     };
             }
+            LinkState::Paused(..) => return,
             LinkState::Open(link) => {
                 let mut frame_count = 0;
                 let result = link.read_frames(&self.waker, |frame| {
@@ -252,6 +293,7 @@ impl ReplicaLink {
                 let Some(error) = result.err().or(link.failure.take()) else { return };
                 handle_event(LinkEvent::Disconnected(error));
                 self.state = LinkState::start_dialing(link.dialer.clone());
+                self.closed_at = Instant::now();
             }
         }
         self.waker.wake_by_ref();
@@ -314,5 +356,112 @@ impl OpenLink {
             waker.wake_by_ref();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::timing::IDLE_TIMEOUT;
+    use selex_types::{ClusterId, SecretKey};
+    use tokio::net::TcpSocket;
+    use tokio::task::JoinHandle;
+
+    use super::*;
+    use crate::Listener;
+
+    const CLUSTER: ClusterId = ClusterId([1; 16]);
+    const LIMITS: Limits = Limits::new(1 << 10, 1 << 10);
+    const DEAD: ReplicaId = ReplicaId(3);
+
+    /// Three replicas that accept one connection each, and one whose port refuses connections.
+    struct Fixture {
+        links: LinkSet,
+        servers: Vec<JoinHandle<()>>,
+        _dead_socket: TcpSocket,
+    }
+
+    impl Fixture {
+        async fn start() -> Self {
+            let key = SecretKey::generate();
+            let (mut addresses, mut servers) = (Vec::new(), Vec::new());
+            for _ in 0..3 {
+                let endpoint = Endpoint::new(CLUSTER, Some(&key));
+                let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+                addresses.push(listener.local_address());
+                servers.push(tokio::spawn(async move {
+                    let (_sender, mut receiver) = listener.accept().await.split(LIMITS);
+                    while receiver.receive().await.is_ok() {}
+                }));
+            }
+            let dead_socket = TcpSocket::new_v4().unwrap();
+            dead_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            addresses.push(dead_socket.local_addr().unwrap());
+            let members = Vec::from_iter(addresses.iter().map(|address| Member {
+                key: key.public_key(),
+                peer_address: String::new(),
+                client_address: address.to_string(),
+            }));
+            let links = LinkSet::new(Endpoint::new(CLUSTER, None), &members, LIMITS);
+            let mut fixture = Self { links, servers, _dead_socket: dead_socket };
+            fixture.run_until(|links| links.count_open_links() == 3).await;
+            fixture
+        }
+
+        /// Handles events, and no ticks.
+        async fn run_until(&mut self, is_finished: impl Fn(&LinkSet) -> bool) {
+            let run = async {
+                while !is_finished(&self.links) {
+                    std::future::poll_fn(|context| self.links.poll_ready(context)).await;
+                    self.links.receive_events(1, |_, _| {});
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::time::timeout(IDLE_TIMEOUT, run).await.expect("the condition did not hold");
+        }
+    }
+
+    fn get_pause_end(links: &LinkSet) -> Option<Instant> {
+        match links.links[DEAD.index()].state {
+            LinkState::Paused(_, end) => Some(end),
+            _ => None,
+        }
+    }
+
+    #[tokio::test]
+    async fn link_to_a_dead_replica_pauses_until_a_tick_a_query_or_the_loss_of_the_quorum() {
+        let mut fixture = Fixture::start().await;
+        let is_paused = |links: &LinkSet| get_pause_end(links).is_some();
+        fixture.run_until(is_paused).await;
+        assert!(fixture.links.links[DEAD.index()].closed_at.elapsed() > 4 * MAX_BACKOFF);
+        let end = get_pause_end(&fixture.links).unwrap();
+        fixture.links.handle_tick(end - MAX_BACKOFF);
+        assert!(is_paused(&fixture.links));
+        fixture.links.handle_tick(end);
+        assert!(!is_paused(&fixture.links));
+
+        fixture.run_until(is_paused).await;
+        fixture.links.resume_dialing(DEAD);
+        assert!(!is_paused(&fixture.links));
+
+        fixture.run_until(is_paused).await;
+        fixture.servers[0].abort();
+        fixture.run_until(|links| links.count_open_links() == 2).await;
+        assert!(!is_paused(&fixture.links));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn write_delays_the_acknowledgement_of_its_response() {
+        let Fixture { mut links, servers: _servers, .. } = Fixture::start().await;
+        let get_socket = |links: &LinkSet| match &links.links[0].state {
+            LinkState::Open(link) => socket2::SockRef::from(&link.socket).try_clone().unwrap(),
+            _ => panic!("the link is closed"),
+        };
+        // The kernel would delay acknowledgements by itself after a write that closely follows a read.
+        tokio::time::sleep(MAX_BACKOFF).await;
+        get_socket(&links).set_tcp_quickack(true).unwrap();
+        links.queue_frame(ReplicaId(0), "request".into(), Instant::now());
+        links.write_frames(Instant::now());
+        assert!(!get_socket(&links).tcp_quickack().unwrap());
     }
 }

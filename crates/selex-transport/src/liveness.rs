@@ -55,6 +55,11 @@ impl TickCounter {
         self.0.store(0, Relaxed);
     }
 
+    /// Returns what the next [`Self::count_tick`] will.
+    fn get_duration(&self) -> Duration {
+        TICK_INTERVAL * self.0.load(Relaxed)
+    }
+
     /// Returns the duration of the whole intervals since the reset.
     fn count_tick(&self) -> Duration {
         TICK_INTERVAL * self.0.fetch_add(1, Relaxed)
@@ -106,8 +111,14 @@ impl Liveness {
         self.unused.reset();
         self.overdue.reset();
         self.is_acknowledgement_expected.store(false, Relaxed);
-        if has_frame_bytes {
-            self.is_acknowledgement_due.store(true, Relaxed);
+        // A response that follows within a tick replaces the heartbeat. Frames that were already waiting at
+        // the last tick have used up that time.
+        if has_frame_bytes
+            && !self.is_acknowledgement_due.swap(true, Relaxed)
+            && self.outbound == Monitoring::AfterFrames
+            && self.since_read_attempt.get_duration() <= TICK_INTERVAL
+        {
+            self.since_write.reset();
         }
     }
 
@@ -207,6 +218,21 @@ mod tests {
             }
             let [_, count] = count_heartbeats([&sender, &receiver], is_read);
             assert_eq!(count, if is_read { 3 } else { 59 });
+        }
+    }
+
+    #[test]
+    fn response_has_one_tick_to_replace_the_heartbeat_unless_its_request_was_read_late() {
+        for (unread_tick_count, expected) in [(0, [false, true]), (1, [true, true])] {
+            let listener = Liveness::new(Purpose::Client, Side::Server, true, PROGRESS_TIMEOUT);
+            let handle_tick = || {
+                listener.handle_receiver_tick().unwrap();
+                listener.handle_writer_tick()
+            };
+            assert!(!(0..10).any(|_| handle_tick()));
+            assert!(!(0..unread_tick_count).any(|_| listener.handle_writer_tick()));
+            listener.record_read(true);
+            assert_eq!([(); 2].map(|()| handle_tick()), expected);
         }
     }
 

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Instant;
 
 use selex_types::RateLimiter;
+use selex_types::timing::POLL_INTERVAL;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 
@@ -14,7 +15,7 @@ use crate::conversion::FrameConverter;
 use crate::frame::{Decoder, HEADER_BYTES, SegmentKind, encode_header};
 use crate::liveness::Liveness;
 use crate::queue::{FULL_WRITE_BYTES, WRITE_BURST, WRITE_INTERVAL};
-use crate::socket::send_slices;
+use crate::socket::{delay_acknowledgements, send_slices};
 use crate::{Connection, Limits, TransportError};
 
 pub(crate) const MAX_WRITE_BYTES: usize = 256 << 10;
@@ -133,14 +134,11 @@ impl PolledConnection {
     /// A short read has emptied the socket, which saves a second system call. The end of the stream
     /// has no further event, and so is read.
     fn read_socket(&mut self, socket: &impl AsFd, is_first_read: bool) -> io::Result<()> {
-        // Linux otherwise acknowledges each small message as it is read. On a busy connection, a delayed
-        // acknowledgement covers the next one too. The kernel ends this mode by itself.
-        #[cfg(target_os = "linux")]
+        // On a busy connection without writes, a delayed acknowledgement covers the next message too.
         if is_first_read {
             let now = Instant::now();
-            if now < std::mem::replace(&mut self.read_at, now) + selex_types::timing::POLL_INTERVAL
-            {
-                SockRef::from(socket).set_tcp_quickack(false)?;
+            if now < std::mem::replace(&mut self.read_at, now) + POLL_INTERVAL {
+                delay_acknowledgements(socket)?;
             }
         }
         let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
@@ -206,6 +204,7 @@ impl PolledConnection {
     ) -> io::Result<Progress> {
         if !self.is_write_blocked() {
             *sent_bytes += self.encrypt_output()?;
+            delay_acknowledgements(socket)?;
         }
         let mut socket = SocketAdapter { socket: socket.as_fd(), was_read_short: false };
         while self.tls.wants_write() {

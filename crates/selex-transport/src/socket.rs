@@ -37,6 +37,14 @@ pub(crate) fn send_slices(socket: &impl AsFd, slices: &[IoSlice]) -> io::Result<
     SockRef::from(socket).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
 }
 
+/// Makes TCP wait 40 ms for a write that can carry its next acknowledgement. Linux ends this mode whenever
+/// that time passes, and then acknowledges each small message at once (journal/client-packets.md).
+pub(crate) fn delay_acknowledgements(socket: &impl AsFd) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_quickack(false)?;
+    Ok(())
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,

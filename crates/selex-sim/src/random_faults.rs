@@ -9,8 +9,9 @@ use selex_faults::Faults;
 use selex_types::{ClientId, DiskSpace, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
-    Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
-    FaultyEntry, HostileProposer, Mutation, PrivateCertificates, SplitClaims, Traffic, Withhold,
+    AlwaysBusy, Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult,
+    FalseReports, FaultyEntry, HostileProposer, Mutation, PrivateCertificates, SplitClaims,
+    Traffic, Withhold,
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed, OutdatedCopyFault};
 
@@ -207,7 +208,10 @@ impl Cluster {
                 self.add_behavior(replica, FalseClaims);
                 self.add_behavior(replica, FalseMissing::new(self.options.object_count));
             }
-            7 => self.add_behavior(replica, FalseHeights),
+            7 => {
+                self.add_behavior(replica, FalseHeights);
+                self.add_behavior(replica, AlwaysBusy);
+            }
             8 => {
                 self.add_behavior(replica, FalseReports);
                 self.add_behavior(replica, FalseNoResult::new(&FalseNoResult::list_causes()));

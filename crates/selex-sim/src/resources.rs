@@ -125,6 +125,7 @@ pub(crate) fn get_message_bytes(message: &FetchMessage) -> u64 {
     MESSAGE_OVERHEAD_BYTES
         + match message {
             FetchMessage::Request { base, .. } => size_of_val(&base[..]) as u64,
+            FetchMessage::Busy { .. } => 0,
             FetchMessage::Response { delta, .. } => {
                 let get_bytes = |page: &ChangedPage| match page {
                     ChangedPage::Whole(_) | ChangedPage::Trimmed(_) => get_page_bytes(1),

@@ -384,6 +384,15 @@ pub enum FetchMessage {
         )]
         base: Vec<crate::BasePage>,
     },
-    /// `delta` is `None` if the sender does not have the version, or is too busy.
+    /// `delta` is `None` if the sender does not have the version.
     Response { fetch_id: u64, delta: Option<ObjectDelta> },
+    /// In place of a response: the requester has used up its share of `resource`. The sender may have
+    /// the version. It is as long as the response without a delta that replaces it in wire version 6.
+    Busy { fetch_id: u64, resource: FetchResource },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FetchResource {
+    Disk,
+    Link,
 }

@@ -9,9 +9,9 @@ use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::timing::{POLL_INTERVAL, REFRESH_INTERVAL};
 use selex_types::{
-    BasePage, BucketId, Digest, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectPatch,
-    ObjectVersion, Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence, SizeClass,
-    Snapshot, StableCheckpoint, WorkerInfo, decode, encode, find_bucket_owner,
+    BasePage, BucketId, Digest, FetchMessage, FetchResource, Object, ObjectDelta, ObjectEntry,
+    ObjectPatch, ObjectVersion, Placement, Query, QueryResponse, ReplicaId, ReplicaSet, Sequence,
+    SizeClass, Snapshot, StableCheckpoint, WorkerInfo, decode, encode, find_bucket_owner,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
@@ -64,7 +64,7 @@ struct ObjectFetcher {
 #[derive(Default)]
 struct Workers {
     infos: Vec<WorkerInfo>,
-    channels: Vec<Arc<Channel<Option<ObjectDelta>>>>,
+    channels: Vec<Arc<Channel<FetchResult>>>,
 }
 
 impl CheckpointReader {
@@ -153,6 +153,9 @@ impl CheckpointReader {
         stream::iter(requests).then(acquire_permit).map(start_fetch).buffered(MAX_DOWNLOAD_COUNT)
     }
 }
+
+/// A worker's answer: the pages if it has the version, or the resource for which it is too busy.
+type FetchResult = Result<Option<ObjectDelta>, FetchResource>;
 
 fn estimate_patch_bytes(size_class: SizeClass, has_base: bool) -> u32 {
     let object_bytes = match size_class {
@@ -259,9 +262,9 @@ impl ObjectFetcher {
         let mut responses: FuturesUnordered<_> =
             asked.map(|channel| channel.send_request(request)).collect();
         while let Some(response) = responses.next().await {
-            denial_count += usize::from(matches!(response, Some(None)));
+            denial_count += usize::from(matches!(response, Some(Ok(None))));
             let verify_delta = |delta| ObjectPatch::verify(base, delta, entry.digest);
-            if let Some(patch) = response.flatten().and_then(verify_delta) {
+            if let Some(patch) = response.and_then(Result::ok).flatten().and_then(verify_delta) {
                 return Ok(patch);
             }
         }
@@ -275,7 +278,7 @@ impl ObjectFetcher {
         &self,
         replica: ReplicaId,
         bucket: BucketId,
-    ) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
+    ) -> Option<Arc<Channel<FetchResult>>> {
         let mut receiver = self.workers[replica.index()].clone();
         let announcement = receiver.wait_for(|workers| !workers.infos.is_empty());
         timeout(HEDGE_DELAY, announcement).await.ok()?.ok()?.find_owner(replica, bucket)
@@ -287,7 +290,7 @@ impl Workers {
         &self,
         replica: ReplicaId,
         bucket: BucketId,
-    ) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
+    ) -> Option<Arc<Channel<FetchResult>>> {
         let owner = find_bucket_owner(replica, bucket, &self.infos)?;
         let index = self.infos.iter().position(|worker| worker.id == owner)?;
         Some(self.channels[index].clone())
@@ -297,7 +300,8 @@ impl Workers {
 /// Keeps connections to the workers that `replica` announces.
 async fn track_workers(cluster: RemoteCluster, replica: ReplicaId, sender: watch::Sender<Workers>) {
     let parse_response = |frame: &[u8]| match decode(frame).ok()? {
-        FetchMessage::Response { fetch_id, delta } => Some((fetch_id, delta)),
+        FetchMessage::Response { fetch_id, delta } => Some((fetch_id, Ok(delta))),
+        FetchMessage::Busy { fetch_id, resource } => Some((fetch_id, Err(resource))),
         FetchMessage::Request { .. } => None,
     };
     let dial_worker = |worker: &WorkerInfo| {

@@ -50,8 +50,8 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    FetchMessage, LocalTime, Object, ObjectVersion, Sequence, SpeculationId, Task, WorkerCommand,
-    WorkerCounters, WorkerEvent,
+    FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion, Sequence, SpeculationId, Task,
+    WorkerAddress, WorkerCommand, WorkerCounters, WorkerEvent,
 };
 
 use acquisition::{ObjectFetcher, Progress};
@@ -274,30 +274,40 @@ impl Worker {
     }
 
     fn handle_message(&mut self, sender: Peer, message: FetchMessage) {
-        let context = &mut self.context;
         match (message, sender) {
             (FetchMessage::Request { fetch_id, key, base }, requester) => {
                 let request = serving::Request { requester, fetch_id, key, base };
-                self.server.handle_request(context, request);
-            }
-            (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
-                if self.persister.has_request(source, fetch_id) =>
-            {
-                self.persister.handle_response(context, &mut self.fetcher, source, fetch_id, delta);
-            }
-            (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
-                if self.probes.has_request(source, fetch_id) =>
-            {
-                self.probes.verify_response(context, &mut self.fetcher, fetch_id, delta);
+                self.server.handle_request(&mut self.context, request);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
-                self.fetcher.handle_response(context, source, fetch_id, delta);
-                while let Some((unsent_id, key)) = self.fetcher.pop_waiting_request(source) {
-                    let is_needed = self.is_needed(key);
-                    self.fetcher.resume_request(&mut self.context, unsent_id, is_needed);
-                }
+                self.handle_response(source, fetch_id, delta);
             }
-            (FetchMessage::Response { .. }, Peer::Connection(_)) => {}
+            (FetchMessage::Busy { fetch_id, resource }, Peer::Worker(source)) => {
+                tracing::trace!(?source, ?resource, "a source is busy");
+                self.fetcher.record_refusal(source, fetch_id);
+                self.handle_response(source, fetch_id, None);
+            }
+            (_, Peer::Connection(_)) => {}
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        source: WorkerAddress,
+        fetch_id: u64,
+        delta: Option<ObjectDelta>,
+    ) {
+        let context = &mut self.context;
+        if self.persister.has_request(source, fetch_id) {
+            self.persister.handle_response(context, &mut self.fetcher, source, fetch_id, delta);
+        } else if self.probes.has_request(source, fetch_id) {
+            self.probes.verify_response(context, &mut self.fetcher, fetch_id, delta);
+        } else {
+            self.fetcher.handle_response(context, source, fetch_id, delta);
+            while let Some((unsent_id, key)) = self.fetcher.pop_waiting_request(source) {
+                let is_needed = self.is_needed(key);
+                self.fetcher.resume_request(&mut self.context, unsent_id, is_needed);
+            }
         }
     }
 
@@ -428,7 +438,7 @@ impl Worker {
                 Progress::RetryDue(key) => {
                     // A postponed entry starts again with a first round, which does not broadcast,
                     // and ignores the responses to its earlier requests.
-                    if !self.fetcher.has_remaining_sources(key) {
+                    if !self.fetcher.has_remaining_sources(self.context.now, key) {
                         if self.context.memory.is_released_early(key.version) && self.is_needed(key)
                         {
                             let is_urgent = self.scheduler.is_waiting_for(key)

@@ -1,10 +1,10 @@
 //! Answers fetches from memory or disk.
 //!
-//! Every request gets exactly one response. Served versions do not enter the cache, so a peer's
+//! Every request gets exactly one response or refusal. Served versions do not enter the cache, so a peer's
 //! repair or a backup cannot evict anything. The requester verifies what it gets.
 
 use selex_types::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{BasePage, FetchMessage, Object, ObjectVersion, Sequence};
+use selex_types::{BasePage, FetchMessage, FetchResource, Object, ObjectVersion, Sequence};
 
 use super::{Context, LoadId, LoadPurpose, Outbox, Peer};
 use crate::HashMap;
@@ -38,11 +38,13 @@ impl Server {
         if let Some(object) = memory.peek_version(request.key, None) {
             return request.respond(outbox, Some(object));
         }
-        let load_count = self.load_counts.get(&request.requester).copied().unwrap_or(0);
-        if load_count >= MAX_LOAD_COUNT_PER_PEER
-            || request.base.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES
-        {
+        if request.base.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
             return request.respond(outbox, None);
+        }
+        let load_count = self.load_counts.get(&request.requester).copied().unwrap_or(0);
+        if load_count >= MAX_LOAD_COUNT_PER_PEER {
+            let (fetch_id, resource) = (request.fetch_id, FetchResource::Disk);
+            return outbox.send(request.requester, FetchMessage::Busy { fetch_id, resource });
         }
         self.load_counts.insert(request.requester, load_count + 1);
         let id = outbox.start_load(request.key, LoadPurpose::Serving);

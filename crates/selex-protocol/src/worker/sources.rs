@@ -140,10 +140,16 @@ impl Sources {
         })
     }
 
-    /// Returns whether to ask all workers for `key`, in order to find its bucket's former owner.
-    pub fn begin_bucket_search(&mut self, key: ObjectVersion) -> bool {
-        let Some((_, placement)) = &self.cluster else { return false };
-        self.searched_buckets.insert(placement.get_bucket(key.object))
+    /// Returns whether repair has asked all workers in order to find the former owner of `key`'s bucket.
+    pub fn is_searched(&self, key: ObjectVersion) -> bool {
+        let bucket = self.cluster.as_ref().map(|(_, placement)| placement.get_bucket(key.object));
+        bucket.is_some_and(|bucket| self.searched_buckets.contains(bucket))
+    }
+
+    pub fn record_search(&mut self, key: ObjectVersion) {
+        if let Some((_, placement)) = &self.cluster {
+            self.searched_buckets.insert(placement.get_bucket(key.object));
+        }
     }
 
     /// Records that `source` has delivered `key`, which it has not produced. No directory names

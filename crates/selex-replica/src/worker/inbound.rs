@@ -16,8 +16,8 @@ use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
-    BasePage, Directory, FetchMessage, LocalTime, PublicKey, RateLimit, RateLimiter, ReplicaId,
-    ReplicaSet, get_encoded_length,
+    BasePage, Directory, FetchMessage, FetchResource, LocalTime, PublicKey, RateLimit, RateLimiter,
+    ReplicaId, ReplicaSet, get_encoded_length,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -234,9 +234,9 @@ impl InboundConnections {
         let (hashed_bytes, mut byte_count) =
             (count_hashed_bytes(&message), get_encoded_length(&message));
         if *unsent_bytes + byte_count > MAX_UNSENT_BYTES
-            && let FetchMessage::Response { delta, .. } = &mut message
+            && let FetchMessage::Response { fetch_id, delta: Some(_) } = message
         {
-            *delta = None;
+            message = FetchMessage::Busy { fetch_id, resource: FetchResource::Link };
             byte_count = get_encoded_length(&message);
         }
         *unsent_bytes += byte_count;

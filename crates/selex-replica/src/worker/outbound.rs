@@ -163,7 +163,7 @@ impl OutboundLinks {
             return Poll::Pending;
         };
         let Some(link) = self.links.get_mut(&source) else { return Poll::Ready(()) };
-        let is_response = |message: &_| matches!(message, FetchMessage::Response { .. });
+        let is_response = |message: &_| !matches!(message, FetchMessage::Request { .. });
         match event {
             LinkEvent::Connected => {}
             LinkEvent::Frame(_) if self.faults.is_partitioned_from(Some(source.replica)) => {}

@@ -1,5 +1,6 @@
 //! Byzantine behaviors. Each wraps the outputs of a replica that runs the unchanged protocol code.
 
+mod always_busy;
 mod empty_claims;
 mod entry;
 mod false_claims;
@@ -24,6 +25,7 @@ use selex_types::{
     Refusal, ReplicaId, SecretKey, ServerMessage, Signable, Signed, Timestamp,
 };
 
+pub use self::always_busy::AlwaysBusy;
 pub use self::empty_claims::EmptyClaims;
 pub use self::entry::{FalseRefusals, FaultyEntry};
 pub use self::false_claims::FalseClaims;

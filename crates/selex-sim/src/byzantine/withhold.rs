@@ -81,7 +81,7 @@ impl Behavior for Withhold {
     ) -> Rewritten<FetchMessage> {
         match message {
             FetchMessage::Request { .. } => send_at_once(message),
-            FetchMessage::Response { .. } => {
+            FetchMessage::Response { .. } | FetchMessage::Busy { .. } => {
                 self.filter_message(Traffic::Objects, Some(recipient), message)
             }
         }

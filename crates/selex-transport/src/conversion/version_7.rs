@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::since_wire_7::{decode_version_6, encode_version_6};
 use selex_types::{
-    ClientMessage, PeerMessage, ProofRefusal, Query, QueryResponse, ServerMessage, WorkerCommand,
-    WorkerEvent, decode, encode,
+    ClientMessage, FetchMessage, PeerMessage, ProofRefusal, Query, QueryResponse, ServerMessage,
+    WorkerCommand, WorkerEvent, append_encoded, decode, encode,
 };
 
 use super::{Conversion, FrameOrigin};
@@ -29,10 +29,13 @@ pub const CLIENT: Conversion = Conversion {
     },
 };
 
-/// Agreement, forwarded requests, fetches and the transfer of datasets are unchanged.
+/// Agreement, forwarded requests, requests for fetches and the transfer of datasets are unchanged.
 pub const PEER: Conversion = Conversion {
     downgrade: |origin, frame| match has_peer_message(origin, &frame) {
         true => downgrade_frame::<PeerFrame>(frame),
+        false if origin.purpose == Purpose::Fetch && !origin.is_from_dialer => {
+            Some(downgrade_fetch_responses(&frame).unwrap_or(frame))
+        }
         false => Some(frame),
     },
     upgrade: |origin, frame| match has_peer_message(origin, &frame) {
@@ -112,6 +115,19 @@ impl<M: Message> Message for Vec<M> {
     }
 }
 
+/// Replaces each refusal in a series of [`FetchMessage`]s by a miss. Returns `None` if `frame` is malformed.
+fn downgrade_fetch_responses(mut frame: &[u8]) -> Option<Bytes> {
+    let mut downgraded = Vec::with_capacity(frame.len());
+    while !frame.is_empty() {
+        let message = match FetchMessage::deserialize(&mut frame).ok()? {
+            FetchMessage::Busy { fetch_id, .. } => FetchMessage::Response { fetch_id, delta: None },
+            message => message,
+        };
+        append_encoded(&mut downgraded, &message);
+    }
+    Some(downgraded.into())
+}
+
 fn has_peer_message(origin: FrameOrigin, frame: &[u8]) -> bool {
     origin.purpose == Purpose::Peer && frame.first() == Some(&COORDINATOR_TAG)
 }
@@ -136,4 +152,25 @@ fn upgrade_frame<M: Message>(frame: Bytes) -> Option<Bytes> {
         return Some(encode(&message));
     }
     Some(frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{FetchResource, ObjectDelta};
+
+    use super::*;
+
+    #[test]
+    fn refusal_of_a_fetch_becomes_a_miss_of_the_same_length() {
+        let delta = Some(ObjectDelta { pages: vec![Some(vec![1; 100].into())] });
+        let response = encode(&FetchMessage::Response { fetch_id: 1, delta });
+        let [frame, expected] = [
+            FetchMessage::Busy { fetch_id: 2, resource: FetchResource::Link },
+            FetchMessage::Response { fetch_id: 2, delta: None },
+        ]
+        .map(|message| Bytes::from([&response[..], &encode(&message), &response].concat()));
+        assert_eq!(frame.len(), expected.len());
+        let origin = FrameOrigin { purpose: Purpose::Fetch, is_from_dialer: false };
+        assert_eq!((PEER.downgrade)(origin, frame), Some(expected));
+    }
 }

@@ -2,8 +2,9 @@
 //!
 //! An acquisition runs in rounds. A round loads the newest stored version at or below the needed
 //! one, which is either the result or the base of a delta. It then asks one source after another:
-//! the next one at once after a miss or a mismatch, and otherwise after a timeout. A late response
-//! still counts. After a failed round and a backoff, the worker retries or cancels. A new round
+//! the next one at once after a miss, a refusal or a mismatch, and otherwise after a timeout. A late
+//! response still counts. Finally it asks all workers, if [`Escalation`] allows that.
+//! After a failed round and a backoff, the worker retries or cancels. A new round
 //! skips the sources that are still sending responses to earlier requests.
 //! The first round for a recent version needs no load if memory has a base.
 //!
@@ -20,6 +21,7 @@
 //! A refill needs many copies, each of which may take seconds. So the worker then asks one source at a
 //! time for each object, and a request for a copy times out only if the link shows no progress.
 
+mod escalation;
 mod refill;
 mod requests;
 mod responses;
@@ -34,14 +36,15 @@ use selex_types::{
     ReplicaSet, Sequence, WorkerAddress, update_average,
 };
 
+use self::escalation::Escalation;
+#[cfg(test)]
+pub(super) use self::escalation::MAX_DEFERRAL;
 use super::sent_requests::{MIN_OVERDUE_AGE, RequestKind, SentRequest, SentRequests};
 use super::source_window::{SharedLink, SourceWindow};
 use super::sources::{Sources, is_announced};
 use super::{Context, LoadId, LoadPurpose};
 use crate::HashMap;
 
-/// A version is reported as unavailable after fetching for this long, even within the first round.
-const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
 const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// A smaller delta that arrives after its acquisition has ended is not worth a load of its base.
 const MIN_LATE_DELTA_PAGE_COUNT: usize = 4;
@@ -103,6 +106,7 @@ struct Acquisition {
     round_backoff: Backoff,
     /// The last round asked only the likely sources, so another worker may have the version.
     has_skipped_broadcast: bool,
+    escalation: Escalation,
     /// See [`ObjectFetcher::wait_for_queued_copies`].
     waits_for_queued_copies: bool,
     /// See [`ObjectFetcher::must_yield_to_refill`].
@@ -287,6 +291,7 @@ impl ObjectFetcher {
             timeout: Backoff::new(timeout.min(MIN_OVERDUE_AGE), MIN_OVERDUE_AGE),
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
+            escalation: Escalation::new(),
             waits_for_queued_copies: false,
             has_yielded: false,
         });
@@ -302,6 +307,7 @@ impl ObjectFetcher {
 
     pub fn retry_acquisition(&mut self, context: &mut Context, key: ObjectVersion) {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        acquisition.escalation.has_busy_source = false;
         start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
     }

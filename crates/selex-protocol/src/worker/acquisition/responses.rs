@@ -9,6 +9,14 @@ use crate::worker::sent_requests::{MIN_OVERDUE_AGE, RequestKind, SentRequest};
 use crate::worker::{Context, LoadPurpose};
 
 impl ObjectFetcher {
+    /// Records that `source` has refused the request `fetch_id`. Then handle that as a miss.
+    pub fn record_refusal(&mut self, source: WorkerAddress, fetch_id: u64) {
+        let request = self.requests.get(fetch_id).filter(|request| request.source == source);
+        if let Some(acquisition) = request.and_then(|it| self.acquisitions.get_mut(&it.key)) {
+            acquisition.escalation.has_busy_source |= !self.sources.is_avoided(source);
+        }
+    }
+
     pub fn handle_response(
         &mut self,
         context: &mut Context,

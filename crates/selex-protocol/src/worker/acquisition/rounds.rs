@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use selex_types::timing::{OPERATION_TIMEOUT, POLL_INTERVAL};
+use selex_types::timing::{OPERATION_TIMEOUT, POLL_INTERVAL, PROGRESS_TIMEOUT};
 use selex_types::{LocalTime, ObjectVersion, WorkerAddress};
 
-use super::{Acquisition, ObjectFetcher, Progress, Stage, UNAVAILABLE_TIMEOUT};
+use super::{Acquisition, ObjectFetcher, Progress, Stage};
 use crate::worker::Context;
 use crate::worker::sent_requests::{MIN_OVERDUE_AGE, RequestKind, SentRequest};
 use crate::worker::source_window::SourceWindow;
+
+/// A version is reported as unavailable after the usual timeouts of two sources, even within the first
+/// round, but not before this time.
+const MIN_UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl ObjectFetcher {
     /// Like [`Sources::is_queued`]. An unsent request counts as queued while those before it do.
@@ -30,7 +34,11 @@ impl ObjectFetcher {
             let mut acquisition =
                 self.take_acquisition(key).expect("a deadline has an acquisition");
             if acquisition.report_deadline.take_if(|deadline| *deadline <= now).is_some() {
-                self.progress.push_back(Progress::Unavailable(key));
+                if acquisition.escalation.admit_report(now) {
+                    self.progress.push_back(Progress::Unavailable(key));
+                } else {
+                    acquisition.report_deadline = Some(now + POLL_INTERVAL);
+                }
             }
             if acquisition.stage_deadline.take_if(|deadline| *deadline <= now).is_some() {
                 self.end_stage(context, key, &mut acquisition);
@@ -40,10 +48,12 @@ impl ObjectFetcher {
     }
 
     /// After [`Progress::RetryDue`], returns whether a worker may still deliver `key`: one that the
-    /// last round did not ask, or one at which the request is queued.
-    pub fn has_remaining_sources(&self, key: ObjectVersion) -> bool {
-        self.acquisitions.get(&key).is_some_and(|acquisition| {
-            acquisition.has_skipped_broadcast || !acquisition.asked.is_empty()
+    /// last round did not ask, one that was busy, or one at which the request is queued.
+    pub fn has_remaining_sources(&mut self, now: LocalTime, key: ObjectVersion) -> bool {
+        self.acquisitions.get_mut(&key).is_some_and(|acquisition| {
+            acquisition.has_skipped_broadcast
+                || !acquisition.asked.is_empty()
+                || !acquisition.escalation.admit_report(now)
         })
     }
 
@@ -85,6 +95,13 @@ impl ObjectFetcher {
         }
     }
 
+    /// Returns whether a source that is not avoided has yet to answer `acquisition`.
+    fn has_slow_source(&self, acquisition: &Acquisition) -> bool {
+        acquisition.fetch_ids.iter().any(|(&source, &fetch_id)| {
+            self.requests.get(fetch_id).is_some() && !self.sources.is_avoided(source)
+        })
+    }
+
     /// Responses may have changed the ranking's timeout since `acquisition` started.
     pub(super) fn get_timeout(&mut self, acquisition: &Acquisition) -> Duration {
         let timeout = self.sources.get_ranking(acquisition.is_repair).get_timeout();
@@ -100,7 +117,9 @@ impl ObjectFetcher {
         let now = context.now;
         let is_first_round = acquisition.is_first_round();
         if is_first_round && acquisition.asked.is_empty() && !acquisition.is_repair {
-            acquisition.report_deadline = Some(now + UNAVAILABLE_TIMEOUT);
+            let timeout = 2 * self.sources.get_ranking(false).get_timeout();
+            acquisition.report_deadline =
+                Some(now + timeout.clamp(MIN_UNAVAILABLE_TIMEOUT, PROGRESS_TIMEOUT));
         }
         let mut deadline = now + self.get_timeout(acquisition);
         let Acquisition { producers, asked, .. } = &*acquisition;
@@ -115,20 +134,26 @@ impl ObjectFetcher {
                 deadline = deadline.min(now + MIN_OVERDUE_AGE);
             }
         } else {
-            // What repair cannot find has usually been superseded and pruned everywhere.
             let remaining = self.sources.list_remaining_workers(asked);
-            acquisition.has_skipped_broadcast = acquisition.is_repair
-                && is_first_round
-                && !remaining.is_empty()
-                && !self.sources.begin_bucket_search(key);
-            if remaining.is_empty() || acquisition.has_skipped_broadcast {
+            let has_slow_source = self.has_slow_source(acquisition);
+            // What repair cannot find has usually been superseded and pruned everywhere.
+            let is_probably_pruned =
+                acquisition.is_repair && is_first_round && self.sources.is_searched(key);
+            let is_broadcast_useful = !remaining.is_empty() && !is_probably_pruned;
+            let is_broadcast =
+                is_broadcast_useful && acquisition.escalation.admit_broadcast(now, has_slow_source);
+            acquisition.has_skipped_broadcast = !is_broadcast && !remaining.is_empty();
+            if is_broadcast {
+                if acquisition.is_repair {
+                    self.sources.record_search(key);
+                }
+                for source in remaining {
+                    self.send_request_or_marker(context, key, acquisition, source);
+                }
+            } else if !(is_broadcast_useful && has_slow_source) {
                 match acquisition.round_deadline.filter(|&round_deadline| round_deadline > now) {
                     Some(round_deadline) => deadline = deadline.min(round_deadline),
                     None => return self.fail_round(now, key, acquisition),
-                }
-            } else {
-                for source in remaining {
-                    self.send_request_or_marker(context, key, acquisition, source);
                 }
             }
             acquisition.stage = Stage::Broadcasting;
@@ -140,7 +165,9 @@ impl ObjectFetcher {
         let backoff = acquisition.round_backoff.record_failure();
         acquisition.stage = Stage::Backoff;
         acquisition.stage_deadline = Some(now + backoff);
-        acquisition.report_deadline = None;
-        self.progress.push_back(Progress::Unavailable(key));
+        if acquisition.escalation.admit_report(now) {
+            acquisition.report_deadline = None;
+            self.progress.push_back(Progress::Unavailable(key));
+        }
     }
 }

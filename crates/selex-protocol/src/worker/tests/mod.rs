@@ -1,6 +1,7 @@
 //! Scenarios for one worker of a four-replica cluster. The test plays the coordinator and the peers.
 
 mod abandoned_blocks;
+mod escalation;
 mod fetching;
 mod persistence;
 mod prediction;
@@ -100,6 +101,7 @@ struct Harness {
     tentative_jobs: VecDeque<TentativeJob>,
     requests: VecDeque<SentRequest>,
     responses: Vec<Option<ObjectDelta>>,
+    refusal_count: usize,
 }
 
 impl Harness {
@@ -127,6 +129,7 @@ impl Harness {
             tentative_jobs: VecDeque::new(),
             requests: VecDeque::new(),
             responses: Vec::new(),
+            refusal_count: 0,
         };
         harness.send_command(WorkerCommand::Directory(create_directory(1).into()));
         harness
@@ -168,6 +171,7 @@ impl Harness {
             Action::Send { message: FetchMessage::Response { delta, .. }, .. } => {
                 self.responses.push(delta);
             }
+            Action::Send { message: FetchMessage::Busy { .. }, .. } => self.refusal_count += 1,
             Action::Send { recipient, message: FetchMessage::Request { fetch_id, key, base } } => {
                 let Peer::Worker(source) = recipient else { panic!("request to {recipient:?}") };
                 self.requests.push_back(SentRequest { source, fetch_id, key, base });

@@ -28,7 +28,7 @@ fn one_peer_cannot_occupy_the_disk() {
         harness.handle_inputs(connections.map(|id| create_request(id, key, Vec::new())).collect());
         assert_eq!(harness.responses.iter().flatten().count(), expected_count);
     }
-    assert_eq!(harness.responses.len(), 1002);
+    assert_eq!((harness.responses.len(), harness.refusal_count), (130, 872));
 }
 
 #[test]

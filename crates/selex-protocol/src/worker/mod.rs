@@ -47,6 +47,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
@@ -92,6 +93,8 @@ pub struct Worker {
 /// What every part of the worker uses.
 struct Context {
     now: LocalTime,
+    /// How long ready tasks wait for a thread at present.
+    queue_wait: Duration,
     memory: Memory,
     outbox: Outbox,
     /// The versions that no replica has.
@@ -116,6 +119,7 @@ impl Worker {
             fetcher: ObjectFetcher::new(config.address),
             context: Context {
                 now: LocalTime(0),
+                queue_wait: Duration::ZERO,
                 memory,
                 outbox: Outbox::default(),
                 lost: BTreeSet::new(),

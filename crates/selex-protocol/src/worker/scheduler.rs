@@ -319,6 +319,7 @@ impl Scheduler {
 
     /// Admits tasks, and requests their inputs.
     pub fn collect_inputs(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
+        context.queue_wait = self.get_queue_wait(context.now);
         if !self.backlog.is_empty() && context.now >= self.next_stall_check_at {
             self.exempt_stalled_tasks(context.now);
         }
@@ -384,6 +385,14 @@ impl Scheduler {
             }
         }
         None
+    }
+
+    /// Returns how long the next ready task has waited, unless it has a low priority.
+    fn get_queue_wait(&self, now: LocalTime) -> Duration {
+        let next = self.ready.first().filter(|rank| rank.yields_through == rank.sequence);
+        next.map_or(Duration::ZERO, |rank| {
+            now.duration_since(self.tasks[&rank.sequence].progress.ready_at)
+        })
     }
 
     fn exempt_stalled_tasks(&mut self, now: LocalTime) {

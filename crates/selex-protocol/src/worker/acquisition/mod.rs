@@ -273,7 +273,8 @@ impl ObjectFetcher {
             return;
         }
         let base = context.memory.find_base(key);
-        let timeout = self.sources.get_ranking(is_repair).get_timeout();
+        // A second source's copy is useless until a thread is free.
+        let timeout = self.sources.get_ranking(is_repair).get_timeout().max(context.queue_wait);
         let mut acquisition = Box::new(Acquisition {
             digest,
             producers: producers.to_vec(),

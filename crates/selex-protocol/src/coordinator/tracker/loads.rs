@@ -10,6 +10,8 @@ use crate::coordinator::state::Anchor;
 
 /// How many segments of spread chains keep their workers.
 const RECENT_SEGMENT_COUNT: usize = 8;
+/// An object whose size adds this to its penalty stays on an owner with twice the shortest queue.
+const DOUBLE_QUEUE_PENALTY_US: u64 = 5000;
 
 #[derive(Default)]
 pub(super) struct WorkerLoads {
@@ -38,8 +40,8 @@ impl WorkerLoads {
         }
         let waits = workers.iter_active_infos().map(|worker| (self.get_wait_us(worker), worker.id));
         let (shortest_us, least_loaded) = waits.min()?;
-        // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
-        Some(if wait_us > shortest_us * 5 / 4 + penalty_us { least_loaded } else { owner.id })
+        let tolerance_us = compute_move_tolerance_us(context, penalty_us, shortest_us);
+        Some(if wait_us > shortest_us + tolerance_us { least_loaded } else { owner.id })
     }
 
     /// Like [`Self::choose_worker`], except that a segment of a chain that `is_spread` goes to the
@@ -162,6 +164,18 @@ impl WorkerLoads {
     }
 }
 
+/// Returns by how much an owner's queue may exceed `shortest_us` before a task with `penalty_us` moves.
+///
+/// Long queues differ more by chance, and mean that there is no CPU time for needless fetches. Another
+/// worker fetches the whole object, so the tolerance follows its size, and small objects move first.
+fn compute_move_tolerance_us(context: &Context, penalty_us: u64, shortest_us: u64) -> u64 {
+    let base_penalty_us = context.state.control.rules.selection.base_penalty_us;
+    let size_penalty_us = penalty_us.saturating_sub(base_penalty_us.into());
+    penalty_us
+        + (shortest_us / 4)
+            .max(shortest_us.saturating_mul(size_penalty_us) / DOUBLE_QUEUE_PENALTY_US)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -182,6 +196,19 @@ mod tests {
             });
             assert_eq!(stays, expected);
         }
+    }
+
+    #[test]
+    fn only_small_objects_move_between_long_queues() {
+        let (context, mut loads) = (create_context(2), WorkerLoads::default());
+        let owner = context.workers.get_owner(BUCKET).unwrap();
+        context.workers.iter_ids().for_each(|worker| loads.add_load(worker, 120_000));
+        loads.add_load(owner, 60_000);
+        let stays = [4000, 8000].map(|penalty_us| {
+            let anchor = Anchor { bucket: BUCKET, penalty_us, ..Anchor::default() };
+            loads.choose_worker(&context, anchor) == Some(owner)
+        });
+        assert_eq!(stays, [false, true]);
     }
 
     #[test]

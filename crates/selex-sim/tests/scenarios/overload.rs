@@ -9,6 +9,7 @@ use selex_types::{AdminCommand, Refusal, RequestOptions, RequestPriority, Stage}
 use crate::*;
 
 pub mod backlogs;
+mod fetches;
 mod short_timeouts;
 
 /// Four replicas with four threads execute this many requests of 4 ms per second.

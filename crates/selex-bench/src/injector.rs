@@ -201,6 +201,8 @@ impl Injector {
                 }
                 InjectedFault::Slow => state.switch.slow = true,
                 InjectedFault::WrongResult => state.switch.wrong_result = true,
+                InjectedFault::WrongReply => state.switch.wrong_reply = true,
+                InjectedFault::SlowRelay => state.switch.slow_relay = true,
                 InjectedFault::WrongObject => state.switch.wrong_object = true,
                 InjectedFault::Withhold => state.switch.withhold = true,
                 InjectedFault::Equivocate => state.switch.equivocate = true,

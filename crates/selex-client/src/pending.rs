@@ -50,6 +50,8 @@ pub(crate) struct Pending<S> {
     /// The digest of each distinct answer, with its senders. A replica is in at most one entry.
     answers: Vec<(Digest, ReplicaSet)>,
     pub first_answer_at: Option<Instant>,
+    /// The replicas for which the entry replica has relayed no valid authenticator.
+    pub unverified: ReplicaSet,
     /// Replicas that must be sent the request again.
     pub refusing: ReplicaSet,
     /// Those of them that are overloaded.
@@ -75,6 +77,8 @@ pub(crate) struct Pending<S> {
     resubmitted: ReplicaSet,
     /// When the first poll after an answer left.
     pub polled_at: Option<Instant>,
+    /// The recipients of that poll, until the next one.
+    pub first_polled: ReplicaSet,
     /// The time of the latest poll of any kind, or else of the submission.
     pub last_polled_at: Instant,
     /// `None` while the poll is queued, or the request for the reply credit.
@@ -127,6 +131,8 @@ impl<S: ResultSender> Pending<S> {
             retained_count: 0,
             answers: Vec::new(),
             first_answer_at: None,
+            unverified: ReplicaSet::EMPTY,
+            first_polled: ReplicaSet::EMPTY,
             refusing: ReplicaSet::EMPTY,
             overloaded: ReplicaSet::EMPTY,
             over_quota: ReplicaSet::EMPTY,
@@ -254,21 +260,26 @@ impl<S: ResultSender> Pending<S> {
         self.answers.iter().fold(ReplicaSet::EMPTY, |all, &(_, senders)| all.union(senders))
     }
 
-    pub fn has_mismatch(&self) -> bool {
-        self.answers.len() > 1
+    /// Returns the most replicas outside `excluded` that have sent one answer.
+    pub fn count_matching_answers(&self, excluded: ReplicaSet) -> usize {
+        self.answers
+            .iter()
+            .map(|(_, senders)| senders.difference(excluded).len())
+            .max()
+            .unwrap_or(0)
     }
 
-    /// Makes `answer` the one answer of `replica`, and returns all replicas that have sent it.
+    /// Makes `answer` the one answer of each of `senders`, and returns all replicas that have sent it.
     ///
     /// A correct replica's answer can change: from `Ordered` to `SessionExpired`, for example.
-    pub fn record_answer(&mut self, replica: ReplicaId, answer: Digest) -> ReplicaSet {
-        self.remove_replica(replica);
+    pub fn record_answer(&mut self, senders: ReplicaSet, answer: Digest) -> ReplicaSet {
+        senders.iter().for_each(|replica| self.remove_replica(replica));
         let index = self.answers.iter().position(|&(digest, _)| digest == answer);
         let index = index.unwrap_or_else(|| {
             self.answers.push((answer, ReplicaSet::EMPTY));
             self.answers.len() - 1
         });
-        self.answers[index].1.insert(replica);
+        self.answers[index].1 = self.answers[index].1.union(senders);
         self.answers[index].1
     }
 

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const SLOW_MESSAGE_DELAY: Duration = Duration::from_millis(20);
 /// How many times longer a slow replica's executions take.
 pub const SLOW_EXECUTION_FACTOR: u32 = 5;
+/// How long a slow relay delays a reply.
+pub const SLOW_RELAY_DELAY: Duration = Duration::from_millis(100);
 /// The most that the object store of a slow disk writes.
 pub const SLOW_DISK_BYTES_PER_SECOND: f64 = 5e6;
 /// How much longer each sync of that store takes.
@@ -28,6 +30,8 @@ pub struct Faults {
     pub slow: bool,
     /// Replies, receipts and checkpoint votes are wrong, identically on all such replicas.
     pub wrong_result: bool,
+    /// Receipts are right, but replies and their authenticators are wrong. No peer can detect that.
+    pub wrong_reply: bool,
     /// Object bytes and state-sync data served to peers are wrong, or trickle.
     pub wrong_object: bool,
     /// Withholds a changing mix of replies, receipts, objects and checkpoint votes from a changing
@@ -35,6 +39,8 @@ pub struct Faults {
     pub withhold: bool,
     /// Sends conflicting proposals, votes, receipts and replies to different peers.
     pub equivocate: bool,
+    /// Delays each reply that it relays by [`SLOW_RELAY_DELAY`].
+    pub slow_relay: bool,
     /// Applies [`SLOW_DISK_BYTES_PER_SECOND`] and [`SLOW_DISK_SYNC_DELAY`].
     pub slow_disk: bool,
     /// The delay of each message to the replicas of a site, in microseconds.

@@ -45,6 +45,8 @@ pub struct Options {
     pub revision: selex_types::Revision,
     /// Random network faults also abandon blocks that their voters have checked.
     pub abandons_blocks: bool,
+    /// The clients ask for no relayed replies, like those of wire version 6.
+    pub has_direct_replies: bool,
     /// The initial objects are [`SHARED_OBJECT`] and those from 0 to `object_count - 1`.
     pub object_count: u64,
     /// Gives the objects log-normal sizes, in place of mostly tiny ones. They share their pages.
@@ -91,6 +93,7 @@ impl Options {
             execution: ExecutionMode::Selective,
             revision: selex_types::Revision::NEWEST,
             abandons_blocks: false,
+            has_direct_replies: false,
             object_count: 40,
             mean_object_bytes: None,
             bucket_count: 11,

@@ -200,10 +200,11 @@ impl Cluster {
         let (replicas, correct) = (self.draw_replica_set(), Faults::default());
         match self.random.random_range(0..17) {
             0 | 1 => self.add_behavior(replica, Faults { wrong_result: true, ..correct }),
-            2 => self.add_behavior(replica, Faults { wrong_object: true, ..correct }),
+            2 => self
+                .add_behavior(replica, Faults { wrong_object: true, wrong_reply: true, ..correct }),
             3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
             4 => self.add_behavior(replica, Faults { equivocate: true, ..correct }),
-            5 => self.add_behavior(replica, Faults { slow: true, ..correct }),
+            5 => self.add_behavior(replica, Faults { slow: true, slow_relay: true, ..correct }),
             6 => {
                 self.add_behavior(replica, FalseClaims);
                 self.add_behavior(replica, FalseMissing::new(self.options.object_count));

@@ -136,6 +136,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
         keyed_share: 0.2,
         abandons_blocks: seed.is_multiple_of(2),
+        has_direct_replies: seed.is_multiple_of(7),
         predictor: PREDICTORS[(seed / 3) as usize % PREDICTORS.len()],
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
         max_verification_delay: Duration::from_millis([0, 1, 30][(seed / 3 % 3) as usize]),

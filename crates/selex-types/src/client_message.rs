@@ -90,6 +90,8 @@ pub enum ServerMessage {
     NotForwarded {
         request_digest: Digest,
     },
+    /// Only for a connection with [`crate::ReplyOptions::is_relayed`].
+    RelayedReply(crate::RelayedReply),
 }
 
 impl ServerMessage {
@@ -115,6 +117,12 @@ pub enum Answer {
     /// The session was evicted, and the request no longer executes. If it did earlier, it is a read or
     /// has an idempotency key, so a new number cannot give it a second effect.
     SessionClosed,
+}
+
+impl Answer {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::of_value("selex answer", self)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

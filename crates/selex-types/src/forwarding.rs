@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{CallProgress, Digest, PublicKey, Quorums, ReplicaId, Request};
+use crate::{
+    CallProgress, Digest, PublicKey, Quorums, ReplicaId, ReplyKey, ReplyOptions, Request,
+    since_wire_7,
+};
 
 /// The name of one client's connections, which is the same at all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -29,6 +32,11 @@ impl AddressProof {
         Self { preimage: derive_preimage(replica), commitments }
     }
 
+    /// The key has its own domain, since every replica gets the plain hash of the preimage.
+    pub fn derive_reply_key(&self) -> ReplyKey {
+        ReplyKey(Digest::of_value("selex reply key", &self.preimage))
+    }
+
     /// Returns the address, if the proof is for `replica`.
     pub fn verify_address(&self, quorums: Quorums, replica: ReplicaId) -> Option<ReplyAddress> {
         let is_valid = self.commitments.len() == quorums.replica_count
@@ -48,6 +56,12 @@ pub struct ReplySubscription {
     pub proof: Option<AddressProof>,
     /// The keys to add.
     pub keys: Vec<PublicKey>,
+    /// They replace the earlier ones.
+    #[borsh(
+        serialize_with = "since_wire_7::serialize",
+        deserialize_with = "since_wire_7::deserialize"
+    )]
+    pub options: ReplyOptions,
 }
 
 impl ReplySubscription {

@@ -40,6 +40,8 @@ pub enum InjectedFault {
     Equivocate,
     SlowDisk,
     Stall,
+    WrongReply,
+    SlowRelay,
 }
 
 /// One fault in every period, on 1 to f replicas. Kinds are drawn without replacement, and wipes
@@ -78,7 +80,7 @@ impl std::fmt::Display for Fault {
 }
 
 impl InjectedFault {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Pause,
         Self::Kill,
         Self::Wipe,
@@ -91,6 +93,8 @@ impl InjectedFault {
         Self::Equivocate,
         Self::SlowDisk,
         Self::Stall,
+        Self::WrongReply,
+        Self::SlowRelay,
     ];
 }
 

@@ -1,16 +1,17 @@
 //! Which replicas are sent a new request.
 //!
-//! It goes to one entry replica, which forwards it to the others. Their replies come directly, to the
-//! reply address that this client has subscribed to. Once an entry replica has disconnected or failed a
+//! It goes to one entry replica, which forwards it to the others. Their replies come through that replica or
+//! directly, to the reply address that this client has subscribed to. Once an entry replica has disconnected or failed a
 //! [probe](super::silence), its requests *fall back* to another, at most f times each.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{
-    AddressProof, ClientMessage, Digest, PublicKey, Quorums, ReplicaId, ReplicaSet,
-    ReplySubscription, encode,
+    AddressProof, ClientMessage, Digest, PublicKey, Quorums, ReplicaId, ReplicaSet, ReplyKey,
+    ReplyOptions, ReplySubscription, encode,
 };
 
 use super::link::Link;
@@ -23,6 +24,9 @@ pub(super) struct EntrySelector {
     quorums: Quorums,
     /// It determines the reply address.
     secret: Digest,
+    /// By replica. They derive from `secret`.
+    reply_keys: Vec<ReplyKey>,
+    options: ReplyOptions,
     /// The connected replicas that have confirmed the subscription.
     subscribed: ReplicaSet,
     /// The signing keys whose replies this client has asked for.
@@ -67,6 +71,8 @@ impl EntrySelector {
         Self {
             quorums,
             secret,
+            reply_keys: derive_reply_keys(secret, quorums),
+            options: ReplyOptions { is_relayed: true, distrusted: ReplicaSet::EMPTY },
             subscribed: ReplicaSet::EMPTY,
             keys: BTreeSet::new(),
             confirmed_key_counts: vec![0; quorums.replica_count],
@@ -89,6 +95,28 @@ impl EntrySelector {
         find_entry(self.list_active()).or(find_entry(self.subscribed))
     }
 
+    pub fn get_reply_key(&self, replica: ReplicaId) -> Option<ReplyKey> {
+        self.reply_keys.get(replica.index()).copied()
+    }
+
+    /// Tells the `connected` replicas if `distrusted` has changed, and returns whether it has.
+    pub fn set_distrusted(
+        &mut self,
+        distrusted: ReplicaSet,
+        connected: ReplicaSet,
+        link: &mut Link,
+    ) -> bool {
+        let has_changed = std::mem::replace(&mut self.options.distrusted, distrusted) != distrusted;
+        if has_changed {
+            link.push_without_marker(connected, self.encode_subscription(None, Vec::new()));
+        }
+        has_changed
+    }
+
+    fn encode_subscription(&self, proof: Option<AddressProof>, keys: Vec<PublicKey>) -> Bytes {
+        encode(&ClientMessage::Subscribe(ReplySubscription { proof, keys, options: self.options }))
+    }
+
     pub fn record_message(&mut self, replica: ReplicaId, now: Instant) {
         self.heard_at[replica.index()] = Some(now);
     }
@@ -109,11 +137,7 @@ impl EntrySelector {
             return self.keys.contains(&key);
         }
         if self.keys.insert(key) && !self.subscribed.is_empty() {
-            let subscription = ReplySubscription { proof: None, keys: vec![key] };
-            link.push_without_marker(
-                self.subscribed,
-                encode(&ClientMessage::Subscribe(subscription)),
-            );
+            link.push_without_marker(self.subscribed, self.encode_subscription(None, vec![key]));
         }
         true
     }
@@ -127,6 +151,7 @@ impl EntrySelector {
     /// Changes the address, since a former member could claim it at its successor.
     pub fn replace_secret(&mut self) {
         self.secret = Digest::of_value("selex next reply secret", &self.secret);
+        self.reply_keys = derive_reply_keys(self.secret, self.quorums);
         self.subscribed = ReplicaSet::EMPTY;
     }
 
@@ -139,8 +164,7 @@ impl EntrySelector {
             }
             let proof =
                 (!is_subscribed).then(|| AddressProof::new(self.secret, self.quorums, replica));
-            let keys = self.keys.iter().copied().collect();
-            let frame = encode(&ClientMessage::Subscribe(ReplySubscription { proof, keys }));
+            let frame = self.encode_subscription(proof, self.keys.iter().copied().collect());
             link.push_without_marker(ReplicaSet::single(replica), frame);
         }
     }
@@ -153,7 +177,7 @@ impl EntrySelector {
         let (active, tried) = (self.list_active(), self.replaced.union(failed));
         self.replaced = if active.difference(tried).is_empty() { failed } else { tried };
         let untried = active.difference(self.replaced);
-        let near = untried.difference(self.list_distant());
+        let near = untried.difference(self.list_distant().union(self.options.distrusted));
         let candidates = if near.is_empty() { untried } else { near };
         let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
         self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
@@ -202,6 +226,11 @@ impl EntrySelector {
         };
         self.subscribed.iter().filter(is_active).collect()
     }
+}
+
+fn derive_reply_keys(secret: Digest, quorums: Quorums) -> Vec<ReplyKey> {
+    let derive_key = |replica| AddressProof::new(secret, quorums, replica).derive_reply_key();
+    quorums.all().iter().map(derive_key).collect()
 }
 
 fn find_next_replica(replicas: ReplicaSet, first: ReplicaId) -> Option<ReplicaId> {

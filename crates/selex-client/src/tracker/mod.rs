@@ -9,8 +9,9 @@
 //! | `UnknownRequest` for a probe, or a closed connection | change the entry replica, and submit its requests to the new one |
 //! | a new connection | subscribe, and submit all pending requests |
 //! | f + 1 matching answers | accept |
-//! | differing answers | poll the other replicas at once |
-//! | too few answers | poll after as long again as the first answer took |
+//! | a relayed reply | count its answer for the relay, and for each valid authenticator |
+//! | too few matching answers | after as long again as the first answer took, poll as many replicas as are missing, then f more, then all |
+//! | a wrong answer or authenticator | name its replica as [distrusted](replies), and change the entry replica if it cost a poll |
 //! | no answer for several typical latencies | poll, with backoff, unless the request is probably queued |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
@@ -30,8 +31,10 @@ mod attempts;
 mod entry;
 mod flows;
 mod link;
+mod polls;
 mod quota;
 mod refusals;
+mod replies;
 mod scheduling;
 mod silence;
 mod timeouts;
@@ -54,12 +57,10 @@ pub(crate) use self::flows::FlowId;
 use self::flows::Flows;
 use self::link::Link;
 use self::quota::ReplyCredits;
+use self::replies::Distrust;
 use self::silence::Silence;
 use crate::clock::{ClusterClock, MAX_REFRESH_INTERVAL, TimeSample};
-use crate::delays::{
-    MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_POLL_DELAY, MIN_SILENCE_DELAY,
-    add_jitter,
-};
+use crate::delays::{MAX_RETRY_DELAY, MIN_HEDGE_DELAY, MIN_SILENCE_DELAY, add_jitter};
 use crate::pending::{Pending, scale_lifetime};
 use crate::random::create_generator;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -95,6 +96,7 @@ pub struct Tracker<S> {
     credits: ReplyCredits,
     connected: ReplicaSet,
     entries: EntrySelector,
+    distrust: Distrust,
     silence: Silence,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
@@ -114,6 +116,7 @@ impl<S: ResultSender> Tracker<S> {
     pub fn with_secret(quorums: Quorums, secret: Digest, now: Instant) -> Self {
         Self {
             entries: EntrySelector::new(quorums, secret),
+            distrust: Distrust::default(),
             silence: Silence::default(),
             quorums,
             clock: ClusterClock::new(quorums, now),
@@ -310,6 +313,7 @@ impl<S: ResultSender> Tracker<S> {
             ServerMessage::Reply { request_digest, answer } => {
                 self.handle_answer(replica, request_digest, answer, now);
             }
+            ServerMessage::RelayedReply(reply) => self.handle_relayed_reply(replica, reply, now),
             ServerMessage::Refusal { request_digest, reason } => {
                 tracing::debug!(%replica, ?reason, "a request was refused");
                 if reason == Refusal::UnknownRequest {
@@ -329,6 +333,25 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
+        let answer_digest = answer.compute_digest();
+        self.count_answer(
+            replica,
+            ReplicaSet::single(replica),
+            digest,
+            (answer, answer_digest),
+            now,
+        );
+    }
+
+    /// Counts an answer that `replica` has delivered for `senders`.
+    fn count_answer(
+        &mut self,
+        replica: ReplicaId,
+        senders: ReplicaSet,
+        digest: Digest,
+        (answer, answer_digest): (Answer, Digest),
+        now: Instant,
+    ) {
         // Each such request is ordered, and stays in memory until the call ends. So a faulty leader
         // must not set their rate.
         if matches!(answer, Answer::Ordered { result: Err(Failure::TableNodeFull(_)), .. })
@@ -338,18 +361,15 @@ impl<S: ResultSender> Tracker<S> {
             return self.handle_refusal(replica, digest, Refusal::NotReady, now);
         }
         let Some(pending) = self.pending.get_mut(&digest) else { return };
-        let senders = pending.record_answer(replica, Digest::of_value("selex answer", &answer));
+        let senders = pending.record_answer(senders, answer_digest);
         if senders.len() >= self.quorums.weak() {
             let result = pending.convert_answer(answer, self.quorums, now);
             return self.accept_result(digest, senders, result, now);
         }
         let first_answer_at = *pending.first_answer_at.get_or_insert(now);
         if pending.polled_at.is_none() {
-            // Executors finish further apart when queues are long, and polls would then only add load.
-            let max_delay = self.typical_latency.clamp(MAX_HEDGE_DELAY, REFRESH_INTERVAL);
-            let delay = (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, max_delay);
             pending.poll_due_at =
-                Some(if pending.has_mismatch() { now } else { first_answer_at + delay });
+                Some(first_answer_at + polls::compute_poll_delay(pending, self.typical_latency));
             update_timer(&mut self.timers, pending, self.quorums);
         }
     }
@@ -390,13 +410,7 @@ impl<S: ResultSender> Tracker<S> {
         self.link.acknowledge_bytes(pending.link_offset);
         self.link.round_trip.record_upper_bound(now - pending.submitted_at);
         self.record_overtaking(&pending, now);
-        // Its entry replica may have changed the reply address.
-        if let Some(forwarding) = pending.forwarding
-            && !forwarding.probed.is_empty()
-            && pending.polled_at.is_some()
-        {
-            self.entries.replace_entry(forwarding.entries);
-        }
+        self.judge_repliers(&pending, senders, now);
         self.widen_flows(&pending, now);
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);

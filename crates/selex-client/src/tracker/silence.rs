@@ -2,13 +2,13 @@
 //!
 //! Both leave requests unanswered. If each such request were repeated, a delay would multiply the load that
 //! has caused it. So a client sends only a *probe* per interval: a poll for its newest overdue request, to
-//! one replica. A replica that has the request stays silent. `UnknownRequest` shows that the entry replica
+//! one replica. A replica that has the request replies once it trusts the outcome. `UnknownRequest` shows that the entry replica
 //! has failed, and all of its requests then fall back to another.
 //!
-//! The poll after silence reaches all replicas. It needs a sign that the request is not just queued: a later
+//! The poll after silence reaches f + 1 replicas, and then all. It needs a sign that the request is not just queued: a later
 //! transmission was answered, as in RACK (RFC 8985), or none at all. In the second case, one request polls for all.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use selex_types::timing::REFRESH_INTERVAL;
 use selex_types::{Digest, ReplicaId, ReplicaSet};
@@ -69,6 +69,13 @@ impl<S: ResultSender> Tracker<S> {
             }
         }
         forwarding.check_at = self.silence.next_probe_at;
+    }
+
+    /// Postpones the next probe after one whose request was only slow, and took `latency`. In a slow
+    /// cluster, every request would otherwise have one.
+    pub(super) fn record_useless_probe(&mut self, latency: Duration, now: Instant) {
+        let interval = (4 * latency.min(self.typical_latency)).min(REFRESH_INTERVAL);
+        self.silence.next_probe_at = self.silence.next_probe_at.max(Some(now + interval));
     }
 
     /// Handles `UnknownRequest` from `replica`. Only the first response to a poll counts, or a faulty

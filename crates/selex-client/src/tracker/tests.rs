@@ -136,14 +136,16 @@ fn count_submissions(messages: Vec<ClientMessage>) -> usize {
 }
 
 #[test]
-fn missing_answer_is_polled_after_the_delay_and_a_mismatch_at_once() {
+fn missing_or_differing_answer_is_polled_after_the_delay() {
     let mut fixture = Fixture::new();
     let digest = fixture.submit_request();
     fixture.deliver_answer(0, digest, 1);
     assert_eq!([14, 1].map(|duration_ms| fixture.advance_clock(duration_ms).len()), [0, 1]);
+    fixture.deliver_answer(1, digest, 1);
     let digest = fixture.submit_request();
     fixture.deliver_answer(0, digest, 1);
     fixture.deliver_answer(1, digest, 2);
+    assert_eq!(fixture.advance_clock(14), []);
     assert!(matches!(fixture.advance_clock(1)[..], [ClientMessage::Poll { .. }]));
 }
 
@@ -632,5 +634,6 @@ fn last_deadline_allows_for_the_slew_since_an_old_report() {
 
 mod backlog;
 mod entry;
+mod relayed_replies;
 mod reply_quota;
 mod reuse;

@@ -2,12 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::timing::REFRESH_INTERVAL;
-use selex_types::{Digest, ReplicaSet};
+use selex_types::ReplicaSet;
 
 use super::Tracker;
 use super::flows::{FlowId, Queued};
-use crate::delays::{MIN_SILENCE_DELAY, add_jitter};
 use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
@@ -130,19 +128,6 @@ impl<S: ResultSender> Tracker<S> {
         is_sent
     }
 
-    /// Returns whether the poll was still needed. An answer may have scheduled another since.
-    pub(super) fn send_queued_poll(&mut self, pending: &mut Pending<S>, now: Instant) -> bool {
-        if pending.poll_due_at.is_some() || self.credits.is_queued(pending) {
-            return false;
-        }
-        let is_sent = self.can_poll_help(pending, now);
-        match is_sent {
-            true => self.send_poll(pending, now),
-            false => self.schedule_poll(pending, now),
-        }
-        is_sent
-    }
-
     pub(super) fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
         if !pending.request.was_sent() {
             // Its wait for the reply credit says nothing about the cluster.
@@ -170,66 +155,5 @@ impl<S: ResultSender> Tracker<S> {
         if is_extended && std::mem::take(&mut pending.has_late_response) {
             self.link.time_attempt(pending.attempt.digest, now);
         }
-    }
-
-    /// Returns the time from a request's first submission until its poll after silence.
-    pub(super) fn get_silence_delay(&self) -> Duration {
-        self.bound_silence_delay(2 * self.typical_latency)
-    }
-
-    /// Returns false for an unanswered request that is refused, or probably waits in the pools: others are
-    /// being accepted after similar waits, or nothing shows that it is lost.
-    fn can_poll_help(&self, pending: &Pending<S>, now: Instant) -> bool {
-        let has_usual_age = now < pending.expires_at
-            && now - pending.submitted_at < 4 * self.typical_latency
-            && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY);
-        let is_probably_pooled = has_usual_age || !self.is_silence_suspect(pending, now);
-        let is_refused = self.connected.difference(pending.refusing).is_empty();
-        pending.first_answer_at.is_some() || !(is_probably_pooled || is_refused)
-    }
-
-    /// Returns `count` of `candidates` for the request with `digest`, the active ones first.
-    pub(super) fn select_poll_recipients(
-        &self,
-        candidates: ReplicaSet,
-        digest: Digest,
-        count: usize,
-    ) -> ReplicaSet {
-        let (active, offset) = (self.entries.list_active(), digest.0[1]);
-        let mut replicas = Vec::from_iter(candidates.iter());
-        replicas.sort_by_key(|&replica| (!active.contains(replica), replica.0 ^ offset));
-        replicas.into_iter().take(count).collect()
-    }
-
-    fn send_poll(&mut self, pending: &mut Pending<S>, now: Instant) {
-        // Later polls include the replicas that have answered, since their answers can change.
-        let is_first = pending.polled_at.is_none();
-        let skipped = if is_first { pending.get_answered() } else { ReplicaSet::EMPTY };
-        // A replica that refused the request still learns it from its block.
-        let is_ordered = pending.first_answer_at.is_some();
-        let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
-        let mut recipients = self.connected.difference(skipped);
-        if is_first && is_ordered && !pending.has_mismatch() {
-            // That suffices for the missing answers if f of the recipients are faulty.
-            let count = self.quorums.strong().saturating_sub(pending.get_answered().len());
-            recipients = self.select_poll_recipients(recipients, pending.attempt.digest, count);
-        }
-        if !is_ordered {
-            self.record_silence_poll(pending, recipients, now);
-        }
-        self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
-        pending.last_polled_at = now;
-        pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
-        self.schedule_poll(pending, now);
-    }
-
-    /// Schedules the poll after silence, with a backoff that grows with the request's age.
-    fn schedule_poll(&self, pending: &mut Pending<S>, now: Instant) {
-        let delay = self.bound_silence_delay(now - pending.submitted_at);
-        pending.poll_due_at = Some(now + add_jitter(delay, pending.attempt.digest));
-    }
-
-    fn bound_silence_delay(&self, delay: Duration) -> Duration {
-        self.link.round_trip.get_timeout(delay.clamp(MIN_SILENCE_DELAY, REFRESH_INTERVAL))
     }
 }

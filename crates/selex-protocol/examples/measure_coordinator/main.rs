@@ -122,7 +122,8 @@ impl<'a> Replica<'a> {
         for client in (0..workload::CLIENT_COUNT).map(ClientId) {
             let proof = AddressProof::new(Digest::of_value("secret", &client), QUORUMS, id);
             let keys = vec![workload::create_key("client", client.0).public_key()];
-            let subscription = ReplySubscription { proof: Some(proof), keys };
+            let options = selex_types::ReplyOptions { is_relayed: true, ..Default::default() };
+            let subscription = ReplySubscription { proof: Some(proof), keys, options };
             ordering.handle_input(
                 get_time(0),
                 OrderingInput::Subscribe(get_connection(client), subscription),

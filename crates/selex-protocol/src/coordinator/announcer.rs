@@ -69,6 +69,7 @@ impl Announcer {
                 start_nonce,
                 sent_at_us: context.now.0,
                 echo_us: 0,
+                relays_replies: true,
             };
             outbox.broadcast_heartbeat(heartbeat);
             self.publish_directory(context, outbox);

@@ -140,8 +140,17 @@ impl Context {
 
     /// Returns whether this replica is among the first `count` of `candidates` in a bucket's ranking.
     pub fn is_substitute(&self, bucket: BucketId, candidates: ReplicaSet, count: usize) -> bool {
+        self.select_substitutes(bucket, candidates, count).contains(self.config.replica)
+    }
+
+    /// Returns the first `count` of `candidates` in the ranking of `bucket`.
+    pub fn select_substitutes(
+        &self,
+        bucket: BucketId,
+        candidates: ReplicaSet,
+        count: usize,
+    ) -> ReplicaSet {
         let ranking = self.state.placement.rank_replicas(bucket, self.state.control.get_demoted());
-        let mut substitutes = ranking.filter(|&replica| candidates.contains(replica)).take(count);
-        substitutes.any(|replica| replica == self.config.replica)
+        ranking.filter(|&replica| candidates.contains(replica)).take(count).collect()
     }
 }

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use selex_types::{
     AbortVote, ClientId, ClientTable, ControlState, Digest, Height, ObjectId, PeerMessage,
-    PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot, StageHistograms,
-    StartNonce,
+    PublicKey, Query, ReplicaId, ReplyKey, ReplyOptions, Report, ResultSlot, Sequence, Signed,
+    Snapshot, StageHistograms, StartNonce,
 };
 
 use super::admission::PendingCall;
 use super::descriptor::BlockDescriptors;
 use super::history::{ChangeQuery, ProofQuery};
 use super::state::{Cut, Prediction};
+use super::subscribers::Subscriber;
 use super::{AgreementCommand, ConnectionId, Requester, SharedRequest};
 use crate::PeerError;
 
@@ -37,6 +38,8 @@ pub(crate) enum OrderingEvent {
     Predicted(Vec<(SharedRequest, Prediction)>),
     Applied(Box<AppliedBlock>),
     Subscribed(Subscription),
+    /// `None` once the connection has no reply address.
+    ReplyTarget(ConnectionId, Option<ReplyTarget>),
     /// Answers [`TrackingEvent::Installed`]. The events above describe the replaced state until then.
     Installed,
     /// A query that its sender may ask.
@@ -65,11 +68,17 @@ pub(crate) struct AppliedBlock {
 
 /// A connection that waits for the reply to an ordered request.
 pub(crate) struct Subscription {
-    pub connection: ConnectionId,
-    pub has_polled: bool,
+    pub subscriber: Subscriber,
     pub request_digest: Digest,
     pub sequence: Sequence,
     pub result_slot: ResultSlot,
+}
+
+/// How a connection with a reply address gets its replies.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplyTarget {
+    pub key: ReplyKey,
+    pub options: ReplyOptions,
 }
 
 /// Sent with each tick.

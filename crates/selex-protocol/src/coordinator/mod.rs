@@ -47,6 +47,7 @@ mod request_summary;
 mod routing;
 mod state;
 mod state_sync;
+mod subscribers;
 mod superseded_losses;
 #[cfg(test)]
 mod testing;

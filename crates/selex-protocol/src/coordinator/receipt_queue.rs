@@ -84,7 +84,7 @@ mod tests {
     fn push_and_drain(queue: &mut ReceiptQueue, now: LocalTime) -> Vec<(ReplicaSet, u32)> {
         let content = ReceiptContent::Abbreviated(OutcomeDigest::default());
         let (receipt, mut actions) =
-            (Receipt { sequence: Sequence(1), content, worker: None }, vec![]);
+            (Receipt { sequence: Sequence(1), content, worker: None, authenticator: None }, vec![]);
         for peer in [1, 2].map(ReplicaId) {
             queue.push::<&[u8]>(peer, &receipt, now, &mut actions);
         }

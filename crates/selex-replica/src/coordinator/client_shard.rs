@@ -284,7 +284,9 @@ impl ClientShard {
             ServerMessage::Reply { answer: Answer::Invalid(_), .. } => {
                 CONNECTION_LIMIT.compute_cost(0, INVALID_REQUEST_ITEM_COUNT, 0)
             }
-            ServerMessage::Reply { .. } => CONNECTION_LIMIT.compute_cost(0, 0, frame_bytes),
+            ServerMessage::Reply { .. } | ServerMessage::RelayedReply(_) => {
+                CONNECTION_LIMIT.compute_cost(0, 0, frame_bytes)
+            }
             _ => return,
         };
         if let Some(client) = self.connections.get_state(key) {

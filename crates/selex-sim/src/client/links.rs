@@ -227,25 +227,27 @@ impl Cluster {
         message: &ServerMessage,
     ) -> Option<Answer> {
         let Clients { handles, submissions, .. } = &mut self.clients;
-        match message {
-            ServerMessage::Refusal { request_digest, reason } => {
-                submissions[handles.get(request_digest)?.0].refusals.push((sender, *reason));
-                None
-            }
-            ServerMessage::Reply { request_digest, answer } => {
-                let replies = &mut submissions[handles.get(request_digest)?.0].replies;
-                match replies.iter_mut().find(|(known, _)| known == answer) {
-                    Some((_, senders)) => _ = senders.insert(sender),
-                    None => replies.push((answer.clone(), ReplicaSet::single(sender))),
-                }
-                Some(answer.clone())
-            }
-            _ => None,
+        if let ServerMessage::Refusal { request_digest, reason } = message {
+            submissions[handles.get(request_digest)?.0].refusals.push((sender, *reason));
         }
+        let (request_digest, answer) = super::find_answer(message)?;
+        let mut added = ReplicaSet::single(sender);
+        if let ServerMessage::RelayedReply(reply) = message {
+            added = added.union(reply.authenticators.iter().map(|it| it.0).collect());
+        }
+        let replies = &mut submissions[handles.get(&request_digest)?.0].replies;
+        match replies.iter_mut().find(|(known, _)| *known == answer) {
+            Some((_, senders)) => *senders = senders.union(added),
+            None => replies.push((answer.clone(), added)),
+        }
+        Some(answer)
     }
 
     fn send_client_frame(&mut self, recipients: ReplicaSet, frame: &Bytes) {
-        let message = decode(frame).expect("the client's frames are decodable");
+        let mut message = decode(frame).expect("the client's frames are decodable");
+        if let ClientMessage::Subscribe(subscription) = &mut message {
+            subscription.options.is_relayed &= !self.options.has_direct_replies;
+        }
         let submitted = match &message {
             ClientMessage::Submit(request, progress) => {
                 Some(self.check_submission(request, *progress))

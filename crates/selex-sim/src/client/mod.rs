@@ -19,7 +19,7 @@ use selex_types::timing::MAX_TIMEOUT;
 use selex_types::{
     AdminCommand, Answer, ClientId, Command, Digest, Failure, IdempotencyKey, Quorums, Refusal,
     ReplicaId, ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey,
-    Sequence, Timestamp, encode,
+    Sequence, ServerMessage, Timestamp, encode,
 };
 
 pub(crate) use self::links::{ClientEvent, Submitted};
@@ -27,6 +27,15 @@ pub use self::traffic::{Direction, MessageCounts, MessageKind};
 use crate::genesis::{CLUSTER, create_client_key};
 use crate::service::DigestService;
 use crate::{Cluster, Operation};
+
+/// Returns the request's digest and the answer of a direct or a relayed reply.
+pub(crate) fn find_answer(message: &ServerMessage) -> Option<(Digest, Answer)> {
+    match message {
+        ServerMessage::Reply { request_digest, answer } => Some((*request_digest, answer.clone())),
+        ServerMessage::RelayedReply(reply) => Some((reply.request_digest, reply.get_answer())),
+        _ => None,
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestHandle(usize);

@@ -88,7 +88,7 @@ impl Cluster {
         message: &ServerMessage,
     ) -> Duration {
         let kind = match message {
-            ServerMessage::Reply { .. } => MessageKind::Reply,
+            ServerMessage::Reply { .. } | ServerMessage::RelayedReply(_) => MessageKind::Reply,
             ServerMessage::Refusal { .. } | ServerMessage::NotForwarded { .. } => {
                 MessageKind::Refusal
             }

@@ -167,10 +167,10 @@ impl Cluster {
                 self.query_response = Some(response);
             }
             Action::SendToClient { connection, message } => {
-                if let ServerMessage::Reply { request_digest, answer } = &message
+                if let Some((request_digest, answer)) = crate::client::find_answer(&message)
                     && !self.nodes[node].may_be_overruled
                 {
-                    self.oracle.record_answer(*request_digest, answer);
+                    self.oracle.record_answer(request_digest, &answer);
                 }
                 self.send_to_client(node, connection, message);
             }

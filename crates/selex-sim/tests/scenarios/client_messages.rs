@@ -7,10 +7,10 @@ use selex_types::Refusal;
 use crate::*;
 
 /// The rate of one of 3,000 firms that together send 40,000 requests per second.
-const FIRM_RATE: u32 = 13;
+pub const FIRM_RATE: u32 = 13;
 
 /// Offers `load` for `duration`, and waits for its calls. Returns their number and the messages.
-fn count_messages(
+pub fn count_messages(
     cluster: &mut Cluster,
     load: &Load,
     duration: Duration,
@@ -22,7 +22,7 @@ fn count_messages(
     (cluster.get_submissions().len() - first, cluster.take_message_counts())
 }
 
-fn create_firm_load(requests_per_second: u32) -> Load {
+pub fn create_firm_load(requests_per_second: u32) -> Load {
     Load { client: Some(CLIENT), ..Load::new(requests_per_second) }
 }
 

@@ -105,7 +105,7 @@ fn entry_replica_cannot_make_others_repeat_a_reply() {
     let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.run_for(SECOND);
     let expected = cluster.get_submission(first).replies.clone();
-    assert_eq!(expected[0].1.len(), 4);
+    assert_eq!(expected[0].1, get_ranked(&cluster, 0..4).union(ReplicaSet::single(entry)));
     let second = cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
     cluster.run_for(SECOND);
     assert!(cluster.get_submission(second).get_result().is_ok());

@@ -24,7 +24,8 @@ fn substitute_fetches_only_the_requested_object() {
 
 #[test]
 fn three_colluding_maintainers_are_outvoted() {
-    let mut cluster = start_cluster(3);
+    // A relay would not pass the wrong replies on.
+    let mut cluster = Cluster::start(Options { has_direct_replies: true, ..Options::new(3) });
     let faulty_replicas = get_ranked(&cluster, 0..3);
     for faulty_replica in faulty_replicas.iter() {
         cluster.add_behavior(faulty_replica, Faults { wrong_result: true, ..Faults::default() });
@@ -56,7 +57,10 @@ fn wrong_object_bytes_are_rejected() {
 
 #[test]
 fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
-    let mut cluster = start_cluster_without_hedges();
+    // A relayed reply could itself wait for the query.
+    let mut options = Options { has_direct_replies: true, ..Options::new(3) };
+    options.tuning.hedge_percent = 0;
+    let mut cluster = Cluster::start(options);
     let recipients = get_ranked(&cluster, 5..10);
     let withhold = Withhold { traffic: Traffic::Receipts, recipients, delay: None };
     cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], withhold);

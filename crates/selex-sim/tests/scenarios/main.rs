@@ -28,6 +28,7 @@ mod lost_key_index;
 mod lost_outcomes;
 mod object_votes;
 mod overload;
+mod relayed_replies;
 mod repair;
 mod repeats;
 mod report_limits;

@@ -96,10 +96,7 @@ impl Message for ServerMessage {
 
 type PeerFrame = (u8, PeerMessage);
 
-impl Message for PeerFrame {
-    /// `Receipts`.
-    const UNCHANGED_PREFIXES: &[&[u8]] = &[&[COORDINATOR_TAG, 1]];
-}
+impl Message for PeerFrame {}
 
 impl Message for WorkerCommand {}
 
@@ -156,7 +153,10 @@ fn upgrade_frame<M: Message>(frame: Bytes) -> Option<Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{FetchResource, ObjectDelta};
+    use selex_types::{
+        Authenticator, FetchResource, ObjectDelta, OutcomeDigest, Receipt, ReceiptContent,
+        ReplyOptions, ReplySubscription, Sequence,
+    };
 
     use super::*;
 
@@ -172,5 +172,36 @@ mod tests {
         assert_eq!(frame.len(), expected.len());
         let origin = FrameOrigin { purpose: Purpose::Fetch, is_from_dialer: false };
         assert_eq!((PEER.downgrade)(origin, frame), Some(expected));
+    }
+
+    #[test]
+    fn version_6_has_receipts_without_authenticators() {
+        let origin = FrameOrigin { purpose: Purpose::Peer, is_from_dialer: true };
+        let encode_receipt = |authenticator| {
+            let content = ReceiptContent::Abbreviated(OutcomeDigest([7; 16]));
+            let receipt = Receipt { sequence: Sequence(1), content, worker: None, authenticator };
+            encode(&(COORDINATOR_TAG, PeerMessage::Receipts([receipt].into_iter().collect())))
+        };
+        // The tags, the count, the length and the header precede the digest.
+        let expected = Bytes::from([&[1, 1, 1, 0, 0, 0, 17, 0, 0, 0, 100][..], &[7; 16]].concat());
+        let frame = encode_receipt(Some(Authenticator([9; 16])));
+        assert_eq!((PEER.downgrade)(origin, frame), Some(expected.clone()));
+        assert_eq!((PEER.upgrade)(origin, expected), Some(encode_receipt(None)));
+    }
+
+    #[test]
+    fn subscription_of_version_6_asks_for_direct_replies() {
+        let origin = FrameOrigin { purpose: Purpose::Client, is_from_dialer: true };
+        let encode_subscription = |is_relayed| {
+            let options = ReplyOptions { is_relayed, ..ReplyOptions::default() };
+            encode(&ClientMessage::Subscribe(ReplySubscription {
+                proof: None,
+                keys: Vec::new(),
+                options,
+            }))
+        };
+        let expected = Bytes::from_static(&[4, 0, 0, 0, 0, 0]);
+        assert_eq!((CLIENT.downgrade)(origin, encode_subscription(true)), Some(expected.clone()));
+        assert_eq!((CLIENT.upgrade)(origin, expected), Some(encode_subscription(false)));
     }
 }

@@ -15,7 +15,7 @@ use crate::limits::{
 use crate::{
     AbortVote, BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Height,
     HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Report,
-    Sequence, Signed, WorkerInfo, deserialize_list,
+    Sequence, Signed, WorkerInfo, deserialize_list, since_wire_7,
 };
 
 pub use receipt::*;
@@ -129,6 +129,12 @@ pub struct Heartbeat {
     /// `sent_at_us` of the last heartbeat that the sender has from the recipient, or 0. It acknowledges
     /// the recipient's earlier messages.
     pub echo_us: u64,
+    /// The sender passes the authenticators of receipts on to its clients.
+    #[borsh(
+        serialize_with = "since_wire_7::serialize",
+        deserialize_with = "since_wire_7::deserialize"
+    )]
+    pub relays_replies: bool,
 }
 
 /// A request for checkpoint state. Naming a checkpoint leases it for a bounded time.

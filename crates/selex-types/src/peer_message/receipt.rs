@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    DecodeError, Digest, EncodedOutcome, Outcome, OutcomeSlice, Sequence, WorkerId, append_encoded,
+    Authenticator, DecodeError, Digest, EncodedOutcome, Outcome, OutcomeSlice, Sequence, WorkerId,
+    append_encoded, since_wire_7,
 };
 
 /// The flags in the first byte of an encoded receipt.
@@ -28,6 +29,8 @@ pub struct Receipt<O = Outcome> {
     pub content: ReceiptContent<O>,
     /// The sender's worker that executed the request and has its outputs, if any did.
     pub worker: Option<WorkerId>,
+    /// For the request's client, if the recipient relays its reply.
+    pub authenticator: Option<Authenticator>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +52,12 @@ impl<O> Receipt<O> {
             }
             ReceiptContent::Abbreviated(digest) => ReceiptContent::Abbreviated(digest),
         };
-        Receipt { sequence: self.sequence, content, worker: self.worker }
+        Receipt {
+            sequence: self.sequence,
+            content,
+            worker: self.worker,
+            authenticator: self.authenticator,
+        }
     }
 }
 
@@ -94,6 +102,12 @@ struct Predecessor {
 pub struct ReceiptBatch {
     receipt_count: u32,
     bytes: Bytes,
+    /// Each with the index of its receipt, in ascending order.
+    #[borsh(
+        serialize_with = "since_wire_7::serialize",
+        deserialize_with = "since_wire_7::deserialize"
+    )]
+    authenticators: Vec<(u32, Authenticator)>,
 }
 
 impl ReceiptBatch {
@@ -113,9 +127,12 @@ impl ReceiptBatch {
     ) -> impl Iterator<Item = Result<Receipt<OutcomeSlice<'_>>, DecodeError>> {
         let (mut reader, mut previous) = (&self.bytes[..], Predecessor::default());
         let mut remaining_count = self.receipt_count;
+        let mut authenticators = self.authenticators.iter().peekable();
         std::iter::from_fn(move || {
+            let index = self.receipt_count - remaining_count;
             remaining_count = remaining_count.checked_sub(1)?;
-            Some(read_receipt(&mut reader, &mut previous).map_err(|error| {
+            let authenticator = authenticators.next_if(|it| it.0 == index).map(|it| it.1);
+            Some(read_receipt(&mut reader, &mut previous, authenticator).map_err(|error| {
                 remaining_count = 0;
                 let (byte_count, cause) = (self.bytes.len(), error.to_string());
                 DecodeError { type_name: "ReceiptBatch", byte_count, cause }
@@ -143,6 +160,7 @@ impl FromIterator<Receipt> for ReceiptBatch {
 fn read_receipt<'a>(
     reader: &mut &'a [u8],
     previous: &mut Predecessor,
+    authenticator: Option<Authenticator>,
 ) -> io::Result<Receipt<OutcomeSlice<'a>>> {
     let [header] = read_array(reader)?;
     previous.sequence = Sequence(match header >> FLAG_BITS {
@@ -162,7 +180,7 @@ fn read_receipt<'a>(
             ReceiptContent::Full { request_checksum, outcome: OutcomeSlice::read(reader)? }
         }
     };
-    Ok(Receipt { sequence: previous.sequence, content, worker: previous.worker })
+    Ok(Receipt { sequence: previous.sequence, content, worker: previous.worker, authenticator })
 }
 
 #[inline]
@@ -177,13 +195,14 @@ fn read_array<const LENGTH: usize>(reader: &mut &[u8]) -> io::Result<[u8; LENGTH
 pub struct ReceiptBatchBuilder {
     receipt_count: u32,
     bytes: Vec<u8>,
+    authenticators: Vec<(u32, Authenticator)>,
     previous: Predecessor,
 }
 
 impl ReceiptBatchBuilder {
     #[inline]
     pub fn push<B: AsRef<[u8]>>(&mut self, receipt: &Receipt<EncodedOutcome<B>>) {
-        let Receipt { sequence, worker, ref content } = *receipt;
+        let Receipt { sequence, worker, ref content, authenticator } = *receipt;
         let previous = std::mem::replace(&mut self.previous, Predecessor { sequence, worker });
         let flags = (u8::from(matches!(content, ReceiptContent::Full { .. })) * IS_FULL)
             | (u8::from(worker != previous.worker) * HAS_WORKER);
@@ -206,6 +225,9 @@ impl ReceiptBatchBuilder {
             }
             ReceiptContent::Abbreviated(digest) => append_encoded(bytes, digest),
         }
+        if let Some(authenticator) = authenticator {
+            self.authenticators.push((self.receipt_count, authenticator));
+        }
         self.receipt_count += 1;
     }
 
@@ -222,7 +244,12 @@ impl ReceiptBatchBuilder {
         let bytes = Bytes::copy_from_slice(&self.bytes);
         self.bytes.clear();
         self.previous = Predecessor::default();
-        ReceiptBatch { receipt_count: std::mem::take(&mut self.receipt_count), bytes }
+        let authenticators = self.authenticators.drain(..).collect();
+        ReceiptBatch {
+            receipt_count: std::mem::take(&mut self.receipt_count),
+            bytes,
+            authenticators,
+        }
     }
 }
 
@@ -238,11 +265,18 @@ mod tests {
             true => ReceiptContent::Full { request_checksum: Digest::LOST.into(), outcome },
             false => ReceiptContent::Abbreviated(OutcomeDigest([7; 16])),
         };
-        Receipt { sequence: Sequence(sequence), content, worker: worker.map(WorkerId) }
+        let authenticator =
+            sequence.is_multiple_of(3).then_some(Authenticator([sequence as u8; 16]));
+        Receipt {
+            sequence: Sequence(sequence),
+            content,
+            worker: worker.map(WorkerId),
+            authenticator,
+        }
     }
 
     #[test]
-    fn batch_returns_its_receipts_whatever_their_sequences_and_workers() {
+    fn batch_returns_its_receipts_whatever_their_sequences_workers_and_authenticators() {
         let sequences = [5, 42, 80, 56, 31, 32_798, 65_566, 32_798, 3, 3, u64::MAX, 0, 1 << 63];
         let workers = [None, Some(0), Some(0), Some(u16::MAX), None].into_iter().cycle();
         let receipts: Vec<_> = (sequences.into_iter().zip(workers).enumerate())
@@ -269,7 +303,8 @@ mod tests {
             ReceiptBatch::from_iter([true, false].map(|full| create_receipt(1, None, full)));
         for byte_count in 0..batch.bytes.len() {
             let bytes = batch.bytes.slice(..byte_count);
-            let results: Vec<_> = ReceiptBatch { receipt_count: u32::MAX, bytes }.iter().collect();
+            let results: Vec<_> =
+                ReceiptBatch { receipt_count: u32::MAX, bytes, ..batch.clone() }.iter().collect();
             let (last, earlier) = results.split_last().unwrap();
             assert!(last.is_err() && earlier.iter().all(Result::is_ok), "{byte_count} bytes");
         }

@@ -49,7 +49,7 @@ proptest! {
         let outcome = Outcome { write_digests: vec![Digest::ZERO], ..Outcome::from_result(Ok("ok".into())) };
         let full = ReceiptContent::Full { request_checksum: Digest::ZERO.into(), outcome };
         let receipts = [full, ReceiptContent::Abbreviated(Default::default())]
-            .map(|content| Receipt { sequence: Sequence(1), content, worker: None });
+            .map(|content| Receipt { sequence: Sequence(1), content, worker: None, authenticator: Some(selex_types::Authenticator([1; 16])) });
         let certificate = create_certificate(vec![create_vote(0, &[true])]);
         let manifest = Box::new(create_snapshot([]).manifest().clone());
         for message in [

@@ -79,7 +79,8 @@ fn every_fault_kind_is_injected_and_survived() {
     let (workspace, _lock) = create_workspace(&String::from_iter(faults));
     let work_directory = workspace.get_path("work");
     let arguments = format!(
-        "--replicas 4 --set phase.duration_s=25 --work-directory {}",
+        "--replicas 4 --set phase.duration_s={} --work-directory {}",
+        1 + 2 * InjectedFault::ALL.len(),
         work_directory.display()
     );
     let report = run_bench(&workspace, "faults", &arguments);

@@ -11,7 +11,7 @@ use super::SharedRequest;
 use super::backlog::AccountIndex;
 use super::fairness::Load;
 use crate::RandomHashMap;
-use crate::coordinator::ConnectionId;
+use crate::coordinator::subscribers::Subscriber;
 
 /// Counts the arrivals since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,9 +19,7 @@ pub(super) struct ArrivalNumber(usize);
 
 pub(super) struct Arrival {
     pub request: SharedRequest,
-    pub subscriber: Option<ConnectionId>,
-    /// Whether `subscriber` has polled.
-    pub has_polled: bool,
+    pub subscriber: Option<Subscriber>,
     /// Where an entry replica's batch has it.
     pub source: Option<BatchOffset>,
     pub account: AccountIndex,
@@ -138,17 +136,10 @@ impl Arrivals {
         }
     }
 
-    /// Subscribes `connection` to a present arrival. Returns false if it has another subscriber.
-    pub fn try_subscribe(
-        &mut self,
-        number: ArrivalNumber,
-        connection: ConnectionId,
-        has_polled: bool,
-    ) -> bool {
+    /// Subscribes to a present arrival. Returns false if it has another connection.
+    pub fn try_subscribe(&mut self, number: ArrivalNumber, subscriber: Subscriber) -> bool {
         let arrival = self.get_mut(number).expect("the arrival is present");
-        let is_subscriber = *arrival.subscriber.get_or_insert(connection) == connection;
-        arrival.has_polled |= is_subscriber && has_polled;
-        is_subscriber
+        arrival.subscriber.get_or_insert(subscriber).try_merge(subscriber)
     }
 
     /// Counts a present arrival as forwarded by this replica, with `byte_count` bytes.

@@ -111,7 +111,8 @@ impl Admission {
         let arrival = Arrival {
             request: batch.share_request(index),
             subscriber: connection
-                .or_else(|| self.forwarder.find_cached_connection(request, session)),
+                .or_else(|| self.forwarder.find_cached_connection(request, session))
+                .map(|connection| request.create_subscriber(connection)),
             source: request.route.map(|route| route.source),
             account,
             weight,
@@ -121,7 +122,6 @@ impl Admission {
             exceeds_burst: exceeds(self.arrivals.get_account_load(account), CLIENT_BURST_NS)
                 || exceeds(self.arrivals.get_load(), CLASS_BURST_NS),
             is_proposed: false,
-            has_polled: false,
         };
         session.numbers.insert(body.id.number);
         session.last_arrival = Some(self.arrivals.push(arrival, session.last_arrival));
@@ -214,14 +214,7 @@ impl Admission {
     fn pool_arrivals(&mut self, context: &Context, numbers: Vec<ArrivalNumber>) {
         for number in numbers {
             let Arrival {
-                request,
-                subscriber,
-                source,
-                weight,
-                forwarded_bytes,
-                is_proposed,
-                has_polled,
-                ..
+                request, subscriber, source, weight, forwarded_bytes, is_proposed, ..
             } = self.arrivals.remove(number).expect("a listed arrival is present");
             let (digest, local) = (request.digest, request.received_at.unwrap_or(context.now));
             let arrived_at =
@@ -229,7 +222,7 @@ impl Admission {
             let demand =
                 self.create_demand(context, &request, (Class::Normal, weight), arrived_at.block);
             let pooled = self.pool.insert(request, demand, arrived_at);
-            subscriber.inspect(|&connection| pooled.subscribers.add(connection, has_polled));
+            subscriber.inspect(|&subscriber| pooled.subscribers.add(subscriber));
             self.pool.mark_forwarded(digest, forwarded_bytes as usize);
             source.inspect(|&source| self.pool.set_source(digest, source));
             if is_proposed {

@@ -10,8 +10,8 @@ use selex_service::Service;
 use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{
     BatchOffset, Command, DecodeError, EncodedValue, ForwardedRequest, PublicKey, ReplyAddress,
-    ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, Timestamp, append_encoded,
-    decode, decode_prefix, encode,
+    ReplyKey, ReplySubscription, Request, RequestBatch, Sequence, ServerMessage, Timestamp,
+    append_encoded, decode, decode_prefix, encode,
 };
 
 use super::arrivals::ArrivalNumber;
@@ -20,8 +20,10 @@ use super::requests::find_new_request_client;
 use super::{Admission, PlannedBatch, PlannedRequest, SharedRequest, UnverifiedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
+use crate::coordinator::exchange::{OrderingEvent, ReplyTarget};
 use crate::coordinator::ordering::{Context, OrderingAction, Outbox};
 use crate::coordinator::state::session::Disposition;
+use crate::coordinator::subscribers::{Entry, Subscriber};
 
 /// How a forwarded request reached this replica.
 #[derive(Clone, Copy, Debug)]
@@ -30,9 +32,22 @@ pub(crate) struct Route {
     pub reply_address: ReplyAddress,
 }
 
+impl PlannedRequest {
+    /// Returns `connection` as the subscriber that has submitted this request, here or at its entry replica.
+    pub(super) fn create_subscriber(&self, connection: ConnectionId) -> Subscriber {
+        let entry = match self.route {
+            Some(route) => Entry::Peer(route.source.batch.entry),
+            None if self.needs_forwarding() => Entry::Own,
+            None => Entry::None,
+        };
+        Subscriber::from_submission(connection, entry)
+    }
+}
+
 /// The forwarded requests whose replies a connection has asked for.
 struct ReplyFilter {
     address: ReplyAddress,
+    reply_key: ReplyKey,
     /// [`Forwarder::hash_key`] of each key, in ascending order. Any connection can subscribe, so a key
     /// takes only 8 bytes. A collision would only add a reply that the client ignores.
     key_hashes: Vec<u64>,
@@ -62,24 +77,31 @@ impl Forwarder {
         self.queued_bytes + self.sent_bytes
     }
 
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
+    fn remove_connection(&mut self, outbox: &mut Outbox, connection: ConnectionId) {
         if let Some(ReplyFilter { address, .. }) = self.filters.remove(&connection) {
             self.version += 1;
             self.connections.remove(&address);
+            outbox.send_to_tracking(OrderingEvent::ReplyTarget(connection, None));
         }
     }
 
     /// Moves `address` to `connection`. If the connection already has it, its keys are retained.
-    fn assign_address(&mut self, connection: ConnectionId, address: ReplyAddress) {
+    fn assign_address(
+        &mut self,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        address: ReplyAddress,
+        reply_key: ReplyKey,
+    ) {
         if self.connections.get(&address) == Some(&connection) {
             return;
         }
-        self.remove_connection(connection);
+        self.remove_connection(outbox, connection);
         if let Some(&earlier) = self.connections.get(&address) {
-            self.remove_connection(earlier);
+            self.remove_connection(outbox, earlier);
         }
         self.connections.insert(address, connection);
-        self.filters.insert(connection, ReplyFilter { address, key_hashes: Vec::new() });
+        self.filters.insert(connection, ReplyFilter { address, reply_key, key_hashes: Vec::new() });
     }
 
     /// Its seed is random, so nobody can choose a key with the hash of another.
@@ -87,20 +109,21 @@ impl Forwarder {
         self.filters.hasher().hash_one(key)
     }
 
-    /// Adds `keys` up to the limit, and returns how many `connection` then has, if it has an address.
-    fn add_keys(&mut self, connection: ConnectionId, keys: &[PublicKey]) -> Option<usize> {
+    /// Adds `keys` up to the limit, and returns the filter of `connection`, if it has an address.
+    fn add_keys(&mut self, connection: ConnectionId, keys: &[PublicKey]) -> Option<&ReplyFilter> {
         let keys = keys.iter().take(ReplySubscription::MAX_KEY_COUNT);
         let added = Vec::from_iter(keys.map(|&key| self.hash_key(key)));
-        let hashes = &mut self.filters.get_mut(&connection)?.key_hashes;
+        let filter = self.filters.get_mut(&connection)?;
+        let hashes = &mut filter.key_hashes;
         for hash in added {
             if hashes.len() < ReplySubscription::MAX_KEY_COUNT
                 && let Err(index) = hashes.binary_search(&hash)
             {
                 hashes.insert(index, hash);
+                self.version += 1;
             }
         }
-        self.version += 1;
-        Some(hashes.len())
+        Some(filter)
     }
 
     /// Returns the subscriber of a forwarded `request`, and remembers it in the request's `session`.
@@ -173,16 +196,20 @@ impl Admission {
             else {
                 return;
             };
-            self.forwarder.assign_address(connection, address);
+            self.forwarder.assign_address(outbox, connection, address, proof.derive_reply_key());
         }
-        if let Some(key_count) = self.forwarder.add_keys(connection, &subscription.keys) {
-            let message = ServerMessage::Subscribed { key_count: key_count as u32 };
-            outbox.send_to_client(connection, message);
+        let Some(filter) = self.forwarder.add_keys(connection, &subscription.keys) else { return };
+        let target = ReplyTarget { key: filter.reply_key, options: subscription.options };
+        outbox.send_to_tracking(OrderingEvent::ReplyTarget(connection, Some(target)));
+        // A client does not wait for the confirmation of options alone.
+        if subscription.proof.is_some() || !subscription.keys.is_empty() {
+            let key_count = filter.key_hashes.len() as u32;
+            outbox.send_to_client(connection, ServerMessage::Subscribed { key_count });
         }
     }
 
-    pub fn handle_closed_connection(&mut self, connection: ConnectionId) {
-        self.forwarder.remove_connection(connection);
+    pub fn handle_closed_connection(&mut self, outbox: &mut Outbox, connection: ConnectionId) {
+        self.forwarder.remove_connection(outbox, connection);
     }
 
     /// Adds a request that was just admitted to the next batch. It is pooled unless it has a `number`.
@@ -285,8 +312,9 @@ impl Admission {
         subscribed: &mut BTreeSet<Sequence>,
     ) -> bool {
         let (digest, connection) = (request.digest, self.forwarder.find_connection(&request));
+        let subscriber = connection.map(|connection| request.create_subscriber(connection));
         if let Some(number) = self.find_repeated_arrival(&request)
-            && connection.is_none_or(|it| self.arrivals.try_subscribe(number, it, false))
+            && subscriber.is_none_or(|it| self.arrivals.try_subscribe(number, it))
         {
             return false;
         }
@@ -295,21 +323,21 @@ impl Admission {
             self.prepare_pool_lookup(context, request.request.body.id, digest);
         }
         if let Some(pooled) = self.pool.get_mut(digest) {
-            connection.inspect(|&connection| pooled.subscribers.add(connection, false));
+            subscriber.inspect(|&subscriber| pooled.subscribers.add(subscriber));
             if client.is_ok() && request.supersedes(&pooled.request) {
                 self.pool.update_attempt(&request, context.block_clock);
                 return true;
             }
         } else if let Ok(record) = client {
-            self.admit_request(context, outbox, connection, record, request);
+            self.admit_request(context, outbox, subscriber, record, request);
             return true;
         }
-        if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(connection)) =
-            (&client, connection)
+        if let (Err(ordered @ Disposition::Duplicate(sequence, slot)), Some(subscriber)) =
+            (&client, subscriber)
             && slot.0.get().is_none()
             && subscribed.insert(*sequence)
         {
-            self.answer_connection(outbox, connection, false, digest, ordered);
+            self.answer_subscriber(outbox, subscriber, digest, ordered);
         }
         false
     }

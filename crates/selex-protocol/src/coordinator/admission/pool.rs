@@ -11,7 +11,6 @@ use selex_types::{
     Timestamp, prefetch,
 };
 use slab::Slab;
-use smallvec::SmallVec;
 
 use super::SharedRequest;
 use super::backlog::subtract_from_entry;
@@ -21,29 +20,13 @@ use super::index_set::IndexSet;
 use super::lanes::{Lane, Lanes};
 use super::timers::Timers;
 use crate::RandomHashMap;
-use crate::coordinator::ConnectionId;
 use crate::coordinator::prefetching::Group;
+use crate::coordinator::subscribers::Subscribers;
 
-const MAX_SUBSCRIBER_COUNT: usize = 8;
 /// One call ranks, moves or expires at most this many requests. Further ones are ranked on arrival.
 pub(super) const MAX_STEP_COUNT: usize = 16_384;
 /// How many requests ahead of its visit a proposer prefetches a plan.
 const PREFETCH_DISTANCE: usize = 4;
-
-/// The connections that wait for one request's reply, each with whether it has polled.
-#[derive(Default)]
-pub(crate) struct Subscribers(pub SmallVec<[(ConnectionId, bool); 1]>);
-
-impl Subscribers {
-    /// Never displaces a subscriber. A connection beyond the limit gets the reply by a later poll.
-    pub fn add(&mut self, connection: ConnectionId, has_polled: bool) {
-        if let Some(known) = self.0.iter_mut().find(|(known, _)| *known == connection) {
-            known.1 |= has_polled;
-        } else if self.0.len() < MAX_SUBSCRIBER_COUNT {
-            self.0.push((connection, has_polled));
-        }
-    }
-}
 
 pub(super) struct PooledRequest {
     /// The latest attempt.
@@ -624,14 +607,5 @@ mod tests {
             }
         }
         assert!(ordered_count >= 50, "{ordered_count} of 1000 ordered requests are from client 0");
-    }
-
-    #[test]
-    fn polls_do_not_displace_a_subscriber() {
-        let mut subscribers = Subscribers::default();
-        subscribers.add(ConnectionId(0), false);
-        (1..100).for_each(|connection| subscribers.add(ConnectionId(connection), true));
-        assert_eq!(subscribers.0.len(), MAX_SUBSCRIBER_COUNT);
-        assert_eq!(subscribers.0[0], (ConnectionId(0), false));
     }
 }

@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use selex_types::timing::GRACE_PERIOD;
 use selex_types::{Digest, LocalTime};
 
-use super::Subscribers;
 use crate::RandomHashMap;
-use crate::coordinator::ConnectionId;
+use crate::coordinator::subscribers::{Subscriber, Subscribers};
 
 /// Beyond this, the oldest refusal is dropped, and its client gets the reply by a poll.
 const MAX_REFUSAL_COUNT: usize = 16_384;
@@ -23,12 +22,12 @@ pub(super) struct RefusedCalls {
 }
 
 impl RefusedCalls {
-    pub fn add_subscriber(&mut self, digest: Digest, connection: ConnectionId, now: LocalTime) {
+    pub fn add_subscriber(&mut self, digest: Digest, subscriber: Subscriber, now: LocalTime) {
         let subscribers = self.subscribers.entry(digest).or_insert_with(|| {
             self.queue.push_back((now, digest));
             Subscribers::default()
         });
-        subscribers.add(connection, false);
+        subscribers.add(subscriber);
         self.remove_old_refusals(now);
     }
 
@@ -50,8 +49,9 @@ impl RefusedCalls {
 #[test]
 fn refusals_are_bounded_in_count_and_in_age() {
     let (mut calls, now) = (RefusedCalls::default(), LocalTime(0));
+    let subscriber = Subscriber::from_poll(crate::coordinator::ConnectionId(0));
     for index in 0..2 * MAX_REFUSAL_COUNT {
-        calls.add_subscriber(Digest::of_bytes(&index.to_le_bytes()), ConnectionId(0), now);
+        calls.add_subscriber(Digest::of_bytes(&index.to_le_bytes()), subscriber, now);
     }
     assert_eq!([calls.subscribers.len(), calls.queue.len()], [MAX_REFUSAL_COUNT; 2]);
     calls.remove_old_refusals(now + GRACE_PERIOD);

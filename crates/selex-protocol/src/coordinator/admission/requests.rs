@@ -17,6 +17,7 @@ use crate::coordinator::ordering::{Context, Outbox};
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::check_key;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
+use crate::coordinator::subscribers::Subscriber;
 
 impl Admission {
     /// Returns the submitted requests whose signatures must be checked, and answers the others.
@@ -52,14 +53,14 @@ impl Admission {
         connection: ConnectionId,
         request: &PlannedRequest,
     ) -> bool {
-        let id = request.request.body.id;
+        let (id, subscriber) = (request.request.body.id, Subscriber::from_poll(connection));
         if self.check_arrival(context, request).is_some()
             && !self.is_at_forbidden_limit(context, id.client)
         {
             return true;
         }
         if let Some(number) = self.find_repeated_arrival(request)
-            && self.arrivals.try_subscribe(number, connection, true)
+            && self.arrivals.try_subscribe(number, subscriber)
         {
             return false;
         }
@@ -68,7 +69,7 @@ impl Admission {
             self.prepare_pool_lookup(context, id, request.digest);
         }
         if let Some(pooled) = self.pool.get_mut(request.digest) {
-            pooled.subscribers.add(connection, true);
+            pooled.subscribers.add(subscriber);
             return request.supersedes(&pooled.request) && client.is_ok();
         }
         let disposition = match client {
@@ -82,7 +83,7 @@ impl Admission {
             Err(disposition) => disposition,
         };
         count_refusal(outbox, request, &disposition);
-        self.answer_when_ready(context, outbox, connection, true, request.digest, &disposition);
+        self.answer_when_ready(context, outbox, subscriber, request.digest, &disposition);
         false
     }
 
@@ -122,7 +123,7 @@ impl Admission {
         connection: ConnectionId,
         request: SharedRequest,
     ) {
-        let digest = request.digest;
+        let (digest, subscriber) = (request.digest, request.create_subscriber(connection));
         self.prepare_pool_lookup(context, request.request.body.id, digest);
         let client = find_new_request_client(context, &self.recent_reads, &request);
         // An attempt that replaces a pooled one must pass the checks of a first attempt.
@@ -131,24 +132,24 @@ impl Admission {
             Err(_) => self.pool.get_mut(digest),
         };
         match (pooled, client) {
-            (Some(pooled), _) => pooled.subscribers.add(connection, false),
+            (Some(pooled), _) => pooled.subscribers.add(subscriber),
             (None, Ok(record)) => {
-                self.admit_request(context, outbox, Some(connection), record, request)
+                self.admit_request(context, outbox, Some(subscriber), record, request)
             }
             (None, Err(disposition)) => {
                 count_refusal(outbox, &request, &disposition);
-                self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
+                self.answer_when_ready(context, outbox, subscriber, digest, &disposition);
             }
         }
     }
 
-    /// Pools or refuses a new request of the client with `record`. `connection` is `None` if the request
+    /// Pools or refuses a new request of the client with `record`. `subscriber` is `None` if the request
     /// was forwarded, and its client is not subscribed here.
     pub(super) fn admit_request(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        connection: Option<ConnectionId>,
+        subscriber: Option<Subscriber>,
         record: &ClientRecord,
         request: SharedRequest,
     ) {
@@ -160,17 +161,17 @@ impl Admission {
             refusal
         } else {
             let pooled = self.pool.insert(request.clone(), demand, context.get_now());
-            if let Some(connection) = connection {
-                pooled.subscribers.add(connection, false);
+            if let Some(subscriber) = subscriber {
+                pooled.subscribers.add(subscriber);
                 if request.needs_forwarding() {
-                    self.forward_request(context, outbox, connection, request, None);
+                    self.forward_request(context, outbox, subscriber.connection, request, None);
                 }
             }
             return outbox.notify_work();
         });
         count_refusal(outbox, &request, &disposition);
-        if let Some(connection) = connection {
-            self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
+        if let Some(subscriber) = subscriber {
+            self.answer_when_ready(context, outbox, subscriber, digest, &disposition);
         }
     }
 
@@ -193,11 +194,12 @@ impl Admission {
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
         let disposition = find_polled_request(context, &self.recent_reads, (id, digest, deadline));
+        let subscriber = Subscriber::from_poll(connection);
         let min_deadline = deadline.max(context.state.position.time);
         if !matches!(disposition, Disposition::Duplicate(..)) {
             if let Some((number, known)) = self.find_recent_arrival(id, digest)
                 && known.get_deadline() >= min_deadline
-                && self.arrivals.try_subscribe(number, connection, true)
+                && self.arrivals.try_subscribe(number, subscriber)
             {
                 return;
             }
@@ -206,9 +208,9 @@ impl Admission {
         if let Some(pooled) = self.pool.get_mut(digest)
             && pooled.request.get_deadline() >= min_deadline
         {
-            return pooled.subscribers.add(connection, true);
+            return pooled.subscribers.add(subscriber);
         }
-        self.answer_when_ready(context, outbox, connection, true, digest, &disposition);
+        self.answer_when_ready(context, outbox, subscriber, digest, &disposition);
     }
 
     /// Handles an attempt of a final block that got no sequence number. Another attempt stays
@@ -343,8 +345,8 @@ impl Admission {
     fn drop_request(&mut self, outbox: &mut Outbox, digest: Digest, disposition: &Disposition) {
         let pooled = self.pool.discard(digest).expect("the request is pooled");
         count_refusal(outbox, &pooled.request, disposition);
-        for (connection, has_polled) in pooled.subscribers.0 {
-            self.answer_connection(outbox, connection, has_polled, digest, disposition);
+        for subscriber in pooled.subscribers.0 {
+            self.answer_subscriber(outbox, subscriber, digest, disposition);
         }
     }
 
@@ -352,24 +354,22 @@ impl Admission {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        connection: ConnectionId,
-        has_polled: bool,
+        subscriber: Subscriber,
         digest: Digest,
         disposition: &Disposition,
     ) {
         if matches!(disposition, Disposition::Refused(Refusal::Overloaded | Refusal::Throttled)) {
-            self.refused_calls.add_subscriber(digest, connection, context.now);
+            self.refused_calls.add_subscriber(digest, subscriber, context.now);
         }
         let not_ready = Disposition::Refused(Refusal::NotReady);
         let disposition = if context.is_ready() { disposition } else { &not_ready };
-        self.answer_connection(outbox, connection, has_polled, digest, disposition);
+        self.answer_subscriber(outbox, subscriber, digest, disposition);
     }
 
-    pub(super) fn answer_connection(
+    pub(super) fn answer_subscriber(
         &mut self,
         outbox: &mut Outbox,
-        connection: ConnectionId,
-        has_polled: bool,
+        subscriber: Subscriber,
         request_digest: Digest,
         disposition: &Disposition,
     ) {
@@ -386,13 +386,8 @@ impl Admission {
             &Disposition::Duplicate(sequence, ref slot) => {
                 let Some(result) = slot.0.get().cloned() else {
                     let result_slot = slot.clone();
-                    let subscription = Subscription {
-                        connection,
-                        has_polled,
-                        request_digest,
-                        sequence,
-                        result_slot,
-                    };
+                    let subscription =
+                        Subscription { subscriber, request_digest, sequence, result_slot };
                     return outbox.send_to_tracking(OrderingEvent::Subscribed(subscription));
                 };
                 ServerMessage::Reply {
@@ -401,7 +396,7 @@ impl Admission {
                 }
             }
         };
-        outbox.send_to_client(connection, message);
+        outbox.send_to_client(subscriber.connection, message);
     }
 }
 

@@ -616,10 +616,20 @@ fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
     let request = PlannedRequest { route, ..(*pooled.request).clone() };
     let batch = create_batch(admission, context, request.clone());
     let mut subscribe_and_forward = |proof, key| {
-        let subscription = selex_types::ReplySubscription { proof, keys: vec![key] };
+        let subscription =
+            selex_types::ReplySubscription { proof, keys: vec![key], options: Default::default() };
         admission.handle_subscription(context, outbox, ConnectionId(1), &subscription);
         admission.handle_forwarded_batch(context, outbox, &batch);
-        admission.pool.iter().next().unwrap().subscribers.0.to_vec()
+        admission
+            .pool
+            .iter()
+            .next()
+            .unwrap()
+            .subscribers
+            .0
+            .iter()
+            .map(|it| (it.connection, it.has_polled))
+            .collect::<Vec<_>>()
     };
     let victim_key = selex_types::SecretKey::from_seed([77; 32]).public_key();
     assert_eq!(

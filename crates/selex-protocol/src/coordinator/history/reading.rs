@@ -178,7 +178,7 @@ fn create_receipts(
         let HistoryRecord { request, outcome, .. }: HistoryRecord = decode(bytes).ok()?;
         let request_checksum = request.compute_digest().into();
         let content = ReceiptContent::Full { request_checksum, outcome: (&outcome).into() };
-        Some(Receipt { sequence, content, worker: None })
+        Some(Receipt { sequence, content, worker: None, authenticator: None })
     });
     receipts.collect()
 }

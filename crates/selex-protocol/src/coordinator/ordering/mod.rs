@@ -87,7 +87,7 @@ impl OrderingHalf {
                 admission.handle_subscription(context, outbox, connection, &subscription)
             }
             OrderingInput::ConnectionClosed(connection) => {
-                admission.handle_closed_connection(connection)
+                admission.handle_closed_connection(outbox, connection)
             }
             OrderingInput::Poll { connection, id, request_digest, deadline } => {
                 admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));

@@ -29,6 +29,9 @@ impl TrackingHalf {
             ),
             OrderingEvent::Applied(block) => self.track_block(*block),
             OrderingEvent::Subscribed(subscription) => tracker.add_subscriber(outbox, subscription),
+            OrderingEvent::ReplyTarget(connection, target) => {
+                tracker.set_reply_target(connection, target)
+            }
             OrderingEvent::Installed => self.unconfirmed_install_count -= 1,
             OrderingEvent::Query(requester, query) => {
                 if let Some(response) = self.answer_query(requester, query) {

@@ -1,9 +1,9 @@
 //! Receipts: trusting an outcome and certifying it.
 
 use selex_types::{
-    Answer, EncodedOutcome, Failure, Outcome, OutcomeDigest, OutcomeSlice, Receipt, ReceiptBatch,
-    ReceiptContent, ReplicaId, ReplicaSet, Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
-    WrongReceipt, append_encoded,
+    EncodedOutcome, Failure, Outcome, OutcomeDigest, OutcomeSlice, Receipt, ReceiptBatch,
+    ReceiptContent, ReplicaId, ReplicaSet, Sequence, Stage, WorkerAddress, WorkerId, WrongReceipt,
+    append_encoded,
 };
 
 use super::RequestTracker;
@@ -60,7 +60,7 @@ impl RequestTracker {
         sender: ReplicaId,
         receipt: &Receipt<OutcomeSlice>,
     ) {
-        let &Receipt { sequence, worker, ref content } = receipt;
+        let &Receipt { sequence, worker, ref content, authenticator } = receipt;
         if sequence > context.state.position.sequence {
             return self.early_receipts.insert(sender, receipt.map_outcome(|it| it.copy()));
         }
@@ -83,6 +83,9 @@ impl RequestTracker {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(sequence));
             self.report_wrong_receipt(outbox, sequence, sender, digest);
         } else if self.admit_receipt(context, outbox, sender, receipt) {
+            if let Some(authenticator) = authenticator {
+                self.log[sequence].add_authenticator(sender, authenticator);
+            }
             let statement = Statement { sender, worker, digest, outcome, is_own: false };
             self.count_statement(context, outbox, sequence, &statement);
         }
@@ -233,21 +236,9 @@ impl RequestTracker {
         sequence: Sequence,
     ) {
         if self.fingerprints.is_recorded(sequence) && !self.check_fingerprint(outbox, sequence) {
-            return;
+            return self.log[sequence].subscribers.0.clear();
         }
-        let stored = &mut self.log[sequence];
-        let Some(outcome) = stored.tally.get_trusted() else { return };
-        let executors = stored.executors;
-        // The substitute of a missing executor replies in its place.
-        let is_replier = executors.is_empty()
-            || executors.contains(context.config.replica)
-            || stored.execution != Execution::NotStarted;
-        for &(connection, _) in stored.subscribers.0.iter().filter(|it| is_replier || it.1) {
-            let answer = Answer::Ordered { sequence, result: outcome.share_result() };
-            let request_digest = stored.descriptor.summary.digest;
-            outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
-        }
-        stored.subscribers.0.clear();
+        self.send_replies(context, outbox, sequence);
         self.resolve_waiting_workers(context, outbox, sequence);
     }
 
@@ -284,6 +275,7 @@ impl RequestTracker {
 
     fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
+        self.relay_reply(outbox, sequence);
         let stored = &self.log[sequence];
         let summary = &stored.summary;
         let Some(outcome) = stored.tally.get_trusted() else { return };

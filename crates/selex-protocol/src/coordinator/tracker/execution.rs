@@ -222,7 +222,7 @@ impl RequestTracker {
         self.count_own_outcome(context, outbox, sequence, worker, &outcome);
         self.end_execution(context, outbox, sequence, Execution::Finished(worker));
         if is_first {
-            self.log[sequence].broadcast_receipt(context, outbox);
+            self.broadcast_receipt(context, outbox, sequence);
         }
     }
 

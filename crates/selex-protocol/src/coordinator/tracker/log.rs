@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    Digest, LocalTime, Location, ObjectEntry, ObjectId, ObjectVersion, ReplicaId, ReplicaSet,
-    Sequence, WorkerId, prefetch,
+    Authenticator, Digest, LocalTime, Location, ObjectEntry, ObjectId, ObjectVersion, ReplicaId,
+    ReplicaSet, Sequence, WorkerId, prefetch,
 };
 use smallvec::SmallVec;
 
@@ -16,8 +16,9 @@ use super::exceptions::{LazyExceptions, PreservedObjects};
 use super::sequence_set::SequenceSet;
 use super::tally::Tally;
 use crate::coordinator::Context;
-use crate::coordinator::admission::{Charge, Subscribers};
+use crate::coordinator::admission::Charge;
 use crate::coordinator::descriptor::{RequestDescriptor, SharedDescriptor};
+use crate::coordinator::subscribers::Subscribers;
 
 const CHUNK_LENGTH: usize = 256;
 /// A chunk's memory is not in the CPU's cache, so it is loaded this many requests before it is written.
@@ -52,10 +53,13 @@ pub(crate) struct StoredRequest {
     pub(super) descriptor: SharedDescriptor,
     pub(super) execution: Execution,
     pub(super) exceptions: LazyExceptions,
+    /// Once the outcome is trusted, only those whose reply is relayed.
     pub(super) subscribers: Subscribers,
+    /// Those of the peers' receipts, until this replica relays them.
+    pub(super) authenticators: Vec<(ReplicaId, Authenticator)>,
     /// Local workers with a task that needs an output of this request.
     pub(super) waiting_workers: Vec<(WorkerId, ObjectId)>,
-    /// Executors of later requests that need this one certified.
+    /// Peers that need this one certified: to execute a later request, or to reply for a distrusted executor.
     pub(super) waiting_peers: ReplicaSet,
 }
 

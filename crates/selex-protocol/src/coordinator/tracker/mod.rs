@@ -21,6 +21,7 @@ mod prediction;
 mod prefetching;
 mod receipt_queries;
 mod receipts;
+mod replies;
 mod sequence_set;
 mod silent_workers;
 mod speculation;
@@ -36,12 +37,12 @@ mod vote_state;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use selex_types::{
-    Answer, LocalTime, OutcomeBuffer, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence,
-    ServerMessage, WorkerId,
+    LocalTime, OutcomeBuffer, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, WorkerId,
 };
 
-use super::exchange::Subscription;
-use super::{Action, Context, Job, Outbox};
+use super::exchange::ReplyTarget;
+use super::{Action, ConnectionId, Context, Job, Outbox};
+use crate::RandomHashMap;
 use early_receipts::EarlyReceipts;
 pub(super) use exceptions::PreservedObjects;
 use fingerprints::Fingerprints;
@@ -59,6 +60,8 @@ pub(super) struct RequestTracker {
     /// For the encoding of a worker's outcome.
     encoding_buffer: Vec<u8>,
     early_receipts: EarlyReceipts,
+    /// Only the connections whose options are not the default.
+    reply_targets: RandomHashMap<ConnectionId, ReplyTarget>,
     receipt_queries: receipt_queries::ReceiptQueries,
     /// The certified tallies of the requests that are applied again after a state sync, in order.
     retained_tallies: VecDeque<(Sequence, tally::Tally)>,
@@ -97,6 +100,7 @@ impl RequestTracker {
             outcomes: OutcomeBuffer::default(),
             encoding_buffer: Vec::new(),
             early_receipts: EarlyReceipts::new(replica_count),
+            reply_targets: RandomHashMap::default(),
             receipt_queries: receipt_queries::ReceiptQueries::default(),
             retained_tallies: VecDeque::new(),
             loads: loads::WorkerLoads::default(),
@@ -160,22 +164,6 @@ impl RequestTracker {
         self.statements.send_announcement(context, outbox, &self.log);
     }
 
-    /// Replies once the request has a result. One that has left the log has it in its slot, unless a
-    /// state sync has dropped it. The client's next poll then finds it in the new state.
-    pub fn add_subscriber(&mut self, outbox: &mut Outbox, subscription: Subscription) {
-        let Subscription { connection, has_polled, request_digest, sequence, result_slot } =
-            subscription;
-        let find_result = || Some(self.log.get(sequence)?.tally.get_trusted()?.share_result());
-        let Some(result) = result_slot.0.get().cloned().or_else(find_result) else {
-            if let Some(stored) = self.log.get_mut(sequence) {
-                stored.subscribers.add(connection, has_polled);
-            }
-            return;
-        };
-        let answer = Answer::Ordered { sequence, result };
-        outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
-    }
-
     /// Drops the buffered receipts of a replica that was replaced.
     pub fn remove_peer(&mut self, peer: ReplicaId) {
         self.early_receipts.remove_peer(peer);
@@ -204,31 +192,5 @@ impl RequestTracker {
         self.retained_tallies = retained;
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use selex_types::{Digest, ResultSlot};
-
-    use super::*;
-    use crate::coordinator::ConnectionId;
-    use crate::coordinator::testing::create_context;
-
-    #[test]
-    fn subscription_to_a_request_outside_the_log_is_ignored() {
-        let (context, mut outbox) = (create_context(1), Outbox::default());
-        let mut tracker = RequestTracker::new(&context, Vec::new());
-        for sequence in [0, 1].map(Sequence) {
-            let subscription = Subscription {
-                connection: ConnectionId(1),
-                has_polled: true,
-                request_digest: Digest::ZERO,
-                sequence,
-                result_slot: ResultSlot::default(),
-            };
-            tracker.add_subscriber(&mut outbox, subscription);
-        }
-        assert!(outbox.drain(context.now).is_empty());
     }
 }

@@ -4,37 +4,68 @@ use selex_types::{
     OutcomeSlice, Quorums, Receipt, ReceiptContent, ReplicaId, ReplicaSet, Sequence, WorkerId,
 };
 
-use super::StoredRequest;
 use super::log::Execution;
+use super::{RequestTracker, StoredRequest};
 use crate::coordinator::{Context, Outbox};
 
-impl StoredRequest {
-    /// Returns this replica's full receipt, if it trusts the outcome.
-    pub fn create_receipt(&self) -> Option<Receipt<OutcomeSlice<'_>>> {
-        let (request_checksum, outcome) =
-            (self.summary.digest.into(), self.tally.get_trusted()?.as_slice());
-        let content = ReceiptContent::Full { request_checksum, outcome };
-        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
+impl RequestTracker {
+    /// Returns this replica's full receipt for `recipient`, if it trusts the outcome.
+    pub fn create_receipt<'a>(
+        &self,
+        stored: &'a StoredRequest,
+        recipient: ReplicaId,
+    ) -> Option<Receipt<OutcomeSlice<'a>>> {
+        let authenticator = self.create_authenticator(stored).filter(|it| it.0 == recipient);
+        Some(Receipt {
+            authenticator: authenticator.map(|it| it.1),
+            ..stored.create_full_receipt()?
+        })
     }
 
     /// Queues for each peer the shortest receipt that this replica may send it. A failure or a lost
     /// output is never abbreviated, because after the decision on a lost input, only receipts of its
     /// kind count.
-    pub(super) fn broadcast_receipt(&self, context: &Context, outbox: &mut Outbox) {
-        let (Some(full), Some(outcome), Some(digest)) =
-            (self.create_receipt(), self.tally.get_trusted(), self.tally.get_trusted_digest())
-        else {
+    pub(super) fn broadcast_receipt(
+        &self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
+        let stored = &self.log[sequence];
+        let (Some(full), Some(outcome), Some(digest)) = (
+            stored.create_full_receipt(),
+            stored.tally.get_trusted(),
+            stored.tally.get_trusted_digest(),
+        ) else {
             return;
         };
         let abbreviated = Receipt { content: ReceiptContent::Abbreviated(digest), ..full };
         let informed_peers = match outcome.get_result_bytes().is_err() || outcome.has_lost_output()
         {
             true => ReplicaSet::EMPTY,
-            false => self.find_abbreviation_recipients(context, context.config.replica),
+            false => stored.find_abbreviation_recipients(context, context.config.replica),
         };
-        outbox.queue_receipt(informed_peers, &abbreviated);
-        outbox.queue_receipt(context.quorums.all().difference(informed_peers), &full);
-        outbox.flush_peers(self.waiting_peers);
+        let mut recipients = context.quorums.all();
+        if let Some((relay, authenticator)) = self.create_authenticator(stored) {
+            let receipt = if informed_peers.contains(relay) { abbreviated } else { full };
+            let receipt = Receipt { authenticator: Some(authenticator), ..receipt };
+            outbox.queue_receipt(ReplicaSet::single(relay), &receipt);
+            outbox.flush_peers(ReplicaSet::single(relay));
+            recipients.remove(relay);
+        }
+        outbox.queue_receipt(recipients.intersection(informed_peers), &abbreviated);
+        outbox.queue_receipt(recipients.difference(informed_peers), &full);
+        outbox.flush_peers(stored.waiting_peers);
+    }
+}
+
+impl StoredRequest {
+    fn create_full_receipt(&self) -> Option<Receipt<OutcomeSlice<'_>>> {
+        let (request_checksum, outcome) =
+            (self.summary.digest.into(), self.tally.get_trusted()?.as_slice());
+        let content = ReceiptContent::Full { request_checksum, outcome };
+        let worker = self.get_finished_worker();
+        Some(Receipt { sequence: self.sequence, content, worker, authenticator: None })
     }
 
     /// Returns the replicas to which `sender` may abbreviate its receipt.

@@ -94,6 +94,7 @@ impl RequestTracker {
             execution: Execution::NotStarted,
             exceptions: LazyExceptions::default(),
             subscribers: call.subscribers,
+            authenticators: Vec::new(),
             waiting_workers: Vec::new(),
             waiting_peers: ReplicaSet::EMPTY,
         });

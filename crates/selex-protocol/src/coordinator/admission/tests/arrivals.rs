@@ -4,6 +4,7 @@ use selex_service::ObjectView;
 use selex_types::{BlockPayload, Caller, Plan, Request, decode};
 
 use super::*;
+use crate::coordinator::subscribers::Subscriber;
 
 const PRIVILEGED_ROLE: u32 = 1;
 const SUSPENDED_ROLE: u32 = 2;
@@ -182,7 +183,7 @@ fn only_a_second_subscriber_moves_a_session_to_the_pool() {
     assert_eq!(fixture.count_arrivals_and_pooled(), (3, 2));
     assert_eq!(
         fixture.admission.pool.get(digest).unwrap().subscribers.0[..],
-        [(ConnectionId(7), true), (ConnectionId(8), true)]
+        [7, 8].map(|id| Subscriber::from_poll(ConnectionId(id)))
     );
     assert_eq!(fixture.propose_block(), []);
     fixture.ancestors.clear();
@@ -211,7 +212,7 @@ fn poll_subscribes_to_an_arrival() {
     fixture.propose_block();
     let block = fixture.admission.unapplied_blocks[0].clone();
     let call = fixture.admission.remove_oldest_proposed(&block.requests[0]).unwrap();
-    assert_eq!(call.subscribers.0[..], [(ConnectionId(7), true)]);
+    assert_eq!(call.subscribers.0[..], [Subscriber::from_poll(ConnectionId(7))]);
 }
 
 #[test]
@@ -335,6 +336,7 @@ fn refused_request_that_the_leader_orders_keeps_its_subscriber() {
     let subscription = selex_types::ReplySubscription {
         proof: Some(AddressProof::new(Digest::ZERO, quorums, replica)),
         keys: vec![PublicKey([0; 32])],
+        options: Default::default(),
     };
     let Fixture { admission, context, outbox, .. } = &mut fixture;
     admission.handle_subscription(context, outbox, ConnectionId(7), &subscription);
@@ -356,7 +358,8 @@ fn refused_request_that_the_leader_orders_keeps_its_subscriber() {
         &block.requests[0],
         &mut sequenced,
     );
-    assert_eq!(call.subscribers.0[..], [(ConnectionId(7), false)]);
+    let [subscriber] = call.subscribers.0[..] else { panic!("the call has not one subscriber") };
+    assert_eq!((subscriber.connection, subscriber.has_polled), (ConnectionId(7), false));
 }
 
 #[test]

@@ -96,8 +96,11 @@ fn subscriptions_of_all_connections_take_under_200_mib() {
             let secret = Digest([index as u8; 32]);
             let proof = AddressProof::new(secret, context.quorums, context.config.replica);
             for keys in keys.chunks(700) {
-                let subscription =
-                    ReplySubscription { proof: Some(proof.clone()), keys: keys.to_vec() };
+                let subscription = ReplySubscription {
+                    proof: Some(proof.clone()),
+                    keys: keys.to_vec(),
+                    options: Default::default(),
+                };
                 let connection = ConnectionId(index as _);
                 admission.handle_subscription(&context, &mut outbox, connection, &subscription);
             }

@@ -64,6 +64,8 @@ pub(crate) struct Pending<S> {
     pub shedding: ReplicaSet,
     /// Whether its entry replica has refused it since the last retry, so that no replica has it.
     pub is_unpooled: bool,
+    /// More than f replicas have not refused the current attempt, so a leader will probably order it.
+    pub is_partly_pooled: bool,
     unauthorized: ReplicaSet,
     /// Replicas that have said that the request needs a newer version of the logic.
     unsupported: ReplicaSet,
@@ -139,6 +141,7 @@ impl<S: ResultSender> Pending<S> {
             busy: ReplicaSet::EMPTY,
             shedding: ReplicaSet::EMPTY,
             is_unpooled: false,
+            is_partly_pooled: false,
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
             awaiting_archiver: ReplicaSet::EMPTY,
@@ -179,6 +182,7 @@ impl<S: ResultSender> Pending<S> {
             self.unauthorized = ReplicaSet::EMPTY;
             self.expires_at = expires_at;
             self.forwarding = None;
+            self.is_partly_pooled = false;
         }
         if attempt.deadline >= self.attempt.deadline {
             self.attempt = attempt;

@@ -77,7 +77,10 @@ impl<S: ResultSender> Tracker<S> {
             let (digest, quorum_size) = (pending.attempt.digest, self.quorums.weak());
             self.flows.record_overload(flow, pending.congested, quorum_size, digest, now);
         }
-        self.shed_calls(pending, now);
+        match pending.is_partly_pooled {
+            true => schedule_retry(pending, MAX_RETRY_DELAY, now),
+            false => self.shed_calls(pending, now),
+        }
     }
 
     /// Sends a retry through one of `refusing`, if possible one that has not been asked. Returns whether it has.

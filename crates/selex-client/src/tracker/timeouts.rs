@@ -143,6 +143,7 @@ impl<S: ResultSender> Tracker<S> {
         let is_extended = self.renew_attempt(pending, now);
         let needs_entry = pending.needs_entry(self.quorums);
         let refusing = pending.start_retry(now);
+        pending.is_partly_pooled |= needs_entry && refusing.len() < self.quorums.strong();
         if !(needs_entry && self.try_retry_at_entry(pending, refusing, now)) {
             let recipients = if is_extended { self.connected } else { refusing };
             self.link.push_frame(recipients, pending.encode_submission(now), now);

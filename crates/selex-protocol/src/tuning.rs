@@ -21,6 +21,11 @@ pub struct Tuning {
     /// With an embedded worker, the block interval grows with the load. Otherwise it is fixed.
     pub shares_cores_with_worker: bool,
 
+    // Replies
+    /// With more clients, an entry replica relays their replies, which takes about 3 ms longer. The writes to
+    /// a connection are paced, so direct replies to this many take at most about 10,000 packets per second.
+    pub max_direct_client_count: usize,
+
     // Execution and failure detection
     /// The shortest wait for an executor's receipt after a request's first one, until a substitute
     /// executes regardless of the hedge budget. It grows with the hedge delay.
@@ -79,6 +84,9 @@ impl Default for Tuning {
             window: Duration::from_millis(60),
             heavy_client_window: Duration::from_millis(4),
             low_priority_window: Duration::from_millis(14),
+
+            // Replies
+            max_direct_client_count: 32,
 
             // Execution and failure detection
             shares_cores_with_worker: true,

@@ -114,7 +114,8 @@ impl Options {
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,
             sites: Vec::new(),
-            tuning: Tuning::default(),
+            // The one simulated connection stands for those of many firms.
+            tuning: Tuning { max_direct_client_count: 0, ..Tuning::default() },
         }
     }
 

@@ -143,6 +143,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         max_exchange_delay: Duration::from_micros(if random.random() { 200 } else { 30_000 }),
         // These states are so small that substitutes would otherwise never wait.
         tuning: Tuning {
+            max_direct_client_count: usize::from(seed % 7 == 1),
             max_prompt_copy_count: if random.random() { 0 } else { 256 },
             min_hedge_delay: Duration::from_millis(random.random_range(1..20)),
             persist_batch_entry_count: if random.random() { 1 } else { 1024 },

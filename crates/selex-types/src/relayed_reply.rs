@@ -59,7 +59,7 @@ impl RelayedReply {
 /// How a client wants the replies to its forwarded requests. The default is that of wire version 6.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplyOptions {
-    /// Executors reply through the entry replica.
+    /// Executors may reply through the entry replica.
     pub is_relayed: bool,
     /// Replicas whose answers have been wrong or unverifiable. For each that executes a request, another
     /// replica replies directly.

@@ -69,7 +69,7 @@ impl Announcer {
                 start_nonce,
                 sent_at_us: context.now.0,
                 echo_us: 0,
-                relays_replies: true,
+                relays_replies: context.relays_replies,
             };
             outbox.broadcast_heartbeat(heartbeat);
             self.publish_directory(context, outbox);

@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// The coordinator is about to stop, so it leads no term, forwards no request and is no executor.
     pub is_draining: bool,
+    /// See [`selex_types::Heartbeat::relays_replies`].
+    pub relays_replies: bool,
     /// When a worker last sent [`selex_types::WorkerEvent::Congested`].
     pub congested_at: Option<LocalTime>,
     /// The mean cost of the tasks inside this replica's workers.
@@ -90,6 +92,7 @@ impl Context {
             has_state: true,
             is_voting: false,
             is_draining: false,
+            relays_replies: false,
             congested_at: None,
             mean_load_us: 0,
             is_caught_up: false,

@@ -129,6 +129,14 @@ fn request_gets_one_reply_message() {
 }
 
 #[test]
+fn few_clients_get_direct_replies() {
+    let mut cluster = Cluster::start(Options { tuning: Default::default(), ..Options::new(3) });
+    cluster.run_for(SECOND);
+    let figures = measure_firm(&mut cluster, 10 * SECOND);
+    assert!(figures.replies_per_request > 3.9 && figures.polls_per_request < 0.05, "{figures:?}");
+}
+
+#[test]
 fn three_faulty_replicas_cost_a_bounded_delay_and_no_lasting_polls() {
     use Fault::*;
     for fault in

@@ -129,7 +129,7 @@ pub struct Heartbeat {
     /// `sent_at_us` of the last heartbeat that the sender has from the recipient, or 0. It acknowledges
     /// the recipient's earlier messages.
     pub echo_us: u64,
-    /// The sender passes the authenticators of receipts on to its clients.
+    /// The sender has many clients, so executors should reply to them through it.
     #[borsh(
         serialize_with = "since_wire_7::serialize",
         deserialize_with = "since_wire_7::deserialize"

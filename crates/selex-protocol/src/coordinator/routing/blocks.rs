@@ -30,7 +30,9 @@ impl TrackingHalf {
             OrderingEvent::Applied(block) => self.track_block(*block),
             OrderingEvent::Subscribed(subscription) => tracker.add_subscriber(outbox, subscription),
             OrderingEvent::ReplyTarget(connection, target) => {
-                tracker.set_reply_target(connection, target)
+                let client_count = tracker.set_reply_target(connection, target);
+                context.relays_replies =
+                    client_count > context.config.tuning.max_direct_client_count;
             }
             OrderingEvent::Installed => self.unconfirmed_install_count -= 1,
             OrderingEvent::Query(requester, query) => {

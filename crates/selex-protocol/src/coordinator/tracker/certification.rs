@@ -275,7 +275,7 @@ impl RequestTracker {
 
     fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
-        self.relay_reply(outbox, sequence);
+        self.relay_reply(context, outbox, sequence);
         let stored = &self.log[sequence];
         let summary = &stored.summary;
         let Some(outcome) = stored.tally.get_trusted() else { return };

@@ -62,11 +62,17 @@ impl StoredRequest {
 }
 
 impl RequestTracker {
-    pub fn set_reply_target(&mut self, connection: ConnectionId, target: Option<ReplyTarget>) {
+    /// Returns the number of clients that can get relayed replies.
+    pub fn set_reply_target(
+        &mut self,
+        connection: ConnectionId,
+        target: Option<ReplyTarget>,
+    ) -> usize {
         match target.filter(|target| target.options != ReplyOptions::default()) {
             Some(target) => self.reply_targets.insert(connection, target),
             None => self.reply_targets.remove(&connection),
         };
+        self.reply_targets.len()
     }
 
     /// Replies once the request has a result. One that has left the log has it in its slot, unless a
@@ -101,11 +107,12 @@ impl RequestTracker {
             let target = self.reply_targets.get(&subscriber.connection);
             let ReplyOptions { is_relayed, distrusted } =
                 target.map(|target| target.options).unwrap_or_default();
-            let relay = match subscriber.entry {
-                _ if !is_relayed || !stored.is_reply_relayable(context, distrusted) => None,
+            let is_relayable = is_relayed && stored.is_reply_relayable(context, distrusted);
+            let entry = if is_relayable { subscriber.entry } else { Entry::None };
+            let relay = match entry {
                 Entry::None => None,
                 Entry::Peer(entry) => can_relay(context, entry).then_some(entry),
-                Entry::Own => Some(own),
+                Entry::Own => context.relays_replies.then_some(own),
             };
             let replacements = stored.find_replacements(context, distrusted, relay);
             stored.waiting_peers = stored.waiting_peers.union(replacements);
@@ -117,7 +124,8 @@ impl RequestTracker {
                     ServerMessage::Reply { request_digest: stored.summary.digest, answer };
                 outbox.send_to_client(subscriber.connection, message);
             }
-            relay.is_some()
+            // The peers may act on an earlier heartbeat.
+            relay.is_some() || entry == Entry::Own
         });
         stored.subscribers = subscribers;
     }
@@ -137,17 +145,23 @@ impl RequestTracker {
     }
 
     /// Sends the reply to a request that has just been certified, if this is its entry replica.
-    pub(super) fn relay_reply(&mut self, outbox: &mut Outbox, sequence: Sequence) {
+    pub(super) fn relay_reply(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
         let stored = &mut self.log[sequence];
         let subscribers = &mut stored.subscribers.0;
         let Some(index) = subscribers.iter().position(|it| it.entry == Entry::Own) else { return };
-        let Some(outcome) = stored.tally.get_trusted() else { return };
+        let connection = subscribers.remove(index).connection;
+        let is_expected = context.relays_replies || !stored.authenticators.is_empty();
+        let Some(outcome) = stored.tally.get_trusted().filter(|_| is_expected) else { return };
         let certifiers = stored.tally.get_senders().difference(stored.tally.find_wrong_senders());
         let mut authenticators = std::mem::take(&mut stored.authenticators);
         authenticators.retain(|&(sender, _)| certifiers.contains(sender));
         let (request_digest, result) = (stored.descriptor.summary.digest, outcome.share_result());
         let reply = RelayedReply { request_digest, sequence, result, certifiers, authenticators };
-        let connection = subscribers.remove(index).connection;
         outbox.send_to_client(connection, ServerMessage::RelayedReply(reply));
     }
 }

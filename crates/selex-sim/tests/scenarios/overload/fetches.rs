@@ -26,7 +26,8 @@ fn overload_keeps_the_rate_and_fetches_no_more_bytes_per_request() {
     let [normal, overload] =
         [0.7, 1.5].map(|share| measure_load(&mut Cluster::start(create_options()), share));
     assert!(overload.accepted_per_second > 0.92 * ROOFLINE);
-    assert!(overload.fetched_bytes_per_request < 0.8 * normal.fetched_bytes_per_request);
+    // It is 43 KB if tasks move between workers whatever the size of their objects.
+    assert!(overload.fetched_bytes_per_request < normal.fetched_bytes_per_request.min(40_000.0));
 }
 
 #[test]

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use selex_faults::Faults;
-use selex_sim::{AgreementKind, Cluster, DataLoss, DiskSpeed, Load, Options};
+use selex_sim::{AgreementKind, Cluster, Conditions, DataLoss, DiskSpeed, Load, Options};
 use selex_types::{ReplicaId, WorkerId};
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Shape {
     Slice,
     OneMachine,
+    /// Virtual machines that lose time to other guests, with requests of half the cost.
+    SharedHosts,
     /// One machine with the state and the mix of `workloads/wide_reads.toml`.
     WideReads,
 }
@@ -88,6 +90,7 @@ fn main() {
     let (mut options, divisor) = match arguments.shape {
         Shape::Slice => (Options::create_slice(arguments.divisor), arguments.divisor),
         Shape::OneMachine => (Options::create_one_machine(), 1),
+        Shape::SharedHosts => (Options::create_separate_machines(), 1),
         Shape::WideReads => {
             let (object_count, mean_object_bytes) = (11_000, Some(450_000));
             (Options { object_count, mean_object_bytes, ..Options::create_one_machine() }, 1)
@@ -119,6 +122,15 @@ fn main() {
         (load.group_read_share, load.max_group_size) = (0.3, 12);
     }
     let mut cluster = Cluster::start(Options { seed: arguments.seed, ..options });
+    if arguments.shape == Shape::SharedHosts {
+        load.cost_us = 1150..=3400;
+        cluster.set_conditions(Conditions {
+            max_message_delay: Duration::from_millis(4),
+            max_disk_delay: Duration::from_micros(1200),
+            ..Conditions::default()
+        });
+        cluster.share_hosts();
+    }
     for period in 0..arguments.period_count {
         if period == 1 {
             for &fault in &arguments.fault {

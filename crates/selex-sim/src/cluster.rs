@@ -13,6 +13,7 @@ use selex_types::{
 
 use crate::agreement::Agreement;
 use crate::client::{ClientEvent, Clients};
+use crate::contention::{ContendedMachine, MachineId};
 use crate::durability::DurabilityCheck;
 use crate::genesis::{Genesis, Options};
 use crate::network::Conditions;
@@ -34,6 +35,7 @@ pub(crate) enum Event {
     },
     Client(ClientEvent),
     AgreementRound,
+    EndBurst(MachineId),
 }
 
 pub struct Cluster {
@@ -46,6 +48,7 @@ pub struct Cluster {
     pub(crate) disk_speeds: BTreeMap<WorkerAddress, DiskSpeed>,
     pub(crate) link_speeds: BTreeMap<ReplicaId, u64>,
     pub(crate) execution_slowdowns: BTreeMap<ReplicaId, u32>,
+    pub(crate) contended_machines: BTreeMap<MachineId, ContendedMachine>,
     pub(crate) usage: Usage,
     /// The node of each slot. `nodes` also has twins and former members.
     pub(crate) members: Vec<NodeId>,
@@ -77,6 +80,7 @@ impl Cluster {
             disk_speeds: BTreeMap::new(),
             link_speeds: BTreeMap::new(),
             execution_slowdowns: BTreeMap::new(),
+            contended_machines: BTreeMap::new(),
             usage: Usage::default(),
             members: (0..options.replica_count()).collect(),
             nodes: Vec::new(),
@@ -115,13 +119,22 @@ impl Cluster {
         while let Some(event) = self.queue.pop_until(end) {
             let time_us = self.now().0 - START_TIME.0;
             let _span = tracing::info_span!("at", ms = time_us / 1000).entered();
-            match event {
-                Event::Node { node, process, event } => self.dispatch_to_node(node, process, event),
-                Event::Client(event) => self.handle_client_event(event),
-                Event::AgreementRound => self.run_agreement_round(),
+            if let Some(event) = self.defer_event(event) {
+                self.handle_event(event);
             }
         }
         self.check_durability();
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Node { node, process, event } => self.dispatch_to_node(node, process, event),
+            Event::Client(event) => self.handle_client_event(event),
+            Event::AgreementRound => self.run_agreement_round(),
+            Event::EndBurst(machine) => {
+                self.take_deferred_events(machine).into_iter().for_each(|it| self.handle_event(it))
+            }
+        }
     }
 
     /// Runs until `check` succeeds, and returns how long that took. Panics with its error after

@@ -11,6 +11,7 @@ mod agreement;
 pub mod byzantine;
 mod client;
 mod cluster;
+mod contention;
 mod durability;
 mod faults;
 mod forwarding;

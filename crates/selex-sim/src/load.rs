@@ -74,6 +74,22 @@ impl Options {
         }
     }
 
+    /// Returns the machines of journal/time-profile-of-release-0.5.md, for [`Cluster::share_hosts`], with
+    /// one worker of four cores per replica. 2,000 requests/s of 2.3 ms load it as those were loaded.
+    pub fn create_separate_machines() -> Self {
+        let mut options = Self {
+            object_count: 20_000,
+            mean_object_bytes: Some(100_000),
+            bucket_count: 64,
+            worker_count: 1,
+            thread_count: 4,
+            ..Self::create_slice(1)
+        };
+        options.hardware.one_way_delay = Duration::from_micros(2500);
+        options.tuning.shares_cores_with_worker = false;
+        options
+    }
+
     /// Returns ten replicas that share 30 cores. They can execute 1,875 requests a second.
     pub fn create_one_machine() -> Self {
         Self {

@@ -186,7 +186,8 @@ impl Cluster {
             let contention = self.execution_slowdowns.get(&self.nodes[node].replica).copied();
             let factor: u32 =
                 behaviors.map(|behavior| behavior.get_slowdown()).chain(contention).product();
-            let duration = factor * Duration::from_micros(execution.get_cpu_us().into());
+            let cpu_us = self.scale_cpu_time(node, worker, execution.get_cpu_us());
+            let duration = factor * Duration::from_micros(cpu_us.into());
             let end = self.get_machine(node, worker).enqueue_execution(now, duration);
             let step = WorkerStep::FinishExecution(execution);
             self.schedule_on_worker(node, worker, end.duration_since(now), step);
@@ -225,7 +226,7 @@ impl Cluster {
             }
             WorkerStep::FinishExecution(execution) => {
                 self.get_machine(node, worker).running_count -= 1;
-                let cpu_us = execution.get_cpu_us();
+                let cpu_us = self.scale_cpu_time(node, worker, execution.get_cpu_us());
                 match execution {
                     Job::Task(execution) => {
                         let is_shared =

@@ -37,11 +37,12 @@ pub struct Tuning {
     pub min_busy_hedge_delay: Duration,
     /// Its upper limit.
     pub max_hedge_delay: Duration,
-    /// The most that hedges add to a replica's assigned work. 0 turns them off.
+    /// The most that hedges add to a busy replica's assigned work. Idle threads add more. 0 turns them off.
     pub hedge_percent: u64,
     /// The hedges that each thread may save up, which must cover one stall of a peer.
     pub hedge_burst: Duration,
     /// A worker with more pending work per thread does not hedge, since it would not be faster.
+    /// A replica whose tasks wait longer for a core on average has no idle threads.
     pub max_hedge_queue: Duration,
     /// The work that each thread may have pending as a substitute after timeouts. A worker whose
     /// tasks wait longer for a core substitutes for late executors only within `hedge_percent`.

@@ -13,6 +13,7 @@ use super::CoordinatorConfig;
 use super::detector::Suspicion;
 use super::monitor::Blocked;
 use super::peers::Peers;
+use super::tracker::IdleCapacity;
 use super::workers::Workers;
 
 /// The ordering half's replicated state after the last block that it has reported.
@@ -57,6 +58,7 @@ pub(crate) struct Context {
     pub congested_at: Option<LocalTime>,
     /// The mean cost of the tasks inside this replica's workers.
     pub mean_load_us: u32,
+    pub idle_capacity: Option<IdleCapacity>,
     /// The last applied block was recent, and this process's start nonce is ordered.
     pub is_caught_up: bool,
     pub state: TrackedState,
@@ -95,6 +97,7 @@ impl Context {
             relays_replies: false,
             congested_at: None,
             mean_load_us: 0,
+            idle_capacity: None,
             is_caught_up: false,
             state,
             administrator_keys: Vec::new(),

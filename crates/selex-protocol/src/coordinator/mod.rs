@@ -262,6 +262,7 @@ impl TrackingHalf {
     fn handle_tick(&mut self) {
         self.update_quorum_delay();
         self.context.mean_load_us = self.tracker.get_mean_load_us();
+        self.context.idle_capacity = self.tracker.compute_idle_capacity(&self.context);
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.update_dataset_holders();

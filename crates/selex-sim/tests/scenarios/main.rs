@@ -16,6 +16,7 @@ mod entry_replicas;
 mod escalation;
 mod execution;
 mod health;
+mod hedges;
 mod history;
 mod hot_object;
 mod idempotency;

@@ -31,12 +31,13 @@ use selex_types::{
 
 use super::Context;
 use faults::FaultRecord;
+use lags::RecentLags;
 use lateness::Lateness;
 pub(crate) use lateness::WorkerHealth;
 pub(crate) use probing::Prober;
 pub(crate) use votes::VoteReviewer;
 
-/// A receipt is overdue after this many hedge delays.
+/// A receipt is overdue after this many times the hedge delay of a busy replica.
 const TIMEOUT_FACTOR: u32 = 4;
 /// The cluster is busy once requests were ordered in this many consecutive ticks.
 const MIN_BUSY_TICK_COUNT: u64 = 4;
@@ -209,27 +210,37 @@ impl FailureDetector {
         slow_workers.retain(|(address, _)| !suspected.contains(address.replica));
         slow_workers.sort_unstable();
 
-        // At most f of the 3f peers are faulty, so the median lies between correct ones.
-        let peers = context.get_peer_ids().difference(demoted).iter();
         let limits = [self.update_min_hedge_delay(context), context.config.tuning.max_hedge_delay];
-        let mut delays: Vec<_> = peers
-            .map(|peer| self.lateness[peer.index()].lags.compute_hedge_delay(limits))
-            .collect();
-        delays.sort_unstable();
-        let hedge_delay = *delays.get(delays.len().saturating_sub(1) / 2).unwrap_or(&limits[0]);
+        let stall_delay = self.compute_median(context, |lags| lags.compute_stall_delay(limits));
+        let hedge_delay = context.idle_capacity.map_or(stall_delay, |idle| {
+            self.compute_median(context, |lags| lags.compute_tail_delay(idle)).min(stall_delay)
+        });
         Suspicion {
             suspected,
             avoided: select_suspects(Evidence::Failing),
             faulty: select_suspects(Evidence::Demotion),
             slow_worker_replicas: slow_workers.iter().map(|(address, _)| address.replica).collect(),
             slow_workers,
-            hedge_delay,
+            hedge_delay: hedge_delay.max(limits[0]),
             receipt_timeout: context
                 .config
                 .tuning
                 .min_receipt_timeout
-                .max(TIMEOUT_FACTOR * hedge_delay),
+                .max(TIMEOUT_FACTOR * stall_delay),
         }
+    }
+
+    /// At most f of the 3f peers are faulty, so the median of their delays lies between correct ones.
+    fn compute_median(
+        &self,
+        context: &Context,
+        compute_delay: impl Fn(&RecentLags) -> Duration,
+    ) -> Duration {
+        let peers = context.get_peer_ids().difference(context.state.control.get_demoted()).iter();
+        let mut delays: Vec<_> =
+            peers.map(|peer| compute_delay(&self.lateness[peer.index()].lags)).collect();
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     fn update_min_hedge_delay(&mut self, context: &Context) -> Duration {

@@ -6,6 +6,7 @@
 
 use selex_types::{ExecutionUsage, LocalTime, ReplicaId};
 
+use super::idle_capacity::{IdleCapacity, RecentTasks};
 use super::{RequestLog, RequestTracker};
 use crate::coordinator::Context;
 use crate::coordinator::state::AVOID_REPLICA;
@@ -21,13 +22,19 @@ pub(super) struct MeanLoads {
     expected_costs_us: Vec<f64>,
     /// The cost of the tasks inside this replica's workers.
     own_load_us: f64,
+    pub tasks: RecentTasks,
     updated_at: LocalTime,
 }
 
 impl MeanLoads {
     pub fn new(context: &Context) -> Self {
         let expected_costs_us = vec![0.0; context.quorums.replica_count];
-        Self { expected_costs_us, own_load_us: 0.0, updated_at: context.now }
+        Self {
+            expected_costs_us,
+            own_load_us: 0.0,
+            tasks: RecentTasks::default(),
+            updated_at: context.now,
+        }
     }
 
     /// Adds a finished task of `cost_us`, for the time that it spent in its worker.
@@ -42,6 +49,7 @@ impl MeanLoads {
         let weight = (elapsed.as_micros() as f64 / AVERAGING_TIME_US).min(1.0);
         self.updated_at = context.now;
         self.own_load_us *= 1.0 - weight;
+        self.tasks.decay_sums(1.0 - weight);
         for (replica, mean_us) in context.quorums.all().iter().zip(&mut self.expected_costs_us) {
             *mean_us += (log.get_expected_cost_us(replica) as f64 - *mean_us) * weight;
         }
@@ -52,6 +60,10 @@ impl RequestTracker {
     /// Returns this replica's [`selex_types::Heartbeat::load_us`].
     pub fn get_mean_load_us(&self) -> u32 {
         self.mean_loads.own_load_us as u32
+    }
+
+    pub fn compute_idle_capacity(&self, context: &Context) -> Option<IdleCapacity> {
+        self.mean_loads.tasks.compute_idle_capacity(context, AVERAGING_TIME_US)
     }
 
     /// Compares the work inside each replica's workers with the selector's account of it.

@@ -210,7 +210,10 @@ impl RequestTracker {
         let queue_wait = Duration::from_micros(usage.queue_wait_us.into());
         self.loads.record_queue_wait(context, worker, queue_wait);
         self.mean_loads.record_execution(stored.get_charged_cost_us(), usage);
-        record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
+        let task_time = context.now.duration_since(stored.timing.dispatched_at);
+        let is_hedge = matches!(stored.execution, Execution::Running(_, Purpose::Hedge));
+        self.mean_loads.tasks.record_task(task_time, usage, is_hedge);
+        record_stages(outbox, task_time, usage);
         if let Execution::Running(silent, _) = stored.execution
             && self.silent_workers.find_backup(sequence) == Some(worker)
         {

@@ -78,7 +78,10 @@ impl WorkerLoads {
         cost_us: u64,
     ) -> Option<WorkerId> {
         let worker = self.choose_worker(context, anchor)?;
-        let max_queue = context.config.tuning.max_hedge_queue;
+        // Pending work includes the tasks in transit, and both queues include a short stall. With
+        // idle threads, a worker is therefore compared with the others.
+        let task_time = context.idle_capacity.map_or(Duration::ZERO, |idle| idle.task_time);
+        let max_queue = context.config.tuning.max_hedge_queue.max(2 * task_time);
         let has_capacity = self.has_queue_within(context, worker, max_queue)
             && self.get_measured_queue(context, worker) <= max_queue;
         (has_capacity && self.take_hedge_tokens(context, cost_us)).then_some(worker)
@@ -135,9 +138,12 @@ impl WorkerLoads {
     /// Adds a share of an assigned request's `cost_us` to the budgets for hedges and substitutes.
     /// A worker draws on the first without a backlog, and on the second with one.
     pub fn refill_budgets(&mut self, context: &Context, cost_us: u64) {
-        let earned_us = cost_us * context.config.tuning.hedge_percent / 100;
-        self.hedge_tokens_us = self.hedge_tokens_us.saturating_add_unsigned(earned_us);
-        self.substitute_debt_us = self.substitute_debt_us.saturating_sub(earned_us);
+        let min_percent = context.config.tuning.hedge_percent;
+        let percent = context.idle_capacity.map_or(min_percent, |idle| idle.hedge_percent);
+        self.hedge_tokens_us =
+            self.hedge_tokens_us.saturating_add_unsigned(cost_us * percent / 100);
+        self.substitute_debt_us =
+            self.substitute_debt_us.saturating_sub(cost_us * min_percent / 100);
     }
 
     /// Returns whether `worker` has at most `max_queue` of pending work per thread.

@@ -62,6 +62,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [useful-hedges](useful-hedges.md) | Hedging only if the hedge probably wins, and no replays for slow persist jobs |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
 | [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
+| [hedging-with-idle-capacity](hedging-with-idle-capacity.md) | Hedging slow machines while threads are idle, and a model of stolen time |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |
 | [redundant-work-under-overload](redundant-work-under-overload.md) | How substitutes and repeated signature checks amplified an overload, and their limits |
 | [probing-demoted-replicas](probing-demoted-replicas.md) | Keeping a replica demoted while it lies |

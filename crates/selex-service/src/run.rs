@@ -201,11 +201,18 @@ pub fn find_loss_failure(
 }
 
 /// Returns the descriptions of a record of a successful write: one per client, or one without a client
-/// that is for all of them.
+/// that is for all of them. A write whose outcome is lost has no reply that names its owners, so all
+/// clients get a description of that.
 pub fn describe_changes(
     service: &dyn Service,
     record: &HistoryRecord,
 ) -> Vec<(Option<ClientId>, String)> {
+    if record.outcome.result == Err(Failure::OutcomeLost)
+        && record.outcome.has_lost_output()
+        && record.get_revision().is_ok_and(Revision::reports_lost_outcomes)
+    {
+        return vec![(None, r#"{"operation":"outcome_lost"}"#.into())];
+    }
     let (Command::Service(payload), Outcome { result: Ok(reply), write_digests, .. }, Ok(revision)) =
         (&record.request.body.command, &record.outcome, record.get_revision())
     else {

@@ -69,13 +69,24 @@ impl Description<'_> {
     }
 }
 
-/// Returns the description of a settlement's start, which changes every firm's collateral.
-pub(crate) fn describe_shared_change(reply: &Reply, revision: Revision) -> Option<String> {
-    let ReplyBody::StartSettlement { status: Status::Applied, settlement_id } = reply.body else {
-        return None;
+/// Returns the description of a settlement's start, which changes every firm's collateral, or of a
+/// confirmed finish, which undoes that for each portfolio that was neither reported nor written.
+pub(crate) fn describe_shared_change(
+    operation: &Operation,
+    reply: &Reply,
+    revision: Revision,
+) -> Option<String> {
+    let (operation, settlement_id) = match (operation, &reply.body) {
+        (_, &ReplyBody::StartSettlement { status: Status::Applied, settlement_id }) => {
+            ("start_settlement", settlement_id)
+        }
+        (
+            Operation::FinishSettlement { confirm: true, .. },
+            &ReplyBody::FinishSettlement { status: Status::Applied, settlement_id },
+        ) => ("finish_settlement", settlement_id),
+        _ => return None,
     };
-    let settlement_id = Some(settlement_id);
-    let terms = Terms { operation: "start_settlement", settlement_id, ..Terms::default() };
+    let terms = Terms { operation, settlement_id: Some(settlement_id), ..Terms::default() };
     revision
         .describes_settlements()
         .then(|| Description { terms, portfolios: Vec::new() }.format_json())

@@ -70,6 +70,6 @@ define_predicates! {
     checks_reservation_bands: R5,
     /// An option's price must not be negative.
     refuses_negative_option_prices: R5,
-    /// The change feed has a settlement's start, and a report names its settlement.
+    /// The change feed has a settlement's start and its confirmed finish, and a report names its settlement.
     describes_settlements: R5,
 }

@@ -251,7 +251,8 @@ impl Service for MarginService {
         reply: &[u8],
         revision: Revision,
     ) -> Option<String> {
-        describe_shared_change(&Reply::decode_for_payload(payload, reply).ok()?, revision)
+        let reply = Reply::decode_for_payload(payload, reply).ok()?;
+        describe_shared_change(&Operation::decode(payload).ok()?, &reply, revision)
     }
 
     fn get_max_logic_version(&self) -> LogicVersion {

@@ -162,4 +162,6 @@ define_predicates! {
     compares_signed_payloads: R5,
     /// Archivers and their positions are in [`crate::Rules::archivers`].
     has_archiver_table: R5,
+    /// Each change feed has a line for a write with [`crate::Failure::OutcomeLost`].
+    reports_lost_outcomes: R5,
 }

@@ -132,6 +132,25 @@ fn feed_has_the_start_and_ties_each_report_to_it_from_revision_5() {
 }
 
 #[test]
+fn feed_has_a_finish_that_can_undo_a_settlement_from_revision_5() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    let line = r#"{"operation":"finish_settlement","settlement_id":1,"portfolios":[]}"#;
+    for (confirm, expected_line, expected_collateral) in
+        [(false, None, 1_050), (true, Some(line), 1_000), (true, None, 1_000)]
+    {
+        let finish = Operation::FinishSettlement { settlement_id: 1, confirm }.encode();
+        let reply = fixture.run_payload(HOUSE, &finish).unwrap();
+        let describe = |revision| fixture.service.describe_shared_change(&finish, &reply, revision);
+        assert_eq!(
+            [Revision::R4, Revision::R5].map(describe),
+            [None, expected_line.map(String::from)]
+        );
+        assert_eq!(fixture.get_portfolio(1).collateral, expected_collateral.into());
+    }
+}
+
+#[test]
 fn export_and_watch_show_the_settlement() {
     let mut fixture = create_book();
     start_settlement(&mut fixture);

@@ -162,10 +162,30 @@ pub(super) fn get_change_bytes(change: &Change) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{Digest, HistoryPosition, Timestamp};
+    use selex_testing::IncrementService;
+    use selex_testing::history::create_chunk;
+    use selex_types::{Digest, Failure, HistoryPosition, Outcome, Timestamp};
 
     use super::*;
     use crate::coordinator::{ConnectionId, Requester};
+
+    #[test]
+    fn write_with_a_lost_outcome_is_described_to_all_clients_from_revision_5_on() {
+        let base = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
+        let mut record = create_chunk(base, 0, 1).iter_records().next().unwrap().unwrap();
+        for (failure, write_digests, activated_revision, is_described) in [
+            (Failure::OutcomeLost, vec![Digest::LOST], Some(5), true),
+            (Failure::OutcomeLost, vec![Digest::LOST], None, false),
+            (Failure::OutcomeLost, Vec::new(), Some(5), false),
+            (Failure::InputLost, vec![Digest::LOST], Some(5), false),
+        ] {
+            record.outcome = Outcome { write_digests, ..Outcome::from_result(Err(failure)) };
+            record.activated_revision = activated_revision;
+            let expected = is_described.then(|| (None, r#"{"operation":"outcome_lost"}"#.into()));
+            let actual = describe_changes(&IncrementService { object_bytes: 1 }, &record);
+            assert_eq!(actual, Vec::from_iter(expected), "{record:?}");
+        }
+    }
 
     #[test]
     fn waiting_query_gets_no_change_that_was_ordered_after_its_authorization() {

@@ -14,3 +14,5 @@ That covers neither a client that has lost the role, nor a call that the key's r
 `key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_operation` and `keyed_request_that_another_key_may_send_is_admitted_only_from_revision_5_on`.
 
 **Cost.** 5 bytes per stored result. The replies to a key with fewer roles are stored in its client's key index. Before the activation, such a call is unauthorized at its timeout, instead of rejected at once, and can delay the other calls of its process.
+
+**Expected to fail:** `client_that_has_lost_a_role_cannot_test_guesses_of_its_keyed_call`.

@@ -13,3 +13,5 @@ would reveal an object that the key may not read. Proofs that were issued still 
 `no_record_or_hash_of_a_proof_reveals_an_object_that_the_key_may_not_read` and `proof_is_refused_after_a_denied_write_until_another_client_has_sent_a_request`.
 
 **Cost.** 16 bytes and one short hash per record, and a decoding of each record when a chunk is verified. Only an administrator or the clearing house gets the proof of a trade or keyed request from before the activation.
+
+**Expected to fail,** for two firms that cooperate: `no_hash_of_a_proof_reveals_an_object_to_two_clients_that_share_their_records`.

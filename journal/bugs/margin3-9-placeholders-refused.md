@@ -11,3 +11,5 @@
 **Test.** `placeholder_states_nothing`.
 
 **Cost.** FIX writes a put as 0. A file with only such puts, and without `type` and `strike`, cannot be told from one of futures, as in release 0.5. `prices.csv` still needs the line break, since a lost `P` would make an option linear.
+
+**Expected to fail:** `put_that_only_the_code_0_of_fix_marks_is_an_option_or_is_refused`.

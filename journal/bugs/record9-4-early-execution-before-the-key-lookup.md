@@ -20,3 +20,5 @@ So a worker that knows of no crash, such as a new one, can still execute a repea
 **Tests.** `keyed_request_is_executed_early_only_if_its_index_node_lacks_the_key` and `after_a_crash_a_pending_index_node_needs_a_version_after_the_last_checkpoint_and_abort`.
 
 **Cost.** One lookup per node, and an early execution waits for the fetch of its certified index nodes. In the simulator, that raised the p99 of a keyed chain of 3,000 requests/s from 45 to 61 ms, and left it at 25 ms at 1,200/s (one seed). After a crash, very fast keyed chains start more slowly.
+
+**Expected to fail:** `new_worker_executes_no_keyed_request_early_while_its_index_node_is_pending`.

@@ -15,3 +15,5 @@ An older copy with a gap now leaves the position where it was. That archiver is 
 Nothing that the archiver can read tells them apart. A new identifier for each host name would leave a stale archiver, and so refusals for all clients, after every restart of a container. The manual says to delete `archiver.id` in such a clone.
 
 **Tests.** `archive_with_a_gap_is_not_attached`, `archivers_get_identifiers_after_the_activation`, `new_archive_starts_at_a_checkpoint_with_the_revision_in_force` and `equal_inode_keeps_the_identity_only_under_another_host_name_or_after_a_renaming`.
+
+**Expected to fail:** `block_level_clone_at_the_same_path_on_another_host_gets_another_identity`.

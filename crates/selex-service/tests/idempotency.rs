@@ -839,6 +839,26 @@ fn repeat_shows_a_result_only_to_a_key_that_may_read_it_from_revision_5_on() {
     }
 }
 
+/// See journal/bugs/clients2-2-repeat-ignores-roles.md.
+#[test]
+#[should_panic(expected = "tests guesses with has_fewer_roles false")]
+fn client_that_has_lost_a_role_cannot_test_guesses_of_its_keyed_call() {
+    // The first caller is a limited key of a client that still has the role.
+    for has_fewer_roles in [true, false] {
+        let [right_guess, wrong_guess] = [&b"secret"[..], b"other"].map(|first_payload| {
+            let mut server = Server::new(ObjectId(7), 8);
+            server.call_with_roles(3, first_payload).unwrap();
+            server.context.caller.roles = 1;
+            server.context.key_use.has_fewer_roles = has_fewer_roles;
+            server.call(create_key(1), b"secret")
+        });
+        assert!(
+            right_guess == wrong_guess,
+            "a caller tests guesses with has_fewer_roles {has_fewer_roles}"
+        );
+    }
+}
+
 #[test]
 fn key_with_fewer_roles_occupies_an_idempotency_key_only_for_its_own_operation() {
     let get_sequence = |result| match result {

@@ -162,6 +162,17 @@ fn placeholder_states_nothing() {
     import_file("positions.csv", "portfolio,instrument,quantity,put_call\n7,0,1,").unwrap();
 }
 
+/// See journal/bugs/margin3-9-placeholders-refused.md.
+#[test]
+#[should_panic(expected = "the put imports as a future")]
+fn put_that_only_the_code_0_of_fix_marks_is_an_option_or_is_refused() {
+    for text in ["P", "0"] {
+        let result = import_terms(&["put_call", text], &["put_call", text]);
+        let is_future = result.is_ok_and(|book| !book.market.instruments[0].terms.is_option);
+        assert!(!is_future, "with put_call {text}, the put imports as a future");
+    }
+}
+
 #[test]
 fn new_book_has_an_expired_instrument_only_after_its_expiry() {
     for expiry in ["2135-12-21", ""] {

@@ -109,6 +109,18 @@ mod tests {
         assert_ne!(resolve_id(&copy), id);
     }
 
+    /// See journal/bugs/runbooks3-2-positions-of-archivers.md.
+    #[test]
+    #[should_panic(expected = "the clone has its original's identifier")]
+    fn block_level_clone_at_the_same_path_on_another_host_gets_another_identity() {
+        let clone = tempfile::tempdir().unwrap();
+        let own = ArchiveIdentity::resolve(clone.path(), None).unwrap();
+        let location = format!("other-{}", own.location);
+        let original = ArchiveIdentity { id: ArchiverId([7; 8]), location, ..own };
+        original.save(clone.path()).unwrap();
+        assert!(resolve_id(clone.path()) != original.id, "the clone has its original's identifier");
+    }
+
     #[test]
     fn equal_inode_keeps_the_identity_only_under_another_host_name_or_after_a_renaming() {
         let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());

@@ -207,3 +207,12 @@ fn after_a_crash_a_pending_index_node_needs_a_version_after_the_last_checkpoint_
         assert_eq!(is_executed_early(harness, input), expected, "{stable}, {interrupted:?}");
     }
 }
+
+/// See journal/bugs/record9-4-early-execution-before-the-key-lookup.md.
+#[test]
+#[should_panic(expected = "a new worker executes the request before it can look up its key")]
+fn new_worker_executes_no_keyed_request_early_while_its_index_node_is_pending() {
+    let input = TaskInput::Version { version: Sequence(9), location: None };
+    let is_early = is_executed_early(Harness::with_prediction(8, true), input);
+    assert!(!is_early, "a new worker executes the request before it can look up its key");
+}

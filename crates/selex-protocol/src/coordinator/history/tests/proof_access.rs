@@ -102,3 +102,13 @@ fn no_record_or_hash_of_a_proof_reveals_an_object_that_the_key_may_not_read() {
         assert!(is_provable(history, 1 | HOUSE_ROLE), "{history}");
     }
 }
+
+/// Client 2 knows its own record `o`. With it, the hash of `od` tests guesses of the digest in `d`.
+/// See journal/bugs/clients2-5-proof-reveals-a-portfolio.md.
+#[test]
+#[should_panic(expected = "the proof of Aaod has a hash of a denied write")]
+fn no_hash_of_a_proof_reveals_an_object_to_two_clients_that_share_their_records() {
+    for history in ["Aaad", "Aaod"] {
+        assert!(!is_provable(history, 1), "the proof of {history} has a hash of a denied write");
+    }
+}

@@ -26,7 +26,7 @@ The earlier attempt let a result count while a later block could still rename it
 
 **Deleted.** The votes on names, two task modes, the saved list of objects with failed writes, and the special fingerprint of a rejection.
 
-**Cost.** A replica that was down when a request was ordered cannot state that it never had the result. If the loss was not yet listed, the request's intact objects are now lost, where they were kept by a guess.
+**Cost.** A replica that was down when a request was ordered cannot state that it never had the result. If the loss was not yet listed, the request's intact objects are now lost, where they were kept by a guess ([K40](bugs/K40-loss-while-a-replica-is-down.md)).
 The first call on a lost object is an unknown outcome, and only its repeat a rejection.
 
-**What remains.** `OutcomeLost` still marks its key only if the worker has the index node. If that node is lost and returns before a checkpoint covers the request, replicas can differ in its digest, though not in the result.
+**What remains.** `OutcomeLost` still marks its key only if the worker has the index node. If that node is lost and returns before a checkpoint covers the request, replicas can differ in its digest, though not in the result ([K70](bugs/K70-returned-key-index.md)).

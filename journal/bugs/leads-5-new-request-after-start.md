@@ -34,4 +34,8 @@ became a rejection. The other two give `OutcomeLost` there. Old disks are one of
 **What remains.** A stop between a request's block and that listing still gives `OutcomeLost`. The disks are then the same as after its acceptance, with the
 object in the executors' caches. A restore with the archive brings the intact object back.
 
+**Why no fix is free.** Two runs end with the same disks. In one, the executors had the object in their caches and answered. In the other, they had no copy. Only a write between the execution and the reply separates them,
+which is the third prototype and doubles every call's latency. Since keeping the objects needs all replicas' statements, its wrong answer now needs an old disk or a lie on every replica that answered.
+Those are the f + 1 maintainers, whose old disks are also a way to lose the object. So it would still turn a loss that a restore undoes into a wrong answer, as in [K40](K40-loss-while-a-replica-is-down.md#why-no-rule-is-safe). This is by argument, and was not run again.
+
 **Expected to fail:** `request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss`.

@@ -35,6 +35,10 @@ On real processes, about 100 nodes were damaged under keyed load, and the coordi
 **What remains.** A request of which at most f correct replicas have a fingerprint loses its objects. Fingerprints are written within about 20 ms, and not synced. Without one, nothing shows whether
 the key was new, so a fix would need a sync before each reply. A restore with the archive brings the objects back.
 
+A request that a certified checkpoint covers needs no fingerprint, since [its stored record](fixes4-4-restart-replaces-archived-history.md) gives the outcome.
+For a later one, two runs end with the same objects and checkpoints: the key was new, or an earlier call on another object had used it. The request changed its object only in the first.
+Apart from the lost node, only the history of up to 24 hours separates them. A search of it was not built, and would not be complete, because a replica releases records early when its history is full.
+
 **Expected to fail:** `object_survives_the_loss_of_a_key_index_and_of_all_fingerprints`.
 
 ## An earlier attempt without a block, which failed

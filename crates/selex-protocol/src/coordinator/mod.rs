@@ -314,6 +314,10 @@ impl TrackingHalf {
                         .invalidate_bucket(self.context.state.placement.get_bucket(object));
                     self.recovery.restart_recovery();
                 }
+                Event::RecordsNeeded(base) => self.history.read_outcomes(&mut self.outbox, base),
+                Event::RecordsRead(base, records) => {
+                    self.tracker.set_recorded_outcomes(base, records)
+                }
                 Event::LossCertified(key) => {
                     self.loss_detector.search_version(&self.context, self.tracker.get_log(), key);
                 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use selex_types::{
-    CoordinatorCounters, EncodedOutcome, Heartbeat, LocalTime, ObjectId, ObjectVersion,
-    OutcomeSlice, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId, ReplicaSet,
-    Sequence, ServerMessage, Snapshot, StageHistograms, WorkerCommand, WorkerId,
+    CoordinatorCounters, EncodedOutcome, Heartbeat, HistoryPosition, LocalTime, ObjectId,
+    ObjectVersion, OutcomeSlice, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
+    ReplicaSet, Sequence, ServerMessage, Snapshot, StageHistograms, WorkerCommand, WorkerId,
     get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
+use super::history::RecordedOutcome;
 use super::receipt_queue::ReceiptQueue;
 use super::repeat_window::{RepeatKind, RepeatWindows};
 use super::{Action, AgreementCommand, ConnectionId, Observation, Requester, TaskBatch};
@@ -25,6 +26,10 @@ pub(crate) enum Event {
     LossCertified(ObjectVersion),
     /// A block has ordered the return of an object that this replica took for lost.
     LossCleared(ObjectId),
+    /// For the history: the tracker needs the stored records after this position.
+    RecordsNeeded(HistoryPosition),
+    /// For the tracker: those records, or `None` if the read must be repeated.
+    RecordsRead(HistoryPosition, Option<BTreeMap<Sequence, RecordedOutcome>>),
 }
 
 #[derive(Default)]

@@ -135,6 +135,17 @@ impl Oracle {
             self.advance_model();
         }
         self.model.lost_objects.insert(object);
+        // The model has already executed the requests of a checkpoint that is not yet stable.
+        let unstable = self.records.range(self.stable.position().sequence.next()..);
+        for (_, record) in unstable.take_while(|(sequence, _)| **sequence <= self.modeled_sequence)
+        {
+            if let Record { task: Some(task), result: Some(Ok(_)), .. } = record
+                && task.plan.accesses.iter().any(|access| self.is_lost(access.object))
+            {
+                let derived = task.plan.iter_writes().filter(|object| !object.is_key_index_node());
+                self.model.derived_objects.extend(derived);
+            }
+        }
     }
 
     pub fn record_timeout(&mut self, sequence: Sequence) {

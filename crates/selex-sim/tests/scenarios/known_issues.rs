@@ -30,6 +30,26 @@ fn request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss()
     assert!(result.is_ok(), "the intact object gives {result:?}");
 }
 
+/// See journal/bugs/K40-loss-while-a-replica-is-down.md.
+#[test]
+#[should_panic(expected = "with 1 down, the intact object gives Err(")]
+fn request_for_a_lost_object_loses_nothing_else_if_it_is_ordered_while_a_replica_is_down() {
+    for down_count in [0, 1] {
+        let (mut cluster, intact) = (start_cluster_after_checkpoint(1000), ObjectId(8));
+        let absent = get_ranked(&cluster, 4 - down_count..4);
+        cluster.lose_object(OBJECT);
+        crash_replicas(&mut cluster, absent, DataLoss::None);
+        let transfer = Operation::new(AccessMode::Write, [intact, OBJECT]);
+        let request = cluster.submit_operation(CLIENT, transfer);
+        cluster.run_for(5 * SECOND);
+        absent.iter().for_each(|replica| cluster.resume_replica(replica));
+        cluster.wait_for_answer(request);
+        let result = cluster.call_operation(CLIENT, Operation::write(intact));
+        assert!(result.is_ok(), "with {down_count} down, the intact object gives {result:?}");
+    }
+}
+
+/// The service waits for a timer or a device, which its worker cannot tell from a stall.
 /// See journal/bugs/K17-hang-while-a-replica-is-down.md.
 #[test]
 #[should_panic(expected = "the blocked request has no outcome")]
@@ -321,27 +341,4 @@ fn simultaneous_deadlocks_on_separate_workers_are_aborted() {
     assert_hanging_requests_are_aborted(start(1), 6, 1);
     // About a quarter of the schedules show the bug.
     (1..=32).for_each(|seed| assert_hanging_requests_are_aborted(start(seed), 6, 6));
-}
-
-/// See journal/bugs/fixes4-4-restart-replaces-archived-history.md.
-#[test]
-#[should_panic(expected = "and Err(OutcomeLost)")]
-fn certified_checkpoint_keeps_its_outcomes_after_an_object_loss_and_a_restart() {
-    let mut cluster = start_cluster_after_checkpoint(1000);
-    let sequence = cluster.get_stable_snapshot().position().sequence.next();
-    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    for replica in cluster.get_maintainers(OBJECT).iter() {
-        cluster.get_workers(replica).into_iter().for_each(|id| cluster.crash_worker(replica, id));
-    }
-    cluster.run_until(3 * SECOND, |cluster| {
-        match cluster.sum_statuses(|status| (status.certified_sequence < sequence).into()) {
-            0 => Ok(()),
-            count => Err(format!("{count} replicas have not certified request {sequence}")),
-        }
-    });
-    assert!(cluster.get_stable_snapshot().position().sequence < sequence);
-    cluster.lose_object(OBJECT);
-    cut_power(&mut cluster);
-    // The oracle accepts `OutcomeLost` only for a request that no certified checkpoint covers.
-    cluster.wait_for_checkpoint();
 }

@@ -210,3 +210,26 @@ fn run_random_loss(seed: u64, has_fingerprints: bool) {
 fn objects_survive_the_loss_of_a_key_index_despite_false_fingerprints_and_restarts() {
     (0..12).for_each(|seed| run_random_loss(seed, seed % 3 != 0));
 }
+
+/// See journal/bugs/K70-returned-key-index.md.
+#[test]
+#[should_panic(expected = "contradiction about Sequence(1001)")]
+fn lost_outcome_keeps_its_digests_after_the_return_of_its_key_index() {
+    for is_returned in [false, true] {
+        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+        let replicas = cluster.get_replicas();
+        cluster.run_for(SECOND);
+        replicas.iter().for_each(|replica| cluster.back_up(replica));
+        let request = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "key");
+        assert!(cluster.wait_for_answer(request).get_result().is_ok());
+        [OBJECT, index_node].into_iter().for_each(|object| cluster.lose_object(object));
+        cut_power(&mut cluster);
+        cluster.run_for(8 * SECOND);
+        assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 0);
+        if is_returned {
+            replicas.iter().for_each(|replica| cluster.restore_object(replica, index_node));
+        }
+        restart_replicas(&mut cluster, replicas, DataLoss::None);
+        cluster.wait_for_checkpoint();
+    }
+}

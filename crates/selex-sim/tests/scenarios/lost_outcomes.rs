@@ -390,8 +390,8 @@ pub fn replace_evidence(sender: &Sender, message: &mut PeerMessage, stated: Loss
 
 /// Sends no receipt. If it is lying, it also states that it never had a result.
 #[derive(Debug)]
-struct HiddenResults {
-    is_lying: bool,
+pub struct HiddenResults {
+    pub is_lying: bool,
 }
 
 impl Behavior for HiddenResults {

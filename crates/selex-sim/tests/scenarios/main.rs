@@ -29,6 +29,7 @@ mod lost_key_index;
 mod lost_outcomes;
 mod object_votes;
 mod overload;
+mod recorded_outcomes;
 mod relayed_replies;
 mod repair;
 mod repeats;

@@ -5,11 +5,12 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use selex_client::{Client, ClientOptions, QueryError};
+use selex_config::ProcessId;
 use selex_replica::{Faults, set_faults};
-use selex_types::{ClientId, FeedPosition, Query, ReplicaId, Sequence};
+use selex_types::{ClientId, FeedPosition, Query, ReplicaId, Sequence, WorkerId};
 use serde_json::{Value, json};
 
-use crate::backup::destroy_replicas;
+use crate::backup::{delete_copy, destroy_replicas, start_archiver};
 use crate::common::deposits::Deposits;
 use crate::common::gateway::Gateway;
 use crate::common::{ChildGuard, TIMEOUT, Workspace, wait_until};
@@ -298,4 +299,34 @@ fn running_watcher_stores_a_new_membership() {
     wait_until("the stored membership", || {
         directory.load_cluster_for_client().unwrap().membership.epoch == 1
     });
+}
+
+#[test]
+fn feed_and_archive_keep_a_certified_deposit_after_the_loss_of_its_portfolio_and_a_restart() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    let mut cluster = workspace.start_cluster();
+    let _archiver = start_archiver(&workspace);
+    let replicas = [0, 1, 2, 3].map(ReplicaId);
+    let workers = replicas.map(|replica| ProcessId::worker(replica, WorkerId(1)));
+    let sequence = json!(make_deposit(&workspace, 0));
+    // Without workers, the next checkpoint is certified and not stable.
+    workers.into_iter().for_each(|worker| cluster.kill(worker).unwrap());
+    let expected = read_changes(&workspace, 100, &sequence, &sequence);
+    assert_eq!(expected[0]["change"]["operation"], "adjust_collateral");
+    replicas.into_iter().for_each(|replica| cluster.kill(replica).unwrap());
+    let portfolio = selex_margin::get_portfolio_object(&"0".parse().unwrap());
+    workers.into_iter().for_each(|worker| delete_copy(&workspace, worker, portfolio));
+    replicas.into_iter().for_each(|replica| cluster.restart(replica).unwrap());
+
+    let last = make_deposit(&workspace, 1);
+    workspace.wait_for_status("the archiver", |status| {
+        status["archivers"][0]["archived_sequence"].as_u64() >= Some(last)
+    });
+    assert_eq!(read_changes(&workspace, 100, &sequence, &sequence), expected);
+    let files = std::fs::read_dir(workspace.get_path("archive")).unwrap();
+    let paths = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    assert!(
+        paths.iter().all(|path| path.extension().is_none_or(|it| it != "superseded")),
+        "{paths:?}"
+    );
 }

@@ -217,6 +217,14 @@ impl HistoryIndex {
         self.chunks.range((Excluded(sequence), Unbounded)).next().map(|(_, &chunk)| chunk)
     }
 
+    /// Iterates over the chunks whose running hash continues from `base`, verified or not.
+    pub fn iter_chunks_after(&self, base: HistoryPosition) -> impl Iterator<Item = StoredChunk> {
+        let find_next = |base: HistoryPosition| {
+            self.find_chunk_after(base.sequence).filter(|chunk| chunk.range.base == base)
+        };
+        std::iter::successors(find_next(base), move |chunk| find_next(chunk.range.end))
+    }
+
     /// Iterates over consecutive verified chunks, from the one that has `first` on.
     pub fn iter_chunks_from(&self, first: Sequence) -> impl Iterator<Item = StoredChunk> {
         let range = self.find_verified_range(first);

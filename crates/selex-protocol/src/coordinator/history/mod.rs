@@ -53,6 +53,7 @@ pub(super) use limiting::HistoryLimits;
 use limiting::Limiter;
 pub(super) use proving::ProofQuery;
 use proving::{ProofQueue, measure_checkpoint_distance};
+pub(super) use reading::RecordedOutcome;
 pub use reading::{HistoryRead, HistoryReadOutput};
 use releasing::Releases;
 use replacing::CheckpointReplacer;

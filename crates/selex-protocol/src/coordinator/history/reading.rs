@@ -1,13 +1,14 @@
 //! Reads from the history store, and what is done with the items, off the protocol thread.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, ClientId, ClusterId, Command, EncodedOutcome, HistoryChunk, HistoryEntry,
-    HistoryItem, HistoryLocation, HistoryRecord, Membership, PeerMessage, QueryResponse, Receipt,
-    ReceiptContent, ReplicaId, Sequence, decode, verify_trust,
+    CheckpointHeader, ClientId, ClusterId, Command, Digest, EncodedOutcome, HistoryChunk,
+    HistoryEntry, HistoryItem, HistoryLocation, HistoryPosition, HistoryRecord, Membership,
+    PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId, Sequence, Timestamp, decode,
+    verify_trust,
 };
 
 use super::certificates::FetchedCheckpoint;
@@ -35,6 +36,16 @@ pub(super) enum Reader {
     Retry(HistoryEntry),
     /// This replica, to find the callers through `last`. The entries are newest first.
     Calls { last: Sequence },
+    /// This replica, for the outcomes after this position of requests that it cannot execute again.
+    Outcomes(HistoryPosition),
+}
+
+/// An outcome that this replica has trusted, with what identifies its request.
+#[derive(Debug, PartialEq)]
+pub(crate) struct RecordedOutcome {
+    pub request_digest: Digest,
+    pub time: Timestamp,
+    pub outcome: EncodedOutcome,
 }
 
 #[derive(Debug)]
@@ -63,6 +74,7 @@ pub(super) enum Response {
         last: Sequence,
         calls: Vec<(ClientId, Sequence)>,
     },
+    Outcomes(HistoryPosition, BTreeMap<Sequence, RecordedOutcome>),
 }
 
 /// Work for a thread that may block on the history store.
@@ -146,6 +158,7 @@ impl HistoryRead {
                 let base = chunks.last().map_or(last, |chunk| chunk.range.base.sequence);
                 Response::Calls { base, last, calls: list_calls(&chunks) }
             }
+            Reader::Outcomes(base) => Response::Outcomes(base, list_outcomes(&chunks)),
             Reader::Proof(builder) => Response::Proof(match damaged_entry {
                 None => builder.add_items(&chunks, checkpoint.as_deref()),
                 Some(_) => Err(selex_types::ProofRefusal::Unavailable),
@@ -166,6 +179,15 @@ fn list_calls(chunks: &[HistoryChunk]) -> Vec<(ClientId, Sequence)> {
     let records = chunks.iter().flat_map(HistoryChunk::iter_records).flatten();
     let calls = records.filter(|record| matches!(record.request.body.command, Command::Service(_)));
     calls.map(|record| (record.caller.client, record.sequence)).collect()
+}
+
+fn list_outcomes(chunks: &[HistoryChunk]) -> BTreeMap<Sequence, RecordedOutcome> {
+    let records = chunks.iter().flat_map(HistoryChunk::iter_records).flatten();
+    let outcomes = records.map(|HistoryRecord { sequence, time, request, outcome, .. }| {
+        let (request_digest, outcome) = (request.compute_digest(), (&outcome).into());
+        (sequence, RecordedOutcome { request_digest, time, outcome })
+    });
+    outcomes.collect()
 }
 
 fn create_receipts(

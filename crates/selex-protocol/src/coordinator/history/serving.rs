@@ -17,7 +17,7 @@ use super::retrying::RetryEntry;
 use super::{ChangeQuery, History};
 use crate::PeerError;
 use crate::coordinator::peers::PEER_LIMIT;
-use crate::coordinator::{Action, Outbox, Requester};
+use crate::coordinator::{Action, Event, Outbox, Requester};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
@@ -170,6 +170,12 @@ impl History {
             .map(drop)
     }
 
+    /// Reads the outcomes of the stored records after `base` for [`Event::RecordsRead`].
+    pub fn read_outcomes(&self, outbox: &mut Outbox, base: HistoryPosition) {
+        let entries = take_bytes(self.index.iter_chunks_after(base), usize::MAX);
+        outbox.push(Action::ReadHistory(HistoryRead { entries, reader: Reader::Outcomes(base) }));
+    }
+
     pub fn handle_read(&mut self, outbox: &mut Outbox, output: HistoryReadOutput, now: LocalTime) {
         if let Some(entry) = output.damaged_entry {
             self.remove_damaged_entry(outbox, entry);
@@ -200,6 +206,9 @@ impl History {
                     now,
                 )
             }
+            // Another chunk may have replaced an unreadable one meanwhile.
+            Response::Outcomes(base, records) => outbox
+                .emit(Event::RecordsRead(base, output.damaged_entry.is_none().then_some(records))),
             Response::Calls { base, last, calls } => self.finish_call_read(base, last, calls),
             Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
             Response::Proof(progress) => self.proofs.finish_read(outbox, progress),

@@ -108,8 +108,15 @@ impl Aborts {
         self.ordered.iter().filter(|entry| *entry.1 != Decision::Abort).map(|entry| *entry.0)
     }
 
+    pub fn iter_decisions_through(
+        &self,
+        last: Sequence,
+    ) -> impl Iterator<Item = (Sequence, Decision)> {
+        self.ordered.range(..=last).map(|(&sequence, &decision)| (sequence, decision))
+    }
+
     pub fn is_any_aborted_through(&self, sequence: Sequence) -> bool {
-        self.ordered.range(..=sequence).any(|(_, &decision)| decision == Decision::Abort)
+        self.iter_decisions_through(sequence).any(|(_, decision)| decision == Decision::Abort)
     }
 
     pub fn iter_loss_votes(&self) -> impl Iterator<Item = &Signed<AbortVote>> {

@@ -125,7 +125,7 @@ impl RequestTracker {
     }
 
     #[inline]
-    fn count_statement(
+    pub(super) fn count_statement(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,

@@ -18,8 +18,8 @@
 //! | All replicas, of which f + 1 lack only the key index and have equal fingerprints of a certified outcome | The objects are kept |
 //! | All replicas, in any other case | `OutcomeLost` |
 //!
-//! If f + 1 have a result, no block decides, and their receipts certify it. With up to f liars, the
-//! correct replicas agree:
+//! If f + 1 have a result, also from their histories ([`super::recorded_outcomes`]), no block decides,
+//! and their receipts certify it. With up to f liars, the correct replicas agree:
 //!
 //! - No replica gives such a failure before a block has decided it, and all apply the same blocks
 //!   (rule 1). A liar's different votes only change which decision all get.
@@ -76,7 +76,7 @@ impl LossDecision {
     }
 
     /// Returns whether up to f replicas may trust `outcome`, although this replaces it.
-    fn replaces_outcome(self, outcome: &Outcome) -> bool {
+    pub fn replaces_outcome(self, outcome: &Outcome) -> bool {
         match self {
             Self::Skip(_) => outcome.result != Err(Failure::InputLost),
             Self::Lose => outcome.result != Err(Failure::OutcomeLost),

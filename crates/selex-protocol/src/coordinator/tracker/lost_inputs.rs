@@ -71,6 +71,7 @@ impl RequestTracker {
         detector: &LossDetector,
         has_new_losses: bool,
     ) {
+        self.prune_recorded_outcomes(context);
         let lost = detector.get_lost_versions();
         let mut statements = self.list_suspensions(context, detector);
         if lost.is_empty() {
@@ -115,7 +116,11 @@ impl RequestTracker {
                 && !stored.awaits_rejection(context)
                 && (are_inputs_certified || input.precedes_request)
             {
-                statements.insert(sequence, (object, self.find_loss_evidence(stored, input)));
+                if self.restore_recorded_outcome(context, outbox, sequence) {
+                    continue;
+                }
+                let evidence = self.find_loss_evidence(&self.log[sequence], input);
+                statements.insert(sequence, (object, evidence));
             }
             if are_inputs_certified {
                 self.start_execution(context, outbox, sequence, Purpose::Substitute, None);

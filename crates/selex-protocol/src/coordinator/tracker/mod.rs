@@ -22,6 +22,7 @@ mod prediction;
 mod prefetching;
 mod receipt_queries;
 mod receipts;
+mod recorded_outcomes;
 mod replies;
 mod sequence_set;
 mod silent_workers;
@@ -68,6 +69,7 @@ pub(super) struct RequestTracker {
     /// The certified tallies of the requests that are applied again after a state sync, in order.
     retained_tallies: VecDeque<(Sequence, tally::Tally)>,
     fingerprints: Fingerprints,
+    recorded_outcomes: recorded_outcomes::RecordedOutcomes,
     loads: loads::WorkerLoads,
     mean_loads: balancing::MeanLoads,
     /// For each replica, which of its workers is expected to execute a bucket's requests.
@@ -125,6 +127,7 @@ impl RequestTracker {
             aborts: aborts::Aborts::default(),
             vote_state: vote_state::VoteState::default(),
             fingerprints: Fingerprints::new(fingerprints),
+            recorded_outcomes: recorded_outcomes::RecordedOutcomes::default(),
             ticks_until_scan: 0,
             hedge_timers: VecDeque::new(),
         }

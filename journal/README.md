@@ -108,6 +108,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [connection-shards](connection-shards.md) | Serving 10,000 client connections, and what a connection costs a client |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |
 | [silence-probes](silence-probes.md) | Telling a failed entry replica from a slow cluster, so that a delay does not multiply the load |
+| [client-packets](client-packets.md) | Time queries, retries after refusals, TCP acknowledgements, heartbeats and redials |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |
 | [local-ports](local-ports.md) | Choosing the ports of local clusters |
 | [status](status.md) | What "serving" means |

@@ -106,6 +106,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [manual-and-constants](manual-and-constants.md) | A shorter manual, and shared timeouts |
 | [one-client](one-client.md) | What limited one `Client`, one link and one set of queues for its windows, and late calls under overload |
 | [connection-shards](connection-shards.md) | Serving 10,000 client connections, and what a connection costs a client |
+| [relayed-replies](relayed-replies.md) | One reply through the entry replica, with authenticators; narrow polls; distrusted replicas |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |
 | [silence-probes](silence-probes.md) | Telling a failed entry replica from a slow cluster, so that a delay does not multiply the load |
 | [client-packets](client-packets.md) | Time queries, retries after refusals, TCP acknowledgements, heartbeats and redials |

@@ -81,6 +81,8 @@ pub(crate) struct Pending<S> {
     pub polled_at: Option<Instant>,
     /// The recipients of that poll, until the next one.
     pub first_polled: ReplicaSet,
+    /// The recipients of the polls before any answer, apart from probes.
+    pub silence_polled: ReplicaSet,
     /// The time of the latest poll of any kind, or else of the submission.
     pub last_polled_at: Instant,
     /// `None` while the poll is queued, or the request for the reply credit.
@@ -135,6 +137,7 @@ impl<S: ResultSender> Pending<S> {
             first_answer_at: None,
             unverified: ReplicaSet::EMPTY,
             first_polled: ReplicaSet::EMPTY,
+            silence_polled: ReplicaSet::EMPTY,
             refusing: ReplicaSet::EMPTY,
             overloaded: ReplicaSet::EMPTY,
             over_quota: ReplicaSet::EMPTY,

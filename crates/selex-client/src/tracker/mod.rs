@@ -91,6 +91,8 @@ pub struct Tracker<S> {
     abandoned: AbandonedRequests,
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
+    /// Its latest sample. At a few calls per second, the average takes long to follow a growing queue.
+    latest_latency: Duration,
     last_accepted_at: Option<Instant>,
     flows: Flows<S>,
     credits: ReplyCredits,
@@ -126,6 +128,7 @@ impl<S: ResultSender> Tracker<S> {
             timers: BTreeSet::new(),
             abandoned: AbandonedRequests::default(),
             typical_latency: Duration::ZERO,
+            latest_latency: Duration::ZERO,
             last_accepted_at: None,
             flows: Flows::default(),
             credits: ReplyCredits::default(),
@@ -404,7 +407,8 @@ impl<S: ResultSender> Tracker<S> {
         if contacted_at == pending.submitted_at || now - contacted_at > MIN_SILENCE_DELAY {
             // A client with few calls would otherwise take a slow cluster for a silent one.
             let length = self.statistics.answered_count.min(63) as u32 + 1;
-            update_average(&mut self.typical_latency, now - pending.submitted_at, length);
+            self.latest_latency = now - pending.submitted_at;
+            update_average(&mut self.typical_latency, self.latest_latency, length);
             self.last_accepted_at = Some(now);
         }
         self.link.acknowledge_bytes(pending.link_offset);

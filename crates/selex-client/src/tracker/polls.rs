@@ -38,12 +38,24 @@ impl<S: ResultSender> Tracker<S> {
         self.bound_silence_delay(2 * self.typical_latency)
     }
 
+    /// Returns the expected latency if the latest call took so long that silence is no sign of a loss.
+    pub(super) fn get_queueing_latency(&self) -> Option<Duration> {
+        (self.latest_latency > MIN_SILENCE_DELAY)
+            .then(|| self.latest_latency.max(self.typical_latency))
+    }
+
     /// Returns false for an unanswered request that is refused, or probably waits in the pools: others are
     /// being accepted after similar waits, or nothing shows that it is lost.
     pub(super) fn can_poll_help(&self, pending: &Pending<S>, now: Instant) -> bool {
+        let latency = self.get_queueing_latency().unwrap_or(self.typical_latency);
+        // At a few calls per second, acceptances are rarer than the least silence.
+        let max_silence = match self.silence.is_overtaken(pending) {
+            true => MIN_SILENCE_DELAY,
+            false => latency.max(MIN_SILENCE_DELAY),
+        };
         let has_usual_age = now < pending.expires_at
-            && now - pending.submitted_at < 4 * self.typical_latency
-            && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY);
+            && now - pending.submitted_at < 4 * latency
+            && self.last_accepted_at.is_some_and(|time| now - time < max_silence);
         let is_probably_pooled = has_usual_age || !self.is_silence_suspect(pending, now);
         let is_refused = self.connected.difference(pending.refusing).is_empty();
         pending.first_answer_at.is_some() || !(is_probably_pooled || is_refused)
@@ -97,19 +109,25 @@ impl<S: ResultSender> Tracker<S> {
         self.select_poll_recipients(candidates, pending.attempt.digest, count)
     }
 
-    /// The first such poll for a forwarded request asks f + 1 replicas, of which a correct one has the
-    /// answer, awaits it or shows that the entry replica has failed.
+    /// A polled replica shows that it lacks the request, or answers once it can. So while calls wait in queues,
+    /// each poll asks one further replica. Otherwise the first for a forwarded request asks f + 1, and the next all.
     fn select_silence_recipients(&mut self, pending: &mut Pending<S>, now: Instant) -> ReplicaSet {
-        let mut recipients = self.connected.difference(pending.refusing);
-        if let Some(forwarding) = pending.forwarding
-            && pending.last_polled_at == pending.submitted_at
-        {
-            let candidates = recipients.difference(forwarding.recipients.union(forwarding.probed));
-            let count = self.quorums.weak();
-            if candidates.len() > count {
-                recipients = self.select_poll_recipients(candidates, pending.attempt.digest, count);
+        let all = self.connected.difference(pending.refusing);
+        let asked =
+            pending.forwarding.map_or(ReplicaSet::EMPTY, |it| it.recipients.union(it.probed));
+        let candidates = all.difference(asked.union(pending.silence_polled));
+        let count = match self.get_queueing_latency() {
+            Some(_) if now < pending.expires_at => 1,
+            _ if pending.forwarding.is_some() && pending.silence_polled.is_empty() => {
+                self.quorums.weak()
             }
-        }
+            _ => usize::MAX,
+        };
+        let recipients = match candidates.len() > count {
+            true => self.select_poll_recipients(candidates, pending.attempt.digest, count),
+            false => all,
+        };
+        pending.silence_polled = pending.silence_polled.union(recipients);
         self.record_silence_poll(pending, recipients, now);
         recipients
     }

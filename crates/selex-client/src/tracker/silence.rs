@@ -2,15 +2,15 @@
 //!
 //! Both leave requests unanswered. If each such request were repeated, a delay would multiply the load that
 //! has caused it. So a client sends only a *probe* per interval: a poll for its newest overdue request, to
-//! one replica. A replica that has the request replies once it trusts the outcome. `UnknownRequest` shows that the entry replica
-//! has failed, and all of its requests then fall back to another.
+//! one replica. A replica that has the request replies once it trusts the outcome. `UnknownRequest` shows that
+//! the entry replica has failed, and all of its requests then fall back to another.
 //!
-//! The poll after silence reaches f + 1 replicas, and then all. It needs a sign that the request is not just queued: a later
+//! The [poll after silence](super::polls) needs a sign that the request is not just queued: a later
 //! transmission was answered, as in RACK (RFC 8985), or none at all. In the second case, one request polls for all.
 
 use std::time::{Duration, Instant};
 
-use selex_types::timing::REFRESH_INTERVAL;
+use selex_types::timing::{GRACE_PERIOD, REFRESH_INTERVAL};
 use selex_types::{Digest, ReplicaId, ReplicaSet};
 
 use super::Tracker;
@@ -31,7 +31,7 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    fn is_overtaken<S: ResultSender>(&self, pending: &Pending<S>) -> bool {
+    pub fn is_overtaken<S: ResultSender>(&self, pending: &Pending<S>) -> bool {
         Some(pending.get_contact_time()) <= self.overtaken_through
     }
 }
@@ -61,8 +61,8 @@ impl<S: ResultSender> Tracker<S> {
             self.link.push_frame(recipients, pending.attempt.encode_poll(), now);
             forwarding.probed = forwarding.probed.union(recipients);
             forwarding.awaited = forwarding.awaited.union(recipients);
-            let interval =
-                self.get_fallback_delay().max(self.typical_latency.min(REFRESH_INTERVAL));
+            let latency = self.get_queueing_latency().unwrap_or(self.typical_latency);
+            let interval = self.get_fallback_delay().max(latency.min(GRACE_PERIOD));
             self.silence.next_probe_at = Some(now + interval);
             if recipients.is_empty() {
                 return;
@@ -74,7 +74,7 @@ impl<S: ResultSender> Tracker<S> {
     /// Postpones the next probe after one whose request was only slow, and took `latency`. In a slow
     /// cluster, every request would otherwise have one.
     pub(super) fn record_useless_probe(&mut self, latency: Duration, now: Instant) {
-        let interval = (4 * latency.min(self.typical_latency)).min(REFRESH_INTERVAL);
+        let interval = (4 * latency.min(self.typical_latency)).min(GRACE_PERIOD);
         self.silence.next_probe_at = self.silence.next_probe_at.max(Some(now + interval));
     }
 

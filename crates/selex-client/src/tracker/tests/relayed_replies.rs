@@ -73,3 +73,30 @@ fn polls_ask_one_replica_per_missing_answer_and_then_more() {
     assert_eq!(Vec::from_iter(recipients.iter().map(|it| it.len())), [1, 2]);
     assert_eq!(recipients[0].union(recipients[1]), ReplicaSet::all(4).without(RELAY));
 }
+
+/// One firm of many in an overload: three calls per second, whose waits grow from 0.1 to 3 s.
+#[test]
+fn growing_queue_causes_few_polls() {
+    let mut fixture = Fixture::new();
+    for replica in ReplicaSet::all(4).iter() {
+        let confirmation = ServerMessage::Subscribed { key_count: 1 };
+        fixture.tracker.handle_message(replica, confirmation, fixture.now);
+    }
+    let (mut open, mut poll_count) = (VecDeque::new(), 0);
+    for index in 0..120u32 {
+        let wait = SECOND * (index.saturating_sub(60) + 1).min(30) / 10;
+        open.push_back((fixture.now + wait, fixture.submit_request()));
+        for _ in 0..33 {
+            fixture.advance_clock(10);
+            let frames = fixture.tracker.drain_frames();
+            let polls =
+                frames.filter(|(_, frame)| matches!(decode(frame), Ok(ClientMessage::Poll { .. })));
+            poll_count += polls.map(|(recipients, _)| recipients.len()).sum::<usize>()
+                * usize::from(index >= 60);
+            while let Some((_, digest)) = open.pop_front_if(|call| call.0 <= fixture.now) {
+                (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+            }
+        }
+    }
+    assert!(poll_count <= 30, "{poll_count} polls for 60 calls");
+}

@@ -39,6 +39,8 @@ pub(super) struct EntrySelector {
     draw: Digest,
     /// The former entry replicas. None is drawn again until all others have been.
     replaced: ReplicaSet,
+    /// The last f that have left a reply to polls, oldest first. They are not drawn.
+    failed_relays: Vec<ReplicaId>,
     /// When each replica last sent a message.
     heard_at: Vec<Option<Instant>>,
     /// Each replica's shortest round trip on its present connection.
@@ -79,6 +81,7 @@ impl EntrySelector {
             first_slot,
             draw,
             replaced: ReplicaSet::EMPTY,
+            failed_relays: Vec::new(),
             heard_at: vec![None; quorums.replica_count],
             round_trips: vec![None; quorums.replica_count],
         }
@@ -174,13 +177,24 @@ impl EntrySelector {
     pub fn replace_entry(&mut self, failed: ReplicaSet) {
         let Some(entry) = self.get_entry().filter(|&entry| failed.contains(entry)) else { return };
         self.draw = Digest::of_value("selex entry replica", &self.draw);
-        let (active, tried) = (self.list_active(), self.replaced.union(failed));
+        // Without these 2f, a correct replica remains unless it is down.
+        let avoided = self.options.distrusted.union(self.failed_relays.iter().copied().collect());
+        let trusted = self.list_active().difference(avoided.union(failed));
+        let active = if trusted.is_empty() { self.list_active() } else { trusted };
+        let tried = self.replaced.union(failed);
         self.replaced = if active.difference(tried).is_empty() { failed } else { tried };
         let untried = active.difference(self.replaced);
-        let near = untried.difference(self.list_distant().union(self.options.distrusted));
+        let near = untried.difference(self.list_distant());
         let candidates = if near.is_empty() { untried } else { near };
         let index = usize::from(self.draw.0[0]) % candidates.len().max(1);
         self.first_slot = candidates.iter().nth(index).unwrap_or(ReplicaId(entry.0 + 1));
+    }
+
+    pub fn record_failed_relay(&mut self, relay: ReplicaId) {
+        self.failed_relays.retain(|&known| known != relay);
+        self.failed_relays.push(relay);
+        self.failed_relays
+            .drain(..self.failed_relays.len().saturating_sub(self.quorums.max_faults()));
     }
 
     fn record_round_trip(&mut self, replica: ReplicaId, sample: Duration) {

@@ -14,7 +14,10 @@ use crate::pending::Pending;
 /// Returns how long a request with too few matching answers waits for more: as long again as the first took.
 pub(super) fn compute_poll_delay<S>(pending: &Pending<S>, typical_latency: Duration) -> Duration {
     // Executors finish further apart when queues are long, and polls would then only add load.
-    let max_delay = typical_latency.clamp(MAX_HEDGE_DELAY, REFRESH_INTERVAL);
+    let has_probed = pending.forwarding.is_some_and(|forwarding| !forwarding.probed.is_empty());
+    // The time of an answer to a probe includes the wait for that probe.
+    let min_limit = if has_probed { MIN_POLL_DELAY } else { MAX_HEDGE_DELAY };
+    let max_delay = typical_latency.clamp(min_limit, REFRESH_INTERVAL);
     let first_answer_at = pending.first_answer_at.unwrap_or(pending.submitted_at);
     (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, max_delay)
 }

@@ -109,6 +109,9 @@ impl<S: ResultSender> Tracker<S> {
             let has_probed = !forwarding.probed.is_empty();
             let quorum_wait = now - accepted.first_answer_at.unwrap_or(now);
             if has_polled && !is_poll_explained || has_probed && quorum_wait > MIN_POLL_DELAY {
+                if has_polled && has_probed && accepted.unverified.is_empty() {
+                    self.entries.record_failed_relay(forwarding.latest_entry);
+                }
                 self.entries.replace_entry(entries);
             } else if has_probed && entries.len() == 1 {
                 self.record_useless_probe(now - accepted.submitted_at, now);

@@ -152,6 +152,23 @@ fn three_faulty_replicas_cost_a_bounded_delay_and_no_lasting_polls() {
     }
 }
 
+/// See journal/bugs/relay-2-clients-return-to-a-faulty-relay.md.
+#[test]
+fn client_does_not_return_to_a_relay_that_drops_replies() {
+    let mut cluster = start_used_cluster(false);
+    let faulty = cluster.get_entry_replica().unwrap();
+    cluster.add_behavior(faulty, Fault::NoReply);
+    let figures = measure_firm(&mut cluster, 3 * SECOND);
+    assert!(figures.max_latency < 130 * MILLISECOND, "{figures:?}");
+    // Each restart of the entry replica makes the client draw another.
+    for _ in 0..12 {
+        let entry = cluster.get_entry_replica().unwrap();
+        assert_ne!(entry, faulty);
+        restart_replicas(&mut cluster, ReplicaSet::single(entry), DataLoss::UnsyncedWrites);
+        cluster.run_for(3 * SECOND);
+    }
+}
+
 #[test]
 fn replicas_that_lie_only_to_a_client_with_direct_replies_cost_no_lasting_polls() {
     let [_, later] = measure_faults(true, Fault::WrongReply);

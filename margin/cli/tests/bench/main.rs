@@ -72,14 +72,15 @@ fn assert_no_cluster_remains(workspace: &Workspace) {
 
 #[test]
 fn every_fault_kind_is_injected_and_survived() {
-    // One replica has all faults, so that there is never more than one faulty replica of four.
+    // One replica has all faults, so that there is never more than one faulty replica of four. With 40 firms,
+    // replies are relayed.
     let faults = (0..).zip(InjectedFault::ALL);
     let faults =
         faults.map(|(index, kind)| format_fault(kind, "1", 1.0 + 2.0 * f64::from(index), 1.0));
     let (workspace, _lock) = create_workspace(&String::from_iter(faults));
     let work_directory = workspace.get_path("work");
     let arguments = format!(
-        "--replicas 4 --set phase.duration_s={} --work-directory {}",
+        "--replicas 4 --set state.firm_count=40 --set phase.duration_s={} --work-directory {}",
         1 + 2 * InjectedFault::ALL.len(),
         work_directory.display()
     );

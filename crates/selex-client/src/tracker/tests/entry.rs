@@ -185,7 +185,7 @@ fn short_call_waits_for_a_replica_that_may_have_pooled_it() {
 #[test]
 fn request_that_all_replicas_refuse_is_retried_at_one_after_another() {
     for (reason, expected_counts) in
-        [(Refusal::Overloaded, 5..=7), (Refusal::ArchiverBehind, 12..=18)]
+        [(Refusal::Overloaded, 5..=7), (Refusal::ArchiverBehind, 12..=19)]
     {
         let mut fixture = Fixture::with_subscriptions();
         let (request_digest, mut entries) = (fixture.submit_request(), Vec::new());

@@ -22,10 +22,10 @@ impl StoredRequest {
     /// Returns whether the certification gives a relay all that the client needs from the executors. An outcome
     /// that the order decides has no receipts, and of more than f + 1 executors, the first may be distrusted.
     fn is_reply_relayable(&self, context: &Context, distrusted: ReplicaSet) -> bool {
-        let reply = self.tally.get_trusted().and_then(|outcome| outcome.get_result_bytes().ok());
+        let result = self.tally.get_trusted().map(|outcome| outcome.get_result_bytes());
         !self.executors.is_empty()
             && (self.executors.len() <= context.quorums.weak() || distrusted.is_empty())
-            && reply.unwrap_or_default().len() <= MAX_RELAYED_REPLY_BYTES
+            && result.is_some_and(|(Ok(bytes) | Err(bytes))| bytes.len() <= MAX_RELAYED_REPLY_BYTES)
     }
 
     fn create_answer(&self) -> Option<Answer> {

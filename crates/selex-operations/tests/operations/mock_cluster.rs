@@ -59,6 +59,8 @@ pub struct MockState {
     pub are_offers_outdated: bool,
     /// The leases of earlier checkpoints are expiring.
     pub min_lasting_height: Height,
+    /// The workers refuse every fetch.
+    pub are_workers_busy: bool,
     pub fetch_count: Cell<usize>,
     pub release_count: Cell<usize>,
     /// The link gets this delay before the first fetch is answered.
@@ -88,6 +90,7 @@ impl MockCluster {
             added_worker: None,
             are_offers_outdated: false,
             min_lasting_height: Height(0),
+            are_workers_busy: false,
             fetch_count: Cell::new(0),
             release_count: Cell::new(0),
             delay_from_first_fetch: None,
@@ -221,6 +224,10 @@ impl MockState {
     fn answer_fetch(&self, index: usize, message: FetchMessage) -> Option<Bytes> {
         let FetchMessage::Request { fetch_id, key, base } = message else { return None };
         self.fetch_count.update(|count| count + 1);
+        if self.are_workers_busy {
+            let resource = selex_types::FetchResource::Disk;
+            return Some(encode(&FetchMessage::Busy { fetch_id, resource }));
+        }
         if let Some((link, delay)) = self.link.as_ref().zip(self.delay_from_first_fetch) {
             link.lock().unwrap().delay = delay;
         }

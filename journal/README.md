@@ -51,6 +51,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [datasets](datasets.md) | Large files outside the order, and which version a request reads |
 | [load-balancing](load-balancing.md) | Moving single requests, steered by the proposer |
 | [placement-rules](placement-rules.md) | Running a request where its bytes are stored |
+| [fetches-in-an-overload](fetches-in-an-overload.md) | Why the bytes per request doubled, which tasks move between workers, and busy sources |
 | [object-sizes](object-sizes.md) | How the selector learns an object's size |
 | [speculation](speculation.md) | Execution during agreement |
 | [value-speculation](value-speculation.md) | Executing one object's writes in parallel, on predicted inputs |

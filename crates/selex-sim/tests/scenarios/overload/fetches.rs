@@ -37,7 +37,7 @@ fn overload_of_the_disks_causes_few_fetches_and_no_replay() {
     options.hardware.is_page_cache_warm = false;
     let mut cluster = Cluster::start(options);
     let byte_counts = [(); 3].map(|()| measure_load(&mut cluster, 1.0).fetched_bytes_per_request);
-    assert!(byte_counts.iter().sum::<f64>() / 3.0 < 90e3, "{byte_counts:?}");
+    assert!(byte_counts.iter().sum::<f64>() / 3.0 < 80e3, "{byte_counts:?}");
     assert_eq!(cluster.sum_statuses(|status| status.counters.replayed_request_count), 0);
 }
 

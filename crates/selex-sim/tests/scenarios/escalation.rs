@@ -1,7 +1,9 @@
 //! Executors that are silent, lie or withhold.
 
 use selex_faults::Faults;
-use selex_sim::byzantine::{Behavior, Rewritten, Sender, Traffic, Withhold, send_at_once};
+use selex_sim::byzantine::{
+    AlwaysBusy, Behavior, Rewritten, Sender, Traffic, Withhold, send_at_once,
+};
 use selex_sim::{Load, Operation, OutdatedCopyFault};
 use selex_types::{AccessMode, PeerMessage};
 
@@ -273,11 +275,11 @@ fn maintainer_rebuilds_an_output_only_if_its_producers_never_deliver_it() {
     }
 }
 
-#[test]
-fn certified_version_that_no_holder_delivers_is_rebuilt() {
+/// Reads a version of which only a replica with `behavior` has a copy, and returns the wait.
+fn measure_rebuild(behavior: impl Behavior + 'static) -> Duration {
     let mut cluster = start_cluster(1);
     let ranking = cluster.rank_replicas(OBJECT);
-    cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::Objects));
+    cluster.add_behavior(ranking[0], behavior);
     cluster.wait_for_checkpoint();
     for _ in 0..3 {
         cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
@@ -285,8 +287,22 @@ fn certified_version_that_no_holder_delivers_is_rebuilt() {
     cluster.run_for(50 * MILLISECOND);
     cluster.crash_worker(ranking[1], cluster.get_workers(ranking[1])[0]);
     cluster.resume_replica(ranking[1]);
+    let start = cluster.now();
     cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     assert!(cluster.sum_statuses(|status| status.counters.replayed_request_count) >= 3);
+    cluster.now().duration_since(start)
+}
+
+#[test]
+fn certified_version_that_no_holder_delivers_is_rebuilt() {
+    measure_rebuild(Withhold::drop_all(Traffic::Objects));
+}
+
+#[test]
+fn version_whose_only_holder_is_always_busy_is_rebuilt() {
+    // Each of the two rounds of replays is deferred by 1 s.
+    let wait = measure_rebuild(AlwaysBusy);
+    assert!(wait < 3 * SECOND, "{wait:?}");
 }
 
 #[test]

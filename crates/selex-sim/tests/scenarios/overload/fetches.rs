@@ -1,7 +1,7 @@
 //! The fetches of large objects, on four replicas with two workers each.
 
 use selex_sim::byzantine::AlwaysBusy;
-use selex_sim::{DiskSpeed, Load, LoadReport, Operation};
+use selex_sim::{DiskSpeed, Load, LoadReport};
 
 use crate::*;
 
@@ -48,24 +48,4 @@ fn replica_that_is_always_busy_delays_no_request() {
     let report = measure_load(&mut cluster, 0.5);
     assert!(report.get_latency(100) < 200 * MILLISECOND);
     assert!(report.max_checkpoint_age < 2 * SECOND);
-}
-
-#[test]
-fn version_whose_only_holder_is_always_busy_is_rebuilt() {
-    let mut cluster = start_cluster(1);
-    let ranking = cluster.rank_replicas(OBJECT);
-    cluster.add_behavior(ranking[0], AlwaysBusy);
-    cluster.wait_for_checkpoint();
-    for _ in 0..3 {
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-    }
-    cluster.run_for(50 * MILLISECOND);
-    cluster.crash_worker(ranking[1], cluster.get_workers(ranking[1])[0]);
-    cluster.resume_replica(ranking[1]);
-    let start = cluster.now();
-    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
-    // Each of the two rounds of replays is deferred by 1 s.
-    let wait = cluster.now().duration_since(start);
-    assert!(wait < 3 * SECOND, "{wait:?}");
-    assert!(cluster.sum_statuses(|status| status.counters.replayed_request_count) >= 3);
 }

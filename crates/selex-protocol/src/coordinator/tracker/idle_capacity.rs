@@ -24,6 +24,7 @@ pub(crate) struct IdleCapacity {
 pub(super) struct RecentTasks {
     count: f64,
     task_time_us: f64,
+    input_wait_us: f64,
     queue_wait_us: f64,
     /// Without that of hedges.
     cpu_us: f64,
@@ -33,13 +34,16 @@ impl RecentTasks {
     pub fn record_task(&mut self, task_time: Duration, usage: ExecutionUsage, is_hedge: bool) {
         self.count += 1.0;
         self.task_time_us += task_time.as_micros() as f64;
+        self.input_wait_us += f64::from(usage.input_wait_us);
         self.queue_wait_us += f64::from(usage.queue_wait_us);
         self.cpu_us += if is_hedge { 0.0 } else { f64::from(usage.cpu_us) };
     }
 
     pub fn decay_sums(&mut self, factor: f64) {
-        let Self { count, task_time_us, queue_wait_us, cpu_us } = self;
-        [count, task_time_us, queue_wait_us, cpu_us].into_iter().for_each(|sum| *sum *= factor);
+        let Self { count, task_time_us, input_wait_us, queue_wait_us, cpu_us } = self;
+        [count, task_time_us, input_wait_us, queue_wait_us, cpu_us]
+            .into_iter()
+            .for_each(|sum| *sum *= factor);
     }
 
     /// Returns `None` if the threads are busy. The sums decay with the time constant `period_us`.
@@ -53,7 +57,9 @@ impl RecentTasks {
         let hedge_percent =
             MAX_HEDGE_PERCENT.min((100.0 * (max_cpu_us / self.cpu_us - 1.0)) as u64);
         // The CPU time omits what other programs take from the cores, but the queues show it.
+        // Threads are also idle behind an overloaded disk or link, to which hedges would add.
         (hedge_percent > tuning.hedge_percent
+            && compute_mean(self.input_wait_us) <= tuning.max_substitute_queue
             && compute_mean(self.queue_wait_us) <= tuning.max_hedge_queue)
             .then(|| IdleCapacity { hedge_percent, task_time: compute_mean(self.task_time_us) })
     }

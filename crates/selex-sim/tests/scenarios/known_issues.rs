@@ -228,7 +228,10 @@ fn first_burst_of_fetches_meets_the_default_timeout_on_long_links() {
 #[test]
 #[should_panic(expected = "answers took")]
 fn long_backlog_drains_steadily_while_one_replica_runs_at_a_time() {
-    crate::overload::backlogs::assert_backlog_drains_steadily(true);
+    // Some schedules have no slow period.
+    for seed in 1..=6 {
+        crate::overload::backlogs::assert_backlog_drains_steadily(seed, true);
+    }
 }
 
 /// See journal/bugs/holders-2-keyed-shared-write.md.

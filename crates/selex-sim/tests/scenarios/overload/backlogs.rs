@@ -24,10 +24,9 @@ fn submit_calls(cluster: &mut Cluster) {
 
 /// Sends 20,000 calls in 10 s, while one of four replicas runs at a time. In the next 50 s, all
 /// of them run unless `is_core_still_shared`.
-pub fn assert_backlog_drains_steadily(is_core_still_shared: bool) {
+pub fn assert_backlog_drains_steadily(seed: u64, is_core_still_shared: bool) {
     let mut cluster = Cluster::start(Options {
-        // Some schedules have no slow period.
-        seed: 1,
+        seed,
         agreement: AgreementKind::Simplex,
         object_count: 2000,
         thread_count: 1,
@@ -65,5 +64,5 @@ pub fn assert_backlog_drains_steadily(is_core_still_shared: bool) {
 
 #[test]
 fn long_backlog_drains_steadily_once_all_replicas_run() {
-    assert_backlog_drains_steadily(false);
+    assert_backlog_drains_steadily(1, false);
 }

@@ -124,3 +124,34 @@ No test was newly ignored or skipped, and the simulator's oracle is unchanged.
 | The expected failures of clients2-4, clients2-6 and clients2-8 | Their fixes removed `should_panic`, and left the assertions | Kept |
 
 That review ends at 3278c338.
+
+## Changes after ac2672d3
+
+A model reviewer that wrote none of these changes read the diff of each existing test, oracle and workload. It ran something only where a row has a result. No test was newly ignored.
+
+| Test | Verdict |
+|---|---|
+| The simulator's default options | **Weaker, with a changed workload.** The scenarios now have relayed replies, although up to 32 clients get direct ones. Two in seven random seeds and a few scenarios keep those. So `withheld_replies_are_replaced_by_polling` needs no poll unless the entry replica is a withholder, and should ask for direct replies |
+| The two tests `request_that_hangs_is_aborted_although…` | **Weaker, without an edit.** They showed that a replica can still vote "unanswered" after a crash. Their hang is now a deadlock, which the other quorum aborts within their timeout. They should use `SLEEP_FOREVER` |
+| benchmarks/test.sh | **Weaker.** The sharded check moved from a run with a liar and two generators to one without faults and with one generator |
+| `growing_queue_causes_few_polls` | **Weaker.** The fix of relay-2 raised its bound from 30 to 45 polls, and does not record that cost. It still fails with the 77 polls from before its own fix |
+| `overload_keeps_the_rate_and_fetches_no_more_bytes…` | **Weaker.** Its bound went from 0.8 times the normal load's bytes to that figure itself, or 40 KB. One run had 49 and 33 KB, so the old bound was 39 KB. It still fails with the 43 KB that it guards against |
+| `request_that_all_replicas_refuse_is_retried…` | Slightly weaker: up to 19 attempts instead of 18, in the fix of relay-2, with no recorded reason |
+| `three_colluding_maintainers_are_outvoted`, `receipts_sent_to_only_some_replicas…` | As strict. They ask for direct replies, which they had before, and have the same assertions |
+| `entry_replica_cannot_make_others_repeat_a_reply` | As strict. It names the senders instead of counting them |
+| The simulator's record of relayed replies | As strict. The oracle checks their answers, and every receipt as before. The list of senders includes unverified authenticators, but only the real client accepts a result |
+| The oracle's `record_lost_object` | Justified. It permits the loss of an object that an unstable request computed from a lost one, as it did for later requests. A certified outcome must still stay |
+| The client's tests of a retry after 500 ms, and of a poll after a mismatch | As exact, for slower behavior that the manual now states: the first retry was after 100 ms, and that poll was at once |
+| The client's tests of refusals and of the clock | As strict. The refusals follow the entry replicas, and the clock's test has a further assertion |
+| `administrator_aborts_a_hang_while_one_replica_is_down` | As strict. An endless sleep still needs the command, and new tests have the deadlock |
+| `certified_checkpoint_keeps_its_outcomes…` | Stricter. It lost `should_panic`, runs under two revisions and checks the other objects |
+| `long_backlog_drains_steadily_while_one_replica…` | Justified. This expected failure now tries six seeds, so a fix must pass more. The passing variant keeps its seed |
+| `every_fault_kind_is_injected_and_survived` | As strict for each kind: the duration has the same formula for 14 kinds. With 40 firms it has relayed replies, and so no longer covers direct ones |
+| The seed of workloads/soak.toml | Justified. Two further kinds of fault change the draws, and the unchanged test of a long uptime selects the seed |
+| The random runs' faults | Stricter: three further behaviors. The pinned seeds have other schedules |
+| The hedging tests | Unchanged. `hedges.rs` only adds tests |
+| `one_peer_cannot_occupy_the_disk`, `overload_of_the_disks…` | Stricter. The first counts refusals apart, and the second bounds the bytes |
+| `busy_workers_do_not_count_as_lacking_an_object` | Stricter about a false loss. It no longer shows that the backup succeeds once the overload ends |
+| The tests of subscribers, receipts and rebuilds | Moved or adapted to new fields, with the same assertions |
+
+That review ends at c115d80f.

@@ -16,7 +16,7 @@ A round costs 20 packets out and 10 in, which is 0.3/0.15 per request at 13 requ
 | Option | Result |
 |---|---|
 | Always 5 s | An idle distant client's first short call fails again ([interfaces-1](bugs/interfaces-1-occasional-short-calls.md)) |
-| **Only a client without a call for 2 s asks more often** | Chosen. A busy one knows its timeouts. Its first shorter one waits a round trip, as the known limits already said |
+| **Only a client without a call for 2 s asks more often** | Chosen. A busy one knows its timeouts. Its first shorter one waited a round trip, and often failed ([relay-1](bugs/relay-1-first-short-call-of-a-busy-client.md)) |
 | **That interval counts the ordering delay too** | Chosen. No call can meet a timeout below the sum, so a slow cluster is asked less often |
 | 20 s while all timeouts exceed 2 s | Not built. It would save 0.23/0.11, but a first call with up to 1.6 s would wait for the time instead of 0.4 s, and an attempt of 1 s could lose 0.4 s |
 | The time in each reply | Not built. One replica relays the replies, and the median needs 2f + 1 recent reports. A delayed report also needs its query's marker |

@@ -26,7 +26,7 @@ A first version took every new link for distant until its second report, and los
 **Cost.** A client that is distant, or whose reports are delayed by load, asks for the time up to once a second.
 
 **A limit by design.** Block clocks can slew back by 2% of a report's age, so a shorter timeout needs more frequent reports.
-`first_call_with_a_timeout_of_50_ms_succeeds` is the expected failure for that.
+`first_call_with_a_timeout_of_50_ms_succeeds` was the expected failure for that, until [relay-1](relay-1-first-short-call-of-a-busy-client.md) made it pass and added another.
 
 Two attempts passed that test, but failed on a link that had become distant since the last report. Neither was kept:
 

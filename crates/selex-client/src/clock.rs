@@ -19,7 +19,7 @@ use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INT
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, MAX_BLOCK_TIME_LEAD, Quorums, ReplicaId, Timestamp};
 
 use crate::delays::MIN_POLL_DELAY;
-use crate::waiter::get_answer_margin;
+use crate::waiter::{get_answer_margin, get_ordering_timeout};
 
 /// How often a client requests the cluster's time.
 pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -79,9 +79,13 @@ impl TimeSample {
         self.get_time(now).min(self.get_earliest_block_clock(now) + allowed_lead)
     }
 
-    /// Returns whether the possible slew since the reports would shorten a call with `timeout`.
+    /// Returns whether a call with `timeout` should wait for new reports. [`Self::limit_lifetime`] makes
+    /// any age safe. But the possible slew beyond the margin shortens an attempt, which is accepted while it
+    /// costs less than the wait of one round trip, and leaves the attempt time to reach the replicas.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
-        let max_age = get_max_report_age(timeout).max(POLL_INTERVAL);
+        let slack = get_ordering_timeout(timeout).saturating_sub(self.round_trip);
+        let extra_age = slack.min(self.round_trip) * BLOCK_CLOCK_SLEW_DIVISOR;
+        let max_age = (get_max_report_age(timeout) + extra_age).max(POLL_INTERVAL);
         is_short_timeout(timeout) && now.saturating_duration_since(self.refreshed_at) > max_age
     }
 }
@@ -296,6 +300,20 @@ mod tests {
         clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), delay, start + delay);
         clock.record_ordering_delay(ReplicaId(0), Duration::from_millis(200));
         assert_eq!(clock.get_refresh_time() - start, Duration::from_secs(3));
+    }
+
+    #[test]
+    fn short_call_waits_only_if_the_slew_exceeds_the_round_trip_or_the_slack() {
+        const TIMEOUT: Duration = Duration::from_millis(200);
+        for (round_trip_ms, max_age_ms) in [(0, 2500), (20, 3500), (140, 3000), (900, 2500)] {
+            let (start, round_trip) = (Instant::now(), Duration::from_millis(round_trip_ms));
+            let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+            clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), round_trip, start);
+            let sample = clock.get_median().unwrap();
+            let results = [max_age_ms, max_age_ms + 1]
+                .map(|age_ms| sample.is_too_old(TIMEOUT, start + Duration::from_millis(age_ms)));
+            assert_eq!(results, [false, true], "{round_trip_ms} ms");
+        }
     }
 
     #[test]

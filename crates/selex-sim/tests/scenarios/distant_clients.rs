@@ -98,6 +98,27 @@ fn first_short_call_succeeds_once_a_report_has_shown_the_distant_link() {
     }
 }
 
+/// Precedes the short call by calls with a long timeout, which let the reports become 0 to 5 s old.
+fn assert_first_short_call_of_busy_client_succeeds(round_trip_ms: u32, timeout_ms: u32) {
+    for call_count in 12..22 {
+        let mut cluster = start_distant_cluster(1, round_trip_ms);
+        let mut handles = send_reads(&mut cluster, call_count, 490 * MILLISECOND, 20 * SECOND);
+        handles.extend(send_reads(&mut cluster, 1, SECOND, timeout_ms * MILLISECOND));
+        assert_eq!(
+            count_failures(&mut cluster, &handles),
+            0,
+            "the first call failed with {round_trip_ms} ms, after {call_count} longer ones"
+        );
+    }
+}
+
+#[test]
+fn first_short_call_of_a_busy_client_succeeds_with_reports_of_any_age() {
+    for (round_trip_ms, timeout_ms) in [(20, 135), (40, 160), (80, 200), (120, 250), (180, 300)] {
+        assert_first_short_call_of_busy_client_succeeds(round_trip_ms, timeout_ms);
+    }
+}
+
 /// The link becomes distant after the last report, and only an earlier call has used it since.
 #[test]
 fn first_short_call_of_an_idle_client_succeeds() {
@@ -109,9 +130,7 @@ fn first_short_call_of_an_idle_client_succeeds() {
     }
 }
 
-/// Shows the limit in journal/bugs/interfaces-1-occasional-short-calls.md.
 #[test]
-#[should_panic(expected = "the first call failed")]
 fn first_call_with_a_timeout_of_50_ms_succeeds() {
     for idle_ms in (6000..7000).step_by(200) {
         let mut cluster = start_distant_cluster(1, 20);
@@ -119,6 +138,13 @@ fn first_call_with_a_timeout_of_50_ms_succeeds() {
         let handles = send_reads(&mut cluster, 1, SECOND, 50 * MILLISECOND);
         assert_eq!(count_failures(&mut cluster, &handles), 0, "the first call failed");
     }
+}
+
+/// Shows the limit in journal/bugs/relay-1-first-short-call-of-a-busy-client.md.
+#[test]
+#[should_panic(expected = "the first call failed")]
+fn first_call_of_a_busy_client_succeeds_with_a_timeout_of_100_ms() {
+    assert_first_short_call_of_busy_client_succeeds(40, 100);
 }
 
 /// Bounds the limit above within the supported range, also if the link has only just become distant.

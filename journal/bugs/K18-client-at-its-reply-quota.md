@@ -134,7 +134,7 @@ One client sent 80% of 2,000 calls/s to one object, and 30 or 300 clients sent t
 | The window of repeats stayed at 4 | [Silence probes](../silence-probes.md#retries-of-many-short-backlogs) | Fixed |
 | A chain is divided into segments of 10 ms, although each move to other executors waits for their turn on the core | With slices of 200 ms, 3,000 ordered writes were certified at 50 per turn, which is one segment. 1,500 answers took 36 s, and 8,198 of 20,000 calls were open after 60 s. With segments disabled, 1,500 answers took at most 5.8 s, and none was open | Open. A fix would make a segment as long as a measured move |
 
-**Tests.** `long_backlog_drains_steadily_while_one_replica_runs_at_a_time` is the expected failure for the third effect. Five of six seeds show it, so its seed is fixed.
+**Tests.** `long_backlog_drains_steadily_while_one_replica_runs_at_a_time` is the expected failure for the third effect. About four of six seeds show it, and an unrelated change alters each schedule, so it tries six.
 In its control, `long_backlog_drains_steadily_once_all_replicas_run`, the pauses end with the traffic. Whether real processes have that effect was not checked.
 
 A first test required half of an equal share for the owner in every 5 s. It was dropped, since the pauses caused no such dip in most seeds, and its control had one too.

@@ -72,7 +72,7 @@ Each report starts a search for a lost object, or a replay.
 
 With all changes, the scenario with overloaded disks fetched 59 to 73 KB per request over six seeds, against 79 to 96. The gain of this section was not measured alone.
 
-[Hedges on idle threads](hedging-with-idle-capacity.md) then made that scenario fail, since threads are idle behind an overloaded disk. They now also require a mean wait for inputs of at most 50 ms.
+[Hedges on idle threads](hedging-with-idle-capacity.md) then made that scenario fail, since threads are idle behind an overloaded disk. They now also require a short mean wait for inputs, at first at most 50 ms.
 Over six seeds, that raised its accepted rate from 199 to 229/s, and lowered the bytes from 77 to 64 KB.
 
 **Not built.** One budget for all of a worker's broadcasts would delay the search for former owners after a change of workers, and no run had enough broadcasts to need it.

@@ -41,9 +41,34 @@ A period's p99 varies from 104 to 210 ms, mostly with stalls of ordering, so dif
 - **Timeouts keep the old estimate.** Shorter ones gained nothing certain, and substitutes have no budget.
 - **Preferring fast replicas for hedges** gained nothing: 133 ms against 128.
 
+Those rows counted threads as idle up to a utilization of 65% and a mean queue of 10 ms. On real processes that turned hedges off exactly when stalls were frequent, since a stalled worker's tasks wait too.
+A slice of 20 real workers at 5,000/s had mean queues of 6 to 15 ms. So I raised both limits:
+
+| Limits | p50; p99 at 7,500/s | Executions per request |
+|---|---|---|
+| No idle capacity | 87; 287 | 4.12 |
+| 65%, 10 ms | 97; 266 | 4.26 |
+| 65%, 20 ms | 86; 237 | 4.41 |
+| **75%, 20 ms** | 85; 212 | 4.55 |
+
 ## Decision
 
-A replica has idle capacity if its other tasks use less than 65% of its threads, and they wait at most 10 ms for a core on average. The second condition covers cores that other programs use.
-It may then fill the threads to 65% with hedges, up to 25% of its assigned work. Otherwise all rules are as before. A first version without the second condition and that fallback hedged 3% of the executions at saturation.
+A replica has idle capacity if its other tasks use less than 75% of its threads, and they wait at most 20 ms on average, both for a core and for their inputs. The waits cover cores that other programs use, and saturated disks or links.
+Without the limit for inputs, `overload_of_the_disks_causes_no_replay` failed.
+It may then fill the threads to 75% with hedges, up to 25% of its assigned work. Otherwise all rules are as before. A first version without the limit on waits and that fallback hedged 3% of the executions at saturation.
 
 Hedges do not count toward the utilization, so they do not lower their own budget.
+
+## Results in the simulator
+
+Cells are p50; p99; executions per request. The first row has other seeds than the first table, whose p99 was 205 ms without idle capacity.
+
+| Run | Without | With |
+|---|---|---|
+| 6,000/s | 81; 291; 4.16 | 68; 130; 4.76 |
+| 9,000/s | 103; 308; 4.11 | 95; 242; 4.31 |
+| 6,000/s with one replica killed and two lying | 119; 375; 4.12 | 128; 356; 4.25 |
+| `one-machine` at 900/s, without stolen time; one seed | 13; 20; 3.99 | 13; 20; 4.06 |
+| The same at 1,500/s | 19; 29; 4.00 | 19; 26; 4.00 |
+
+The price on slow machines is 15% more executions, and 30% more fetched bytes.

@@ -42,7 +42,7 @@ pub struct Tuning {
     /// The hedges that each thread may save up, which must cover one stall of a peer.
     pub hedge_burst: Duration,
     /// A worker with more pending work per thread does not hedge, since it would not be faster.
-    /// A replica whose tasks wait longer for a core on average has no idle threads.
+    /// The limit is higher while the replica has idle threads.
     pub max_hedge_queue: Duration,
     /// The work that each thread may have pending as a substitute after timeouts. A worker whose
     /// tasks wait longer for a core substitutes for late executors only within `hedge_percent`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use selex_protocol::Tuning;
 use selex_types::{Access, AccessMode, ClientId, ObjectId, RequestOptions, RequestPriority};
 
 use crate::{Cluster, DiskSpeed, Hardware, Operation, Options, RequestHandle, SHARED_OBJECT};
@@ -86,7 +87,8 @@ impl Options {
             ..Self::create_slice(1)
         };
         options.hardware.one_way_delay = Duration::from_micros(2500);
-        options.tuning.shares_cores_with_worker = false;
+        // Their clients shared connections, so replies are direct.
+        options.tuning = Tuning { shares_cores_with_worker: false, ..Tuning::default() };
         options
     }
 

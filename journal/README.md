@@ -76,7 +76,6 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [poison-requests](poison-requests.md) | Requests that crash or hang the service |
 | [stalls-and-lost-outcomes](stalls-and-lost-outcomes.md) | Aborting a hang in two steps, and accepted requests whose input is lost |
 | [lost-inputs-without-guesses](lost-inputs-without-guesses.md) | Rejecting only the requests after a listed loss |
-| [deadlock-evidence](deadlock-evidence.md) | Telling a deadlock from a stall, so that 2f + 1 replicas can abort it |
 | [refusing-earlier-aborts](refusing-earlier-aborts.md) | Refusing data with an abort of an earlier release that no checkpoint covers |
 
 ## The coordinator and the network

@@ -132,7 +132,7 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | Test | Verdict |
 |---|---|
 | The simulator's default options | **Weaker, with a changed workload.** The scenarios now have relayed replies, although up to 32 clients get direct ones. Two in seven random seeds and a few scenarios keep those. So `withheld_replies_are_replaced_by_polling` needs no poll unless the entry replica is a withholder, and should ask for direct replies |
-| The two tests `request_that_hangs_is_aborted_although…` | **Weaker, without an edit.** They showed that a replica can still vote "unanswered" after a crash. Their hang is now a deadlock, which the other quorum aborts within their timeout. They should use `SLEEP_FOREVER` |
+| The two tests `request_that_hangs_is_aborted_although…` | **Weaker, without an edit.** They showed that a replica can still vote "unanswered" after a crash. With 5ea7d706, the other quorum aborted their hang as a deadlock. Its [revert](bugs/K17-hang-while-a-replica-is-down.md) has made them as strict again |
 | benchmarks/test.sh | **Weaker.** The sharded check moved from a run with a liar and two generators to one without faults and with one generator |
 | `growing_queue_causes_few_polls` | **Weaker.** The fix of relay-2 raised its bound from 30 to 45 polls, and does not record that cost. It still fails with the 77 polls from before its own fix |
 | `overload_keeps_the_rate_and_fetches_no_more_bytes…` | **Weaker.** Its bound went from 0.8 times the normal load's bytes to that figure itself, or 40 KB. One run had 49 and 33 KB, so the old bound was 39 KB. It still fails with the 43 KB that it guards against |
@@ -143,7 +143,7 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | The oracle's `record_lost_object` | Justified. It permits the loss of an object that an unstable request computed from a lost one, as it did for later requests. A certified outcome must still stay |
 | The client's tests of a retry after 500 ms, and of a poll after a mismatch | As exact, for slower behavior that the manual now states: the first retry was after 100 ms, and that poll was at once |
 | The client's tests of refusals and of the clock | As strict. The refusals follow the entry replicas, and the clock's test has a further assertion |
-| `administrator_aborts_a_hang_while_one_replica_is_down` | As strict. An endless sleep still needs the command, and new tests have the deadlock |
+| `administrator_aborts_a_hang_while_one_replica_is_down` | As strict. It used an endless sleep with 5ea7d706, and has its deadlock again since the revert |
 | `certified_checkpoint_keeps_its_outcomes…` | Stricter. It lost `should_panic`, runs under two revisions and checks the other objects |
 | `long_backlog_drains_steadily_while_one_replica…` | Justified. This expected failure now tries six seeds, so a fix must pass more. The passing variant keeps its seed |
 | `every_fault_kind_is_injected_and_survived` | As strict for each kind: the duration has the same formula for 14 kinds. With 40 firms it has relayed replies, and so no longer covers direct ones |

@@ -31,8 +31,6 @@ answered, and the other 2f machines are stalled. The correct replicas and the ad
 So any rule that aborts in the first case contradicts a result in the second. `selex abort` is the administrator's statement that X counts among the f. It names X in the order,
 because with any 2f + 1 votes, correct replicas that are still retrying could be left out in place of X. It refuses if a reachable replica may have answered. `--force` remains for those cases.
 
-A replica's kernel can tell a wait for a lock from a stall, so this now applies only to [other waits](deadlock-evidence.md).
-
 ## Review
 
 Another model looked for counterexamples, and found two against crashes as evidence. A lack of memory or a failing device can crash all replicas alike, so the

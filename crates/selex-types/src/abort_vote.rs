@@ -36,7 +36,7 @@
 //! with an old disk may be wrong about rules 2 and 4, but it counts as faulty until a stable
 //! checkpoint covers the request.
 //!
-//! Without a replica, an endless sleep cannot be aborted automatically: to the others, it looks like a
+//! Without a replica, a deadlock cannot be aborted automatically: to the others, it looks like a
 //! stall of their own machines after that replica and f liars have answered.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -86,7 +86,7 @@ pub enum AttemptRecord {
     Abandoned,
     /// The execution exceeded its limit on CPU time.
     ExceededCpuLimit,
-    /// The service raised a fatal signal, exited or deadlocked.
+    /// The service raised a fatal signal or exited.
     Crashed,
     /// Like `Crashed`, in the replica's first execution of the task, and the coordinator ended too.
     CrashedFirst,
@@ -130,7 +130,7 @@ impl Attempt {
         Duration::from_secs(10) * 2u32.saturating_pow(self.retry_count)
     }
 
-    /// For an execution that is blocked or stalled.
+    /// For an execution that is blocked, which only its duration distinguishes from a stalled one.
     pub fn get_elapsed_time_limit(self) -> Duration {
         2 * self.get_cpu_time_limit()
     }

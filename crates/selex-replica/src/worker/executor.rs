@@ -183,7 +183,6 @@ struct ExecutionThread {
 
 impl ExecutionThread {
     fn run(mut self) {
-        self.guard.register_thread();
         // The estimated work since the oldest result that has not been announced.
         let mut deferred_cost_us: Option<u32> = None;
         // Reading the clock is a system call, so the end of one job is the start of the next.

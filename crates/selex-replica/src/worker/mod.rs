@@ -7,7 +7,6 @@ mod coordinator_link;
 mod crash_handlers;
 mod crash_log;
 pub(crate) mod datasets;
-mod deadlock;
 mod disk;
 pub(crate) mod execution_cores;
 mod executor;

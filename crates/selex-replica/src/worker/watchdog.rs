@@ -6,7 +6,7 @@
 use std::io;
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, Once, RwLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use super::crash_handlers::{self, run_with_crash_record};
 use super::crash_log::{
     CrashFiles, compute_fingerprint, compute_tentative_fingerprint, create_entry,
 };
-use super::deadlock::is_deadlocked;
 use super::running_tasks::RunningTask;
 
 /// The fingerprint of no task.
@@ -30,8 +29,6 @@ static WATCHDOGS: RwLock<Vec<Watchdog>> = RwLock::new(Vec::new());
 pub struct ExecutionGuard {
     files: Arc<CrashFiles>,
     thread_index: usize,
-    /// The kernel's identifier of the thread, or 0 before it has started.
-    thread_id: AtomicI32,
     /// The coordinator is in this process.
     is_embedded: bool,
     /// It is stored after the other fields.
@@ -49,13 +46,7 @@ impl ExecutionGuard {
             builder.spawn(run_watchdogs).expect("cannot start the watchdog's thread");
         });
         let (fingerprint, sequence, retry_count) = (IDLE.into(), 0.into(), 0.into());
-        let thread_id = 0.into();
-        Self { files, thread_index, thread_id, is_embedded, fingerprint, sequence, retry_count }
-    }
-
-    /// Records that the calling thread runs this guard's tasks.
-    pub fn register_thread(&self) {
-        self.thread_id.store(rustix::thread::gettid().as_raw_pid(), Relaxed);
+        Self { files, thread_index, is_embedded, fingerprint, sequence, retry_count }
     }
 
     /// Calls `run`, and records `task` if the service ends the process.
@@ -126,18 +117,6 @@ impl ExecutionGuard {
         is_running
     }
 
-    /// Any running task may hold the lock, so a deadlock counts as a crash on another thread does.
-    fn end_process_if_deadlocked(&self, fingerprint: u64) {
-        let sequence = self.sequence.load(Relaxed);
-        if is_deadlocked(self.thread_id.load(Relaxed))
-            && self.fingerprint.load(Acquire) == fingerprint
-            && record_running_tasks(false)
-        {
-            tracing::error!(sequence, "the service has deadlocked; aborting");
-            crash_handlers::abort_without_record();
-        }
-    }
-
     fn end_process(&self, fingerprint: u64, record: AttemptRecord) {
         let sequence = self.sequence.load(Relaxed);
         if self.append_record(fingerprint, record) {
@@ -178,9 +157,6 @@ impl Watchdog {
         let attempt = Attempt { retry_count, ..Attempt::default() };
         let used_cpu_time = cpu_time.saturating_sub(progress.initial_cpu_time);
         if let Some(record) = classify_timeout(attempt, used_cpu_time, progress.elapsed_time) {
-            if record == AttemptRecord::Hung {
-                self.guard.end_process_if_deadlocked(fingerprint);
-            }
             self.guard.end_process(fingerprint, record);
         }
     }

@@ -108,39 +108,10 @@ fn count_restarts_with_two_slow_replicas(build: &str) -> usize {
     cluster.restart_count
 }
 
-pub fn deadlock_is_aborted_while_one_replica_is_down() {
-    let mut cluster = TestCluster::start(1000);
-    cluster.processes.kill(ReplicaId(3)).unwrap();
-    // The two executions take 60 s.
-    let error = cluster.call([HANG, 0], 2 * TIMEOUT).unwrap_err();
-    let is_aborted =
-        matches!(error, CallError::Rejected(Rejection::Failed { failure: Failure::Aborted, .. }));
-    assert!(is_aborted, "{error:?}");
-    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
-}
-
-pub fn deadlock_that_is_ordered_just_before_a_power_loss_is_aborted() {
-    let mut cluster = TestCluster::start(1000);
-    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
-    cluster.start_call([HANG, 0]);
-    // The deadlock is ordered by then, and not yet listed on disk.
-    std::thread::sleep(Duration::from_millis(300));
-    cluster.cut_power("");
-    assert_eq!(cluster.call([INCREMENT, 0], 2 * TIMEOUT).unwrap(), 2);
-}
-
-pub fn request_that_waits_for_the_lock_of_a_deadlocked_one_is_not_aborted() {
-    let mut cluster = TestCluster::start(1000);
-    cluster.processes.kill(ReplicaId(3)).unwrap();
-    cluster.start_call([DEADLOCK_WITH_LOCK, 0]);
-    assert_eq!(cluster.call([INCREMENT_WITH_LOCK, 1], 2 * TIMEOUT).unwrap(), 1);
-    assert_eq!(cluster.call([INCREMENT, 0], 2 * TIMEOUT).unwrap(), 1);
-}
-
 pub fn administrator_aborts_a_hang_while_one_replica_is_down() {
     let mut cluster = TestCluster::start(1000);
     cluster.processes.kill(ReplicaId(3)).unwrap();
-    let error = cluster.call([SLEEP_FOREVER, 0], Duration::from_secs(40)).unwrap_err();
+    let error = cluster.call([HANG, 0], Duration::from_secs(40)).unwrap_err();
     assert!(!error.is_final(), "{error:?}");
     let message = "crashed or hung the service sequence=1 ";
     assert!(cluster.read_logs()[..3].iter().all(|log| log.contains(message)));

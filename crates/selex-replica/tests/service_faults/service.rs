@@ -1,7 +1,7 @@
 //! Counters, in several builds. A payload is an operation's tag and the counter's index.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
@@ -29,13 +29,6 @@ pub const DELAYED_SEGFAULT_ON_OWN_THREAD: u8 = 10;
 pub const DELAYED_INCREMENT: u8 = 11;
 /// Adds 1 in `PREDICTED_COST`, and has a prediction in the builds with a predictor.
 pub const PREDICTED_INCREMENT: u8 = 12;
-/// Waits for a timer for ever. Unlike [`HANG`], which deadlocks, a worker cannot tell it from a stall.
-pub const SLEEP_FOREVER: u8 = 13;
-/// Deadlocks while it holds `SERVICE_LOCK`.
-pub const DEADLOCK_WITH_LOCK: u8 = 14;
-/// Adds 1 while it holds `SERVICE_LOCK`, for which it waits after `CRASH_DELAY`.
-pub const INCREMENT_WITH_LOCK: u8 = 15;
-static SERVICE_LOCK: Mutex<()> = Mutex::new(());
 const PREDICTED_COST: Duration = Duration::from_millis(4);
 /// Long enough for all substitutes to start their executions.
 const CRASH_DELAY: Duration = Duration::from_secs(3);
@@ -119,18 +112,6 @@ impl Service for Counters {
             (HANG, _) => loop {
                 std::thread::park();
             },
-            (SLEEP_FOREVER, _) => loop {
-                std::thread::sleep(Duration::MAX);
-            },
-            (DEADLOCK_WITH_LOCK, _) => {
-                let _guards = [SERVICE_LOCK.lock(), SERVICE_LOCK.lock()];
-                0
-            }
-            (INCREMENT_WITH_LOCK, _) => {
-                std::thread::sleep(CRASH_DELAY);
-                let _guard = SERVICE_LOCK.lock();
-                1
-            }
             (SEGFAULT_ON_OWN_THREAD, _) => {
                 std::thread::spawn(write_to_unmapped_address).join().unwrap()
             }

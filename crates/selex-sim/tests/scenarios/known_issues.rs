@@ -49,7 +49,6 @@ fn request_for_a_lost_object_loses_nothing_else_if_it_is_ordered_while_a_replica
     }
 }
 
-/// The service waits for a timer or a device, which its worker cannot tell from a stall.
 /// See journal/bugs/K17-hang-while-a-replica-is-down.md.
 #[test]
 #[should_panic(expected = "the blocked request has no outcome")]

@@ -21,7 +21,6 @@
 //! | A fatal signal, `exit` or `_exit` on the execution thread | A signal from another process, including a kill by the kernel for lack of memory |
 //! | The same on another thread, while only this request runs. A retry after a crash runs alone | SIGBUS from a device, or a failed allocation while the process cannot get 1 GiB |
 //! | A timeout after at least 10 s of CPU time | A timeout after less |
-//! | A timeout in a deadlock, while only this request runs | A timeout in a wait for a timer, for I/O or for a runnable thread |
 //!
 //! A crash on another thread while several requests run is attributed to none of them. The worker
 //! executes each again, alone, and its replica votes only on one that then ends a process too.

@@ -11,6 +11,11 @@ run_on_all_hosts() {
   run_on_host "${hosts[0]}" "$@"
   wait $!
 }
+check_replies() {
+  run_on_all_hosts check "$1" --machine-count 2 | tee "$directory/check"
+  grep -qE ' [1-9][0-9]* replies and .* 0 violations' "$directory/check"
+  grep -qE '^shard 1/2 .* [1-9][0-9]* replies, .* 0 violations' "$directory/check"
+}
 trap 'run_on_all_hosts reset; rm -r "$directory"' EXIT
 
 printf '%s\n' "${hosts[*]}"{,,,} "generators: ${hosts[*]}" >"$directory/hosts"
@@ -47,10 +52,9 @@ assert report["connected_client_count"] > 200, "the firms share connections"
 assert report["wrong_answer_count"] > 0, "the remote replica did not lie"
 assert report["phases"][0]["cpu_us_per_request"]["workers"] > 0, "no remote metrics were read"
 END
+check_replies second
 # The second host is absent, so the first one's generator sends all traffic.
 run_on_host "${hosts[0]}" run third --phases 100x2 --start-delay 10 --straggler-timeout 1 | tee "$directory/summary"
 grep -q "^warning: run third lacks ${hosts[1]}" "$directory/summary"
 grep -qE '^phase .* of (7[5-9]|[89].|1..)/s' "$directory/summary"
-run_on_all_hosts check third --machine-count 2 | tee "$directory/check"
-grep -qE ' [1-9][0-9]* replies and .* 0 violations' "$directory/check"
-grep -qE '^shard 1/2 .* [1-9][0-9]* replies, .* 0 violations' "$directory/check"
+check_replies third

@@ -75,7 +75,8 @@ fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
 
 #[test]
 fn withheld_replies_are_replaced_by_polling() {
-    let mut cluster = start_cluster(3);
+    // With a relay, no poll is needed unless the entry replica withholds its replies.
+    let mut cluster = Cluster::start(Options { has_direct_replies: true, ..Options::new(3) });
     for executor in get_ranked(&cluster, 0..3).iter() {
         cluster.add_behavior(executor, Withhold::drop_all(Traffic::Replies));
     }

@@ -220,6 +220,11 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// Returns the JSON value on one line that every client's feed gets for a write whose outcome is lost.
+    fn describe_lost_outcome(&self) -> String {
+        r#"{"operation":"outcome_lost"}"#.into()
+    }
+
     /// Refuses a `caller` whose current roles do not allow it to follow its changes. It then gets
     /// none, earlier ones included, until it is allowed again.
     fn authorize_watch(&self, _caller: Caller) -> Result<(), String> {

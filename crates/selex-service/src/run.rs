@@ -211,7 +211,8 @@ pub fn describe_changes(
         && record.outcome.has_lost_output()
         && record.get_revision().is_ok_and(Revision::reports_lost_outcomes)
     {
-        return vec![(None, r#"{"operation":"outcome_lost"}"#.into())];
+        let describe = || Ok(vec![(None, service.describe_lost_outcome())]);
+        return call_service(describe).unwrap_or_default();
     }
     let (Command::Service(payload), Outcome { result: Ok(reply), write_digests, .. }, Ok(revision)) =
         (&record.request.body.command, &record.outcome, record.get_revision())

@@ -92,6 +92,12 @@ pub(crate) fn describe_shared_change(
         .then(|| Description { terms, portfolios: Vec::new() }.format_json())
 }
 
+/// Returns the description of a write whose outcome is lost, so that its portfolios are unknown.
+pub(crate) fn describe_lost_outcome() -> String {
+    let terms = Terms { operation: "outcome_lost", ..Terms::default() };
+    Description { terms, portfolios: Vec::new() }.format_json()
+}
+
 /// Returns each owner's description of a write, or nothing if it changed no portfolio.
 pub(crate) fn describe_changes(
     operation: &Operation,

@@ -10,7 +10,7 @@ use selex_service::{
 use crate::authorization::{
     check_reply_access, check_roles, check_suspension, check_watch_roles, is_clearing_house,
 };
-use crate::changes::{describe_changes, describe_shared_change};
+use crate::changes::{describe_changes, describe_lost_outcome, describe_shared_change};
 use crate::execution::{execute_operation, predict_operation};
 use crate::legacy::{self, is_legacy_payload};
 use crate::owner::{convert_owner, resolve_owner};
@@ -253,6 +253,10 @@ impl Service for MarginService {
     ) -> Option<String> {
         let reply = Reply::decode_for_payload(payload, reply).ok()?;
         describe_shared_change(&Operation::decode(payload).ok()?, &reply, revision)
+    }
+
+    fn describe_lost_outcome(&self) -> String {
+        describe_lost_outcome()
     }
 
     fn get_max_logic_version(&self) -> LogicVersion {

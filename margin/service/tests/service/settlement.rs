@@ -132,6 +132,12 @@ fn feed_has_the_start_and_ties_each_report_to_it_from_revision_5() {
 }
 
 #[test]
+fn feed_line_for_a_lost_outcome_has_an_empty_list_of_portfolios() {
+    let line = create_book().service.describe_lost_outcome();
+    assert_eq!(line, r#"{"operation":"outcome_lost","portfolios":[]}"#);
+}
+
+#[test]
 fn feed_has_a_finish_that_can_undo_a_settlement_from_revision_5() {
     let mut fixture = create_book();
     start_settlement(&mut fixture);

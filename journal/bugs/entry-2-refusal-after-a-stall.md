@@ -11,4 +11,13 @@ The estimate was 0.23 to 0.26 s, twice the backlog, since later arrivals may pas
 **What remains.** With [probes instead of fallbacks](../silence-probes.md), 3 of 120 seeds fail, two of them with a single refusal. Those were not traced.
 Not tried: an estimate from the measured rate of arrivals. By calculation it would be 0.17 to 0.19 s, which is still near the limit.
 
-**Test.** `stall_below_the_capacity_causes_no_refusal_with_any_seed` is expected to fail.
+**It has become rarer, but is not fixed.** The likely cause is d3f5b6c0, which lets a forwarded request wait 1.2 times as long, and changed the retries. That is not confirmed.
+With the timeout of 1.5 s, none of 300 seeds failed on one later commit. On another, seed 287 had one refusal, and 297 seeds passed; two were not run. With slightly shorter timeouts it is common, with one to three refusals per run:
+
+| Timeout | Failing seeds of 24 |
+|---|---|
+| 1.4 s | 3 |
+| 1.3 s | 18 |
+| 1.2 s | 24 |
+
+**Test.** `stall_below_the_capacity_causes_no_refusal_with_any_seed` is expected to fail. It tries its 300 seeds with 1.3 s before it does with 1.5 s, so it does not depend on a rare schedule, and a fix must pass both.

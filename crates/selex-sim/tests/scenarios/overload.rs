@@ -269,19 +269,21 @@ fn client_with_a_hot_object_gets_its_other_requests_accepted_promptly() {
 
 #[test]
 fn stall_below_the_capacity_causes_no_refusal() {
-    assert_stall_causes_no_refusal(Options::new(1).seed);
+    assert_stall_causes_no_refusal(Options::new(1).seed, 1500 * MILLISECOND);
 }
 
-/// See journal/bugs/entry-2-refusal-after-a-stall.md. About one seed in 40 shows it.
+/// See journal/bugs/entry-2-refusal-after-a-stall.md. Few seeds show it with the longer timeout.
 #[test]
 #[should_panic(expected = "refusals after the stall")]
 fn stall_below_the_capacity_causes_no_refusal_with_any_seed() {
-    (30..330).for_each(assert_stall_causes_no_refusal);
+    for timeout in [1300 * MILLISECOND, 1500 * MILLISECOND] {
+        (30..330).for_each(|seed| assert_stall_causes_no_refusal(seed, timeout));
+    }
 }
 
-fn assert_stall_causes_no_refusal(seed: u64) {
+fn assert_stall_causes_no_refusal(seed: u64, timeout: Duration) {
     let mut cluster = start_loaded_cluster_with_seed(seed);
-    let load = Load { timeout: 1500 * MILLISECOND, ..create_load(0.15) };
+    let load = Load { timeout, ..create_load(0.15) };
     let busy_load = Load { client: Some(GREEDY_CLIENT), ..load.clone() };
     let mut time_ms = 0;
     let mut add_traffic = |cluster: &mut Cluster| {
@@ -299,7 +301,7 @@ fn assert_stall_causes_no_refusal(seed: u64) {
     cluster.run_for(2 * SECOND);
     let figures = compute_figures(&cluster, &handles, 3 * SECOND);
     let refusal_count = cluster.sum_statuses(|status| status.counters.refused_request_count);
-    assert!(refusal_count == 0, "{refusal_count} refusals after the stall");
+    assert!(refusal_count == 0, "{refusal_count} refusals after the stall with seed {seed}");
     assert!(figures.p99 < 600 * MILLISECOND && figures.failure_p99.is_none(), "{figures:?}");
 }
 

@@ -72,3 +72,23 @@ Cells are p50; p99; executions per request. The first row has other seeds than t
 | The same at 1,500/s | 19; 29; 4.00 | 19; 26; 4.00 |
 
 The price on slow machines is 15% more executions, and 30% more fetched bytes.
+The runs preceded the limit on the wait for inputs, whose mean was about 4 ms in this model.
+
+## Results on real processes
+
+Ten replicas had two workers of two threads each, with sleeping executions of 4 ms and shared connections. A script paused the processes in bursts like the model's. Runs of 15 s alternated, and every reply was checked, with no violation.
+**The machine was overloaded by other programs,** so the median of agreement alone varied from 22 to 59 ms. The new build also has the other changes that followed ac2672d3. Pairs are p50/p99 in ms.
+
+| | ac2672d3 | New | Executions per request |
+|---|---|---|---|
+| 800/s | 126/394, 103/339, 122/319 | 124/276, 111/285, 90/232 | 4.20, then 4.79 |
+| The p99 of the stage `reply` there | 253, 283, 233 | 168, 157, 99 | |
+| The same with the first limits, 65% and 10 ms | 64/218, 67/213, 162/397, 80/322, 80/257, 125/338 | 124/362, 55/142, 166/497, 101/285, 73/451, 102/274 | 4.19, then 4.49 |
+| 1,000/s with one replica killed and two lying | 186/566, 100/290, 137/400 | 240/706, 157/345, 141/502 | 4.13, then 4.15 |
+
+Without faults the p99 is 0.75 of the old one, where the target is 0.6. **With faults all three pairs were worse.** Executions hardly rose there, and agreement was slower in each, so I suspect the machine or another change. I did not isolate it.
+
+## Left
+
+- In the model, the slowest 1% of requests now have a median of 65 ms until their first reply. Stalls of ordering cause most of the worst periods, and no hedge shortens those.
+- A reply that its entry replica relays waits for that coordinator's stalls. In `idle_threads_shorten_the_wait_for_slow_machines`, the p99 of six seeds was 112 to 167 ms with direct replies, and 112 to 283 ms with relayed ones.

@@ -8,3 +8,62 @@ One machine shows the packets per request, but neither 3,000 connected firms at 
 2. **The setup of [the profile of release 0.5](time-profile-of-release-0.5.md)** (100 workers, half of the cost and size): do connected firms get the waits of shared connections, with and without three faulty replicas? How does the p99 compare with that of release 0.5 on the same machines?
 3. **The full size** (200 workers): is every request accepted with three faulty replicas, and where does the time go?
 4. **Twenty saturated workers with requests of 2 ms:** do their threads idle because too few tasks are queued for them?
+
+The third has not been run. All machines are shared virtual ones, with a round trip of 2 ms when idle. [benchmarks/README.md](../benchmarks/README.md) has the procedure.
+
+## 100 workers
+
+10 coordinators and 100 workers of 8 cores, and 24 load generators, ran `full_scale` with a new seed, at **half of the cost (2.2 ms) and half of the portfolio size** (2 million of 100 KB). Release 0.5 loaded the state and ran first. The cluster was then restarted with `d2d6e372`, and revision 5 was activated.
+Columns with * also had the second change of [hedging-with-idle-capacity](hedging-with-idle-capacity.md). Each column is one phase of 18 to 20 s at 40,000 requests/s. "Faulty" means one replica killed and two lying, from the start of the phase.
+A 512th of the portfolios was checked over all runs: 19,099 replies, no violation, and no request unanswered.
+
+**These hosts withheld far more CPU time than those of the earlier profile,** 1.5 to 1.9 cores of the median coordinator against 0.7. Release 0.5 had twice its earlier p99, so only columns of this table are comparable.
+
+**The limit** is as before: about 8 ms for six one-way delays and two syncs, and 90,000/s for the workers, or 63,000/s with three faulty. Without the stolen time and the cores outside executions, the seven correct replicas had about 400 cores, or 45,000/s.
+
+| | 0.5, shared | Shared | Shared* | Own connections* | Shared, faulty | Own, faulty* |
+|---|---|---|---|---|---|---|
+| Accepted per second | 39,894 | 39,843 | 39,928 | 39,214 | **34,774** | **36,017** |
+| p50; p99; longest wait, ms | 168; 430; 2,161 | 175; 537; 1,770 | 190; 490; 915 | 314; 836; 2,063 | 1,914; 4,454; 11,151 | 1,403; 3,311; 8,979 |
+| p99 until the first reply, ms | 219 | 229 | 270 | relayed | 3,890 | relayed |
+| A client's packets per request, out; in | 1.6; 1.7 | 1.5; 1.6 | 1.1; 1.5 | 2.1; 1.8 | 1.1; 1.3 | 2.45; 2.2 |
+| Hedges; escalations per request | 0.006; 0 | 0.06; 0.02 | 0.19; 0.20 | 0.10; 0.13 | 0.004; 0.08 | 0.01; 0.05 |
+| **Mean ms in each stage:** the median; the 90th percentile; the worst coordinator | | | | | | |
+| Pool | 19; 22; 24 | 16; 20; 24 | 23; 43; 59 | 28; 52; 53 | 891; 971; 1,070 | 537; 724; 765 |
+| Agreement | 54; 55; 56 | 44; 56; 56 | 54; 71; 84 | 79; 95; 105 | 126; 131; 138 | 111; 128; 135 |
+| To a worker and back | 19; 25; 35 | 15; 31; 53 | 19; 52; 55 | 27; 61; 84 | 42; 47; 49 | 42; 52; 62 |
+| Inputs | 11; 12; 12 | 10; 11; 13 | 12; 14; 17 | 13; 17; 20 | 73; 90; 92 | 64; 76; 105 |
+| Queue | 14; 18; 19 | 14; 16; 27 | 22; 26; 40 | 37; 52; 54 | 222; 250; 253 | 218; 236; 267 |
+| From its own outcome to f + 1 receipts | 60; 71; 73 | 75; 85; 88 | 49; 57; 64 | 88; 114; 116 | 151; 175; 213 | 164; 198; 205 |
+| **The median coordinator** | | | | | | |
+| Cores in selex; outside it; idle; stolen | 2.2; 1.1; 2.1; 1.8 | 2.3; 1.0; 2.3; 1.6 | 2.7; 1.0; 2.1; 1.5 | 2.7; 0.9; 1.8; 1.8 | 2.8; 1.0; 2.3; 1.7 | 2.8; 0.9; 2.3; 1.9 |
+| Cores of the ordering thread | 0.35 | 0.35 | 0.39 | 0.41 | 0.62 | 0.61 |
+| Packets per second, in; out | 14,500; 13,400 | 14,100; 14,300 | 11,800; 13,400 | 14,900; 13,300 | 11,000; 12,800 | 16,900; 14,900 |
+| **The median worker** | | | | | | |
+| Cores in selex; outside it; idle; stolen | 4.5; 0.5; 2.3; 0.6 | 4.3; 0.5; 2.2; 0.6 | 5.0; 0.5; 1.5; 0.8 | 4.7; 0.5; 2.0; 0.8 | 5.3; 0.5; 1.0; 1.1 | 5.6; 0.5; 1.0; 0.7 |
+
+In the last column, the median coordinator's disk was 14% busy, and the median worker's 11%, while that worker sent 45 MB/s.
+Loading the state: half of the workers had finished after 63 s, 90% after 83 s, and the last after 106 s. For the coordinators, it was 39, 41 and 43 s.
+
+- **Packets are no longer the limit.** A coordinator has 15,000 to 17,000 per second with connected firms, against 41,000, and with three faulty replicas connected firms do no worse than shared connections.
+- **With three faulty replicas, the workers were saturated,** with either kind of connection. Each left a core idle while tasks waited 220 ms. The last section follows that up.
+- **The last ones were slower machines.** The worst coordinators lost 3.9 to 4.5 of their 8 cores, and the worst workers 4.3 to 5.4. Agreement alone took 44 to 79 ms, and no hedge shortens that.
+- **The hedges show no gain here.** The 20 s before the second column had a p99 of 310 ms, and the 30 s before the first 465 ms. Phases of one build differ more than the builds do.
+- **A step from nothing to 40,000/s from 3,000 new clients overloads the ordering thread.** The columns with own connections followed 8 s at lower rates. In two runs without those, only 17,000 and 18,000/s were accepted in the first 5 s.
+  In the longer one, the backlog then drained at only 800/s, with a p99 of 9 s, and replicas were demoted as silent. Once requests wait in the pool, that thread takes 0.72 to 0.77 cores, with a flat profile (no function over 4%), against 0.4 for [arrivals](ordering-fast-path.md).
+  Why the first seconds are so slow was not found. The first request of a session cannot be an arrival, and each client subscribes its key at ten replicas.
+
+## The slice
+
+`d5f3b930` ran on 20 workers with the full cost and size, with 3,000 connected firms and no fault. These are single runs. A 256th of the portfolios was checked: 3,401 replies, no violation.
+
+| Offered per second | Accepted | p50; p99, ms | KB fetched per request | A client's packets per accepted request, out; in |
+|---|---|---|---|---|
+| 5,000 | 4,981 | 57; 158 | 83 | 4.4; 2.9 |
+| 7,000 | 6,720 | 304; 653 | 71 | 7.1; 5.9 |
+| 9,000 | 7,627 | 2,135; 14,880 | 70 | 8.9; 8.1 |
+| 10,000 | 7,671 | 3,586; 12,307 | 71 | 9.3; 8.3 |
+| 11,500 | 7,059 | 9,628; 21,883 | 94 | 10.4; 9.2 |
+
+At 1.5 times its best rate, it accepted **92%** of that rate, against a target of 95% and 87% before. The workers had 0.3 cores idle. The bytes grow with [the mix](fetches-in-an-overload.md): the clearing house's requests name several portfolios, and are never refused.
+Firms send only 2 to 4 requests/s here, and their polls [were reduced afterwards](relayed-replies.md#the-design).

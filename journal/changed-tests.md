@@ -162,3 +162,5 @@ Two of the raised bounds were new on the day of that change, and had failed by c
 |---|---|---|
 | `growing_queue_causes_few_polls` | 45 polls | 25 to 35 with the random jitter, and 77 without its fix |
 | `request_that_all_replicas_refuse_is_retried_at_one_after_another` | 19 attempts | The random jitter gave 19 in 9 of 150 runs |
+
+`shared_writes_run_first_and_then_the_oldest` expects three queued tasks instead of two, since a thread now gets 12 ms of work. No second reviewer has checked that.

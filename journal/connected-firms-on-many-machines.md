@@ -67,3 +67,26 @@ Loading the state: half of the workers had finished after 63 s, 90% after 83 s, 
 
 At 1.5 times its best rate, it accepted **92%** of that rate, against a target of 95% and 87% before. The workers had 0.3 cores idle. The bytes grow with [the mix](fetches-in-an-overload.md): the clearing house's requests name several portfolios, and are never refused.
 Firms send only 2 to 4 requests/s here, and their polls [were reduced afterwards](relayed-replies.md#the-design).
+
+## Idle cores on saturated workers
+
+With three faulty replicas, every one of the 70 workers had 0.6 to 1.5 cores idle, whatever its stolen time. So it was no imbalance. Only one task per thread was queued ahead, which is 2 ms of work, and the worker's
+state machine waited for a core a quarter of the time. Each thread now gets 12 ms of work, in at most six tasks. Tasks with a low priority are still not queued ahead.
+
+20 workers ran `slice` with 100,000 portfolios of 100 KB, half of the cost, `firm_weight = 8` and shared connections. `d2d6e372` alternated with the same commit and this change, each after a restart but for the first run.
+A 256th of the portfolios was checked: 6,543 replies, no violation. Other depths were not tried.
+
+| | Two tasks per thread | 12 ms per thread |
+|---|---|---|
+| Accepted of 19,000/s, over 10 s | 12,714; 13,560; 12,975 | **15,415; 15,257; 15,474** |
+| The median worker's idle cores then | 0.59; 0.47; 0.48 | 0.23; 0.11; 0.08 |
+| Its stolen cores | 0.53; 0.38; 0.85 | 0.23; 0.33; 0.27 |
+| p50 at 10,000/s, in the first 3 s, ms | 118; 102; 85 | 73; 87; 64 |
+| p99 | 333; 334; 317 | **151; 168; 150** |
+
+The median rate rose by 19%. The 100 workers lacked 11% with three faulty replicas, but **have not run with this change.** It gains less for requests of 4 ms, whose workers had 0.3 cores idle.
+
+## What stands in the way
+
+- **Of accepting everything with three faulty replicas:** the workers' CPU time, and then the ordering thread once requests wait in the pool.
+- **Of a p99 of 50 ms:** on these machines, agreement alone had a p50 of 41 to 80 ms at 40,000/s, and a p99 of 90 to 183 ms. Its own thread used a third of a core, while the hosts withheld a fifth of the median coordinator's time and half of the worst one's. Dedicated machines would show what remains.

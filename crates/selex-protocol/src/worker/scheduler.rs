@@ -33,7 +33,11 @@ const MIN_RESERVED_BYTES: usize = 64 << 10;
 /// Short tasks are queued for the threads up to this cost per thread, so that their results can
 /// come back in batches.
 const QUEUED_COST_US_PER_THREAD: u64 = 1500;
-/// The least that a task counts for against that cost.
+/// On a saturated machine, the state machine can wait several milliseconds for a core. So each thread
+/// gets this much work, in at most that many tasks.
+const STALL_COST_US_PER_THREAD: u64 = 12_000;
+const MAX_COUNT_PER_THREAD: usize = 6;
+/// The least that a task counts for against these costs.
 const MIN_COST_US: u32 = 25;
 
 /// The order in which tasks are admitted and started.
@@ -522,12 +526,16 @@ impl Scheduler {
         pending.register_if_ready(&mut self.ready, &mut self.ready_chained);
     }
 
-    /// One execution per thread is queued ahead, so that no thread waits for the state machine.
-    /// A task that yields is not, since a thread could take it before a later task is queued.
+    /// Executions are queued ahead, so that no thread waits for the state machine. A task that yields
+    /// is not, since a thread could take it before a later task is queued.
     fn can_start_execution(&self, rank: Rank) -> bool {
-        let count_per_thread = if rank.yields_through > rank.sequence { 1 } else { 2 };
-        self.running.len() + self.early_count < count_per_thread * self.thread_count
-            || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
+        let count_per_thread = (self.running.len() + self.early_count) / self.thread_count;
+        let cost_us_per_thread = self.running_cost_us / self.thread_count as u64;
+        let covers_stall = count_per_thread >= MAX_COUNT_PER_THREAD
+            || count_per_thread >= 2 && cost_us_per_thread >= STALL_COST_US_PER_THREAD;
+        count_per_thread == 0
+            || cost_us_per_thread < QUEUED_COST_US_PER_THREAD
+            || rank.yields_through <= rank.sequence && !covers_stall
     }
 
     fn begin_execution(&mut self, context: &Context, sequence: Sequence) -> Box<Execution> {

@@ -17,8 +17,19 @@ fn shared_writes_run_first_and_then_the_oldest() {
     let objects = [(3, ObjectId(3)), (1, ObjectId(1)), (4, ObjectId::shared(0)), (2, ObjectId(2))];
     harness
         .send_commands(objects.map(|(sequence, id)| create_task(sequence, id, TaskInput::Absent)));
-    assert_eq!(harness.executions.len(), 2, "one execution runs and one is queued");
+    assert_eq!(harness.executions.len(), 3, "the thread has 12 ms of work");
     harness.assert_executions(&[(4, 1), (1, 1), (2, 1), (3, 1)]);
+}
+
+#[test]
+fn thread_gets_enough_work_for_a_stall_of_the_state_machine() {
+    for (cost_us, expected_count) in [(100, 15), (1000, 6), (3000, 4), (50_000, 2)] {
+        let mut harness = Harness::new();
+        let create_task =
+            |index| create_increment_task(index, ObjectId(index), TaskInput::Absent, cost_us);
+        harness.send_commands((1..=20).map(|index| WorkerCommand::Execute(create_task(index))));
+        assert_eq!(harness.executions.len(), expected_count, "{cost_us} µs");
+    }
 }
 
 #[test]

@@ -51,10 +51,21 @@ fn distant_replica_delays_calls_only_after_the_loss_of_a_site() {
     let healthy = cluster.run_load(&load, 3 * SECOND);
     assert!(healthy.get_latency(99) <= 50 * MILLISECOND, "{healthy}");
     crash_replicas(&mut cluster, site, DataLoss::None);
+    let first = cluster.get_submissions().len();
     let degraded = cluster.run_load(&load, 6 * SECOND);
     println!("{healthy}\n{degraded}");
     assert!(degraded.get_latency(99) <= 150 * MILLISECOND, "{degraded}");
-    assert!(degraded.get_latency(100) <= SECOND && degraded.unanswered_count < 50, "{degraded}");
+    assert!(degraded.get_latency(100) <= SECOND, "{degraded}");
+    // The calls that were open at the end meet the same limits, while the load continues.
+    let end = cluster.get_submissions().len();
+    cluster.run_load(&load, SECOND);
+    let get_latency = |call: &Submission| call.get_latency().expect("the call has ended");
+    let mut latencies =
+        Vec::from_iter(cluster.get_submissions()[first..end].iter().map(get_latency));
+    latencies.sort_unstable();
+    let [p99, max] =
+        [latencies.len() * 99 / 100, latencies.len() - 1].map(|index| latencies[index]);
+    assert!(p99 <= 150 * MILLISECOND && max <= SECOND, "p99 {p99:?}, max {max:?}");
 }
 
 #[test]

@@ -62,6 +62,8 @@ Cells are the mean wait in ms in the first 5 s and in the next 20 s, and then th
 Once the client has adapted, relaying costs what it does without a fault. **The first seconds are worse with a faulty relay,** since it holds all of a client's replies: the longest wait was 252 ms. A relay that stays below the client's
 threshold of 50 to 150 ms is not found, as an entry replica that delays its batches was not before.
 
+No hedge covers a relay whose coordinator stalls. In [the model of slow machines](hedging-with-idle-capacity.md), the p99 over six seeds was 112 to 167 ms with direct replies, and 112 to 283 ms with relayed ones.
+
 ## What failed
 
 | First version | Result | Change |

@@ -1,7 +1,8 @@
 # What the fixes of release 0.6 cost
 
 `9d31b021` has the first 45 commits after release 0.5 (`79a2c242`). It writes 2.5 to 3.4% more disk bytes per request in saturated `peak` and in `trading_day`. The ranges of all other figures overlap.
-`trading_day`'s saturated rate was lower in two of three pairs, so a loss there is neither shown nor excluded. Later commits were not measured.
+`trading_day`'s saturated rate was lower in two of three pairs, so a loss there is neither shown nor excluded.
+The [last section](#after-the-work-on-packets) measures the later commit `44127e4e`: `trading_day` at 15,000/s had a higher CPU time per request and a higher p50 than with release 0.5.
 
 ## Method
 
@@ -98,3 +99,43 @@ The seeds offered 1,180, 1,204 and 1,210 requests/s.
   and accepted rate and disk bytes at 15,000/s.
 - `peak`'s saturated rate, every median CPU time and the median waits below saturation are within the range of release 0.5.
 - The worst p99 of `peak` at 1,400/s was 344 ms with the fixes, against 57 ms. That run had 11 s of stolen time and a log sync of up to 192 ms.
+
+## After the work on packets
+
+Release 0.5 and `44127e4e`, 120 commits later, ran alternately as under [Method](#method), on another virtual machine of that kind, with the seeds 731901 to 731903 and a timeout of 90 s per workload.
+The phases were the same, except `500:2 500:4 1400:1 1400:5 2000:2 2000:5` for `peak`, and only those over 3 s are reported.
+
+**The first run of release 0.5 has no figures.** Its `peak` had 331 s of stolen time and reached the timeout while checking the history, and its `trading_day` was ended by the limit of 135 s for a whole run.
+It was not repeated. In the other five runs, every reply was checked, without a violation or an unanswered request: 799,672 for release 0.5 and 1,199,172 for `44127e4e`.
+
+A cell lists the runs in order. The change is given for the second and third pair, and is **bold if the ranges of all completed runs do not overlap**.
+
+| Phase | Figure | Release 0.5 | `44127e4e` | Change |
+|---|---|---|---|---|
+| `peak` at 500/s | p50, ms | timeout; 30.6; 15.5 | 24.2; 14.5; 11.8 | -52.6%; -23.9% |
+|  | p99, ms | timeout; 282.3; 39.2 | 119.9; 39.5; 28.7 | -86.0%; -26.8% |
+|  | Stolen time, s | timeout; 18.9; 7.5 | 21.2; 5.7; 0.6 |  |
+| `peak` at 1,400/s | p50, ms | timeout; 67.9; 73.7 | 46.9; 107.1; 37.1 | +57.7%; -49.7% |
+|  | p99, ms | timeout; 119.7; 136.3 | 252.0; 171.8; 81.0 | +43.5%; -40.6% |
+|  | Stolen time, s | timeout; 9.0; 8.8 | 1.6; 9.4; 3.1 |  |
+| `peak`, saturated | Accepted per second | timeout; 1,497; 1,514 | 1,590; 1,521; 1,530 | **+1.6%; +1.1%** |
+|  | Stolen time, s | timeout; 8.1; 6.0 | 0.6; 7.4; 5.0 |  |
+| `trading_day` at 15,000/s | p50, ms | timeout; 29.7; 35.9 | 114.2; 36.4; 61.2 | **+22.6%; +70.5%** |
+|  | p99, ms | timeout; 55.3; 129.8 | 208.0; 71.0; 305.5 | +28.4%; +135.4% |
+|  | CPU time per request, µs | timeout; 140.7; 146.9 | 150.4; 153.2; 153.8 | **+8.9%; +4.7%** |
+|  | Stolen time, s | timeout; 0.4; 4.4 | 27.3; 0.6; 10.4 |  |
+| `trading_day`, saturated | Accepted per second | timeout; 22,971; 24,524 | 25,304; 25,688; 25,796 | **+11.8%; +5.2%** |
+|  | CPU time per request, µs | timeout; 111.8; 113.0 | 111.6; 112.1; 112.3 | +0.3%; -0.6% |
+|  | Stolen time, s | timeout; 17.9; 7.9 | 1.9; 3.8; 2.2 |  |
+| `hot_account` at 1,200/s | p50, ms | timeout; 32.1; 30.9 | 50.4; 29.1; 30.9 | -9.3%; +0.0% |
+|  | p99, ms | timeout; 79.4; 79.3 | 151.4; 48.1; 43.8 | -39.4%; -44.8% |
+|  | Stolen time, s | timeout; 6.0; 6.6 | 13.8; 1.4; 5.7 |  |
+
+Stolen time was high and uneven, and two runs give release 0.5 a narrow range, so these conclusions are weak.
+
+- **`trading_day` at 15,000/s costs more CPU time per request:** 150 to 154 µs against 141 to 147 µs. The second pair had under 1 s of stolen time in both runs, and differs by 8.9%. The cause was not looked for.
+- **Its p50 is higher too:** 36 to 114 ms against 30 to 36 ms. The two worst runs had 27 s and 10 s of stolen time, but the second pair also differs, by 6.7 ms.
+- **Both saturated rates are above the range of release 0.5, which does not show a gain.** `44127e4e` had less stolen time in each pair,
+  and release 0.5 reached 1,586 to 1,647/s in `peak` and 25,153 to 26,226/s in `trading_day` in the first measurement above.
+- The ranges of all other figures overlap, so they show neither a gain nor a loss. The worst p99 was higher with `44127e4e` in `peak` at 1,400/s (252 against 136 ms),
+  in `trading_day` at 15,000/s (306 against 130 ms) and in `hot_account` (151 against 79 ms).

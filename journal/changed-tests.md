@@ -181,3 +181,5 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | `withheld_replies_are_replaced_by_polling`, benchmarks/test.sh, `administrator_aborts_a_hang…` | Stricter or as strict. They have their direct replies, the check of the run with a liar, and the deadlock again |
 
 That review ends at f533fc9d.
+
+`sleeping_executions_are_checked_and_reported_and_need_fault_injection` now uses shared connections, with its assertions unchanged. It requires the first reply to precede the last, and its 38 clients got one relayed reply each. No second reviewer has checked that.

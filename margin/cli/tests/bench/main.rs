@@ -156,7 +156,9 @@ fn duplicates_of_keyed_writes_are_ordered_and_have_no_effect() {
 fn sleeping_executions_are_checked_and_reported_and_need_fault_injection() {
     let (workspace, _lock) = create_workspace("");
     let cost = "--set cost.min_ms=4 --set cost.max_ms=4 --set cost.sleep=true";
-    let report = run_bench(&workspace, "sleep", &format!("--replicas 4 --workers 1 {cost}"));
+    // One client gets direct replies. A relayed reply would be both the first and the last.
+    let arguments = format!("--replicas 4 --workers 1 --shared-connections {cost}");
+    let report = run_bench(&workspace, "sleep", &arguments);
     assert_eq!(report["sleeping_executions"], true);
     assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
     let [first_reply_ms, last_reply_ms] = ["first_reply_ms", "last_reply_ms"]

@@ -183,3 +183,5 @@ A model reviewer that wrote none of these changes read the diff of each existing
 That review ends at f533fc9d.
 
 `sleeping_executions_are_checked_and_reported_and_need_fault_injection` now uses shared connections, with its assertions unchanged. It requires the first reply to precede the last, and its 38 clients got one relayed reply each. No second reviewer has checked that.
+
+`growing_queue_causes_few_polls` now allows 60 polls. One of 80 runs had 47, after a poll that preceded an answer by chance; the code before its fix had 77. No second reviewer has checked that.

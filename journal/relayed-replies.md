@@ -24,7 +24,7 @@ A relay can accuse a correct executor. So distrust only adds replies, needs two 
 Polls ask as many replicas as answers are missing, then f more, then all. The first poll after silence asks f + 1 replicas. After a probe whose request was only slow, the next waits four typical latencies, up to 2 s.
 
 That was not enough for firms with three calls per second in an overload: on [the slice](connected-firms-on-many-machines.md), 28% of the requests polled, and each took 10 packets. Such a client hears nothing for 250 ms between most
-acceptances, and its average latency takes 20 s to follow a queue. Now a client whose latest call took over 250 ms expects that latency, and polls one further replica at a time. In a unit test with four replicas, 60 calls take 25 polls instead of 77.
+acceptances, and its average latency takes 20 s to follow a queue. Now a client whose latest call took over 250 ms expects that latency, and first polls only one replica. Doing so for every poll delayed the recovery after heavy loss of messages. In a unit test with four replicas, 60 calls take 25 polls instead of 77.
 
 ## Real processes
 

@@ -54,7 +54,7 @@ impl<S: ResultSender> Tracker<S> {
         // At a few calls per second, acceptances are rarer than the least silence.
         let max_silence = match self.silence.is_submission_overtaken(pending) {
             true => MIN_SILENCE_DELAY,
-            false => latency.max(MIN_SILENCE_DELAY),
+            false => latency.clamp(MIN_SILENCE_DELAY, REFRESH_INTERVAL),
         };
         let has_usual_age = now < pending.expires_at
             && now - pending.submitted_at < 4 * latency
@@ -113,14 +113,14 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// A polled replica shows that it lacks the request, or answers once it can. So while calls wait in queues,
-    /// each poll asks one further replica. Otherwise the first for a forwarded request asks f + 1, and the next all.
+    /// the first poll asks one replica. Otherwise that of a forwarded request asks f + 1. The next asks all.
     fn select_silence_recipients(&mut self, pending: &mut Pending<S>, now: Instant) -> ReplicaSet {
         let all = self.connected.difference(pending.refusing);
         let asked =
             pending.forwarding.map_or(ReplicaSet::EMPTY, |it| it.recipients.union(it.probed));
         let candidates = all.difference(asked.union(pending.silence_polled));
         let count = match self.get_queueing_latency() {
-            Some(_) if now < pending.expires_at => 1,
+            Some(_) if now < pending.expires_at && pending.silence_polled.is_empty() => 1,
             _ if pending.forwarding.is_some() && pending.silence_polled.is_empty() => {
                 self.quorums.weak()
             }

@@ -18,6 +18,18 @@ check_replies() {
 }
 trap 'run_on_all_hosts reset; rm -r "$directory"' EXIT
 
+# A tunnel's device has the cluster's traffic. The device below it splits what is sent into more packets, and receives only their ACKs.
+PYTHONPATH=$script_directory python3 - <<'END'
+from time_table import list_process_rates
+tunnel = {"bytes_in": 40_000_000, "packets_in": 5_000, "bytes_out": 45_000_000, "packets_out": 5_000}
+underlay = {"bytes_in": 600_000, "packets_in": 9_000, "bytes_out": 47_000_000, "packets_out": 34_000}
+sample = {"machine": {}, "processes": {"worker": {"id": 1, "cpu_s": {}, "queued_s": {}, "metrics": {}}}}
+first = sample | {"time": 0, "interfaces": {}}
+last = sample | {"time": 1, "interfaces": {"eth0": underlay, "tun0": tunnel}}
+[rates] = list_process_rates("host", first, last)
+assert rates.machine.items() >= tunnel.items(), f"{rates.machine} lacks the rates {tunnel}"
+END
+
 printf '%s\n' "${hosts[*]}"{,,,} "generators: ${hosts[*]}" >"$directory/hosts"
 sed -E -e 's/^(firm|portfolio|instrument)_count.*/\1_count = 200/' \
   -e 's/^min_ms.*/min_ms = 2.0/' -e 's/^max_ms.*/max_ms = 6.0\nsleep = true/' \

@@ -60,8 +60,9 @@ def list_process_rates(host: str, first: Table, last: Table) -> list[ProcessRate
         compute_rates(first["interfaces"].get(name, {}), counters, duration_s)
         for name, counters in last["interfaces"].items()
     ]
-    # The interface with the most packets carries the cluster's traffic.
-    machine |= max(interfaces, key=lambda it: it["packets_in"] + it["packets_out"], default={})
+    # The interface that receives the most bytes carries the cluster's traffic. The device below a
+    # tunnel can have more packets, although it receives only their acknowledgements.
+    machine |= max(interfaces, key=lambda it: it["bytes_in"], default={})
     processes, machine["selex_s"] = [], 0
     for name, later in last["processes"].items():
         earlier = first["processes"].get(name, {})

@@ -182,6 +182,8 @@ A model reviewer that wrote none of these changes read the diff of each existing
 
 That review ends at f533fc9d.
 
-`sleeping_executions_are_checked_and_reported_and_need_fault_injection` now uses shared connections, with its assertions unchanged. It requires the first reply to precede the last, and its 38 clients got one relayed reply each. No second reviewer has checked that.
+`sleeping_executions_are_checked_and_reported_and_need_fault_injection` now uses shared connections, with its assertions unchanged. It requires the first reply to precede the last, and its 38 clients got one relayed reply each.
+A model reviewer that did not write the change read it, and found it as strict: the test is about sleeping executions, and no limit changed. It no longer covers the report's reply times with relayed replies.
 
-`growing_queue_causes_few_polls` now allows 60 polls. One of 80 runs had 47, after a poll that preceded an answer by chance; the code before its fix had 77. No second reviewer has checked that.
+`growing_queue_causes_few_polls` was changed to allow 60 polls, since one of 80 runs had 47; the code before its fix had 77. The same reviewer found that **weaker**, and still random.
+The tracker's tests [now have a seed](bugs/polls-1-overtaken-request-stops-polling.md), and the limit is 45 again. 200 seeds have 25 to 39 polls.

@@ -52,7 +52,7 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn can_poll_help(&self, pending: &Pending<S>, now: Instant) -> bool {
         let latency = self.get_queueing_latency().unwrap_or(self.typical_latency);
         // At a few calls per second, acceptances are rarer than the least silence.
-        let max_silence = match self.silence.is_submission_overtaken(pending) {
+        let max_silence = match self.silence.is_overtaken(pending) {
             true => MIN_SILENCE_DELAY,
             false => latency.clamp(MIN_SILENCE_DELAY, REFRESH_INTERVAL),
         };

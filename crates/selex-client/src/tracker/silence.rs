@@ -31,13 +31,9 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    /// Unlike [`Self::is_overtaken`], it still holds after a poll.
-    pub fn is_submission_overtaken<S>(&self, pending: &Pending<S>) -> bool {
+    /// It still holds after a poll, which may be lost too.
+    pub fn is_overtaken<S>(&self, pending: &Pending<S>) -> bool {
         Some(pending.submitted_at) <= self.overtaken_through
-    }
-
-    fn is_overtaken<S: ResultSender>(&self, pending: &Pending<S>) -> bool {
-        Some(pending.get_contact_time()) <= self.overtaken_through
     }
 }
 

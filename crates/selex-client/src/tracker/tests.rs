@@ -1,8 +1,8 @@
-//! Timing rules, on a simulated clock.
+//! Timing rules, on a simulated clock. Digests, and thus all jitter, follow from `SELEX_SIM_SEED`.
 
 use std::collections::VecDeque;
 
-use selex_types::{ClientId, ClientMessage, ClusterId, SecretKey, Sequence, decode};
+use selex_types::{ClientId, ClientMessage, ClusterId, Command, SecretKey, Sequence, decode};
 use tokio::sync::oneshot;
 
 use super::*;
@@ -25,24 +25,38 @@ fn decode_marker(frame: &Bytes) -> Option<u64> {
     }
 }
 
+fn get_seed() -> u64 {
+    let parse_seed = |text: String| text.parse().expect("SELEX_SIM_SEED must be an integer");
+    std::env::var("SELEX_SIM_SEED").map_or(1, parse_seed)
+}
+
+fn create_identity(client: ClientId) -> Identity {
+    Identity::with_seed(ClusterId([0; 16]), client, SecretKey::from_seed([1; 32]), get_seed())
+}
+
 impl Fixture {
     fn new() -> Self {
-        let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
-        let now = Instant::now();
-        let mut tracker = Tracker::new(Quorums { replica_count: 4 }, now);
+        let (identity, now) = (create_identity(ClientId(1)), Instant::now());
+        let secret = Digest::of_bytes(&get_seed().to_le_bytes());
+        let mut tracker = Tracker::with_secret(Quorums { replica_count: 4 }, secret, now);
         for replica in ReplicaSet::all(4).iter() {
             tracker.handle_connected(replica, now);
             tracker.handle_time(replica, Timestamp(0), Timestamp(0), Duration::ZERO, now);
         }
-        identity.prepare_request(Bytes::new()).set_key_accepted(true);
         let mut fixture =
             Self { tracker, identity, now, receivers: Vec::new(), is_link_fast: true };
+        fixture.prepare_request().set_key_accepted(true);
         fixture.answer_markers(0);
         fixture
     }
 
+    /// [`Identity::prepare_request`] would read the real clock.
+    fn prepare_request(&self) -> PreparedRequest {
+        self.identity.prepare_command(Command::Service(Bytes::new()), Default::default(), self.now)
+    }
+
     fn submit_request(&mut self) -> Digest {
-        self.send_request(&self.identity.prepare_request(Bytes::new()), Duration::MAX)
+        self.send_request(&self.prepare_request(), Duration::MAX)
     }
 
     fn send_request(&mut self, request: &PreparedRequest, timeout: Duration) -> Digest {
@@ -83,7 +97,7 @@ impl Fixture {
 
     /// Signs a new request beforehand, as [`crate::Client`] does.
     fn start_call(&mut self, timeout: Duration) -> PreparedRequest {
-        let request = self.identity.prepare_request(Bytes::new());
+        let request = self.prepare_request();
         request.sign_attempt(Timestamp(0), timeout);
         self.send_request(&request, timeout);
         request
@@ -210,6 +224,19 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
     ));
 }
 
+#[test]
+fn overtaken_request_keeps_polling_while_another_is_never_answered() {
+    let mut fixture = Fixture::new();
+    let digests = [(); 8].map(|()| fixture.submit_request());
+    fixture.overtake_requests();
+    fixture.advance_clock(3000);
+    let messages = fixture.advance_clock(1300);
+    for digest in digests {
+        let is_poll = |message: &ClientMessage| matches!(message, ClientMessage::Poll { request_digest, .. } if *request_digest == digest);
+        assert!(messages.iter().any(is_poll), "an overtaken request has stopped polling");
+    }
+}
+
 /// Returns the retries of 40,000 requests within 6 s after each was refused twice.
 fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
     let mut fixture = Fixture::new();
@@ -312,7 +339,7 @@ fn large_backlog_of_lost_requests_does_not_wait_for_its_pacing() {
 #[test]
 fn expiry_is_final_only_with_a_weak_quorum_for_the_latest_attempt() {
     let mut fixture = Fixture::new();
-    let request = fixture.identity.prepare_request(Bytes::new());
+    let request = fixture.prepare_request();
     let digest = fixture.send_request(&request, 12 * SECOND);
     let get_deadline = || request.get_encoded_attempt().unwrap().deadline;
     assert_eq!(get_deadline(), Timestamp(0) + 10 * SECOND);
@@ -332,7 +359,7 @@ fn expiry_is_final_only_with_a_weak_quorum_for_the_latest_attempt() {
 #[test]
 fn expiry_is_not_final_after_a_later_attempt_was_signed_elsewhere() {
     let mut fixture = Fixture::new();
-    let request = fixture.identity.prepare_request(Bytes::new());
+    let request = fixture.prepare_request();
     let digest = fixture.send_request(&request, 2 * SECOND);
     fixture.advance_clock(1600);
     request.sign_attempt(Timestamp(0) + 2 * SECOND, SECOND);
@@ -345,7 +372,7 @@ fn expiry_is_not_final_after_a_later_attempt_was_signed_elsewhere() {
 fn overload_ends_a_short_call_at_once_and_a_long_one_retries_after_500_ms() {
     let mut fixture = Fixture::new();
     for timeout in [2 * SECOND, 30 * SECOND] {
-        let digest = fixture.send_request(&fixture.identity.prepare_request(Bytes::new()), timeout);
+        let digest = fixture.send_request(&fixture.prepare_request(), timeout);
         for replica in ReplicaSet::all(4).iter() {
             fixture.tracker.handle_refusal(replica, digest, Refusal::Overloaded, fixture.now);
         }
@@ -395,7 +422,7 @@ fn backlog_far_beyond_the_reply_quota_drains_after_an_overload() {
     let mut fixture = Fixture::new();
     let mut held_requests = BTreeMap::new();
     for _ in 0..10 * QUOTA_REPLY_COUNT {
-        let request = fixture.identity.prepare_request(Bytes::new());
+        let request = fixture.prepare_request();
         let digest = fixture.send_request(&request, Duration::MAX);
         fixture.deliver_refusals(0..4, digest, Refusal::Throttled);
         held_requests.insert(digest, request);
@@ -448,7 +475,7 @@ fn weak_quorum_of_quota_refusals_defers_later_requests_until_the_refused_one_end
 #[test]
 fn restored_request_of_a_closed_session_has_an_unknown_outcome() {
     let mut fixture = Fixture::new();
-    let original = fixture.identity.prepare_request(Bytes::new());
+    let original = fixture.prepare_request();
     original.sign_attempt(Timestamp(0), SECOND);
     let restored = PreparedRequest::restore(original.get_attempt().unwrap());
     let digest = fixture.send_request(&restored, SECOND);
@@ -482,7 +509,7 @@ fn call_that_is_cancelled_or_has_timed_out_before_its_submission_is_not_signed()
             true => drop(receiver),
             false => fixture.now += 2 * SECOND,
         }
-        let request = fixture.identity.prepare_request(Bytes::new());
+        let request = fixture.prepare_request();
         fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
         assert_eq!(request.get_attempt(), None);
     }
@@ -537,8 +564,7 @@ fn only_a_slow_link_lengthens_attempts() {
 #[test]
 fn backlog_is_neither_signed_nor_sent_until_a_weak_quorum_has_read_the_earlier_frames() {
     let mut fixture = Fixture::new();
-    let requests =
-        Vec::from_iter((0..10_000).map(|_| fixture.identity.prepare_request(Bytes::new())));
+    let requests = Vec::from_iter((0..10_000).map(|_| fixture.prepare_request()));
     for request in &requests {
         let (sender, receiver) = oneshot::channel();
         fixture.receivers.push(receiver);
@@ -590,8 +616,7 @@ fn short_call_waits_for_recent_reports_and_expires_within_its_timeout_by_the_blo
     const TIMEOUT: Duration = Duration::from_millis(100);
     let mut fixture = Fixture::new();
     fixture.advance_clock(4000);
-    let (request, (sender, _receiver)) =
-        (fixture.identity.prepare_request(Bytes::new()), oneshot::channel());
+    let (request, (sender, _receiver)) = (fixture.prepare_request(), oneshot::channel());
     let waiter = Waiter::for_sending(sender, TIMEOUT, fixture.now);
     fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
     fixture.handle_timeouts();
@@ -617,8 +642,7 @@ fn last_deadline_allows_for_the_slew_since_an_old_report() {
         let mut fixture = Fixture::new();
         let reported_at = fixture.now;
         fixture.now += 30 * SECOND;
-        let (request, ends_at) =
-            (fixture.identity.prepare_request(Bytes::new()), fixture.now + timeout);
+        let (request, ends_at) = (fixture.prepare_request(), fixture.now + timeout);
         let digest = fixture.send_request(&request, timeout);
         let get_deadline =
             || request.get_encoded_attempt().unwrap().deadline.duration_since(Timestamp(0));

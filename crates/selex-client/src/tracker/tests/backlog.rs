@@ -1,7 +1,7 @@
 //! A backlog of several sessions, against a model of a cluster with a limited rate and a reply quota.
 
 use selex_types::limits::SESSION_WINDOW;
-use selex_types::{Command, RequestBody, RequestNumber, RequestOptions, SessionId, SessionRules};
+use selex_types::{RequestBody, RequestNumber, SessionId, SessionRules};
 
 use super::*;
 
@@ -29,13 +29,10 @@ struct Backlog {
 impl Backlog {
     /// Starts three sessions of calls, each of which is refused once.
     fn new(requests_per_second: u32, ordering_delay: Duration) -> Self {
-        let key = SecretKey::from_seed([1; 32]);
-        let identity = Identity::with_seed(ClusterId([0; 16]), ClientId(1), key, 1);
-        let mut fixture = Fixture { identity, ..Fixture::new() };
+        let mut fixture = Fixture::new();
         let (mut calls, mut digests) = (BTreeMap::new(), Vec::new());
         for _ in 0..3 * SESSION_WINDOW {
-            let (command, options) = (Command::Service(Bytes::new()), RequestOptions::default());
-            let request = fixture.identity.prepare_command(command, options, fixture.now);
+            let request = fixture.prepare_request();
             let digest = fixture.send_request(&request, Duration::MAX);
             digests.push(digest);
             calls.insert(digest, request);
@@ -175,7 +172,7 @@ fn throttled_request_defers_no_later_call_of_its_session() {
 #[test]
 fn retry_does_not_wait_for_the_backlog_of_another_client() {
     let Backlog { mut fixture, calls, .. } = Backlog::new(1, SECOND);
-    let identity = Identity::new(ClusterId([0; 16]), ClientId(2), SecretKey::generate());
+    let identity = create_identity(ClientId(2));
     let digest = fixture.send_request(&identity.prepare_request(Bytes::new()), Duration::MAX);
     fixture.deliver_refusals(0..4, digest, Refusal::NotReady);
     // First retries are not queued.

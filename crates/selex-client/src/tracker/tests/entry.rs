@@ -72,7 +72,7 @@ fn key_is_subscribed_once_and_repeated_to_a_replica_without_a_confirmation() {
     let all = ReplicaSet::all(4);
     confirm_keys(&mut fixture, all, 0);
     for _ in 0..2 {
-        let request = fixture.identity.prepare_request(Bytes::new());
+        let request = fixture.prepare_request();
         let (sender, receiver) = oneshot::channel();
         fixture.receivers.push(receiver);
         fixture.tracker.submit_request(
@@ -156,7 +156,7 @@ fn unanswered_short_call_of_a_limited_flow_is_not_polled_and_pauses_the_flow() {
 #[test]
 fn call_that_was_delayed_in_its_program_is_shed_only_in_a_limited_flow() {
     let send_delayed_call = |fixture: &mut Fixture| {
-        let request = fixture.identity.prepare_request(Bytes::new());
+        let request = fixture.prepare_request();
         let (sender, _receiver) = oneshot::channel();
         let waiter = Waiter::for_sending(sender, SHORT_TIMEOUT, fixture.now);
         fixture.advance_clock(50);

@@ -98,5 +98,5 @@ fn growing_queue_causes_few_polls() {
             }
         }
     }
-    assert!(poll_count <= 60, "{poll_count} polls for 60 calls");
+    assert!(poll_count <= 45, "{poll_count} polls for 60 calls");
 }

@@ -7,11 +7,6 @@ use super::*;
 use crate::identity::{Attempt, CallGuard};
 
 impl Fixture {
-    fn prepare_request(&self) -> PreparedRequest {
-        let command = Command::Service(Bytes::new());
-        self.identity.prepare_command(command, RequestOptions::default(), self.now)
-    }
-
     fn deliver_quota_refusal(&mut self, digest: Digest) {
         self.deliver_refusals(0..4, digest, Refusal::ReplyQuotaExceeded);
     }

@@ -18,7 +18,7 @@ impl Fixture {
     }
 
     fn count_unacknowledged_numbers(&self) -> u64 {
-        let request = self.identity.prepare_request(Bytes::new());
+        let request = self.prepare_request();
         request.sign_attempt(Timestamp(0), SECOND);
         let attempt = request.get_encoded_attempt().unwrap();
         attempt.id.number.0 - attempt.acknowledged.0

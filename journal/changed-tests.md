@@ -173,7 +173,7 @@ A model reviewer that wrote none of these changes read the diff of each existing
 |---|---|
 | `idle_threads_shorten_the_wait_for_slow_machines`, and the two other tests of its model | **Weaker, with a changed workload.** The limits are the same, but replies are now direct, as on the machines that the model describes. [Relayed ones are slower there](hedging-with-idle-capacity.md#left): a p99 of up to 283 ms instead of 167 ms. So these tests no longer cover the reply path of more than 32 clients, and need a variant with relayed replies |
 | `distant_replica_delays_calls_only_after_the_loss_of_a_site` | Justified, and stricter overall, but **weaker in one respect.** It required fewer than 50 open calls at its last instant, and failed with 50. Eight other seeds had 11 to 36, and 9 to 30 with older code. That bound allowed 49 calls that never end, and any number of failures. Now every call after the loss must be accepted within 1 s, and their p99 of 150 ms includes the open ones. But that permits about 60 open calls at the end, and the review found no recorded cause for the 50 |
-| The three process tests of deadlocks | **Deleted** with the [reverted feature](bugs/K17-hang-while-a-replica-is-down.md), which is justified. Two expected failures in the simulator cover K17. No test guards against losses-1, the reason for the revert |
+| The three process tests of deadlocks | **Deleted** with the [reverted feature](bugs/K17-hang-while-a-replica-is-down.md), which is justified. Two expected failures in the simulator cover K17. No test then guarded against losses-1, the reason for the revert |
 | `stall_below_the_capacity_causes_no_refusal_with_any_seed` | Justified. A fix must pass the same 300 seeds with 1.5 s, and now with 1.3 s too. Until then it stops at 1.3 s, so it no longer shows the refusal at 1.5 s. The passing variant is unchanged |
 | `shared_writes_run_first_and_then_the_oldest` | As strict. Three tasks of 4 ms are exactly 12 ms, and the expected order is the same. A new test checks four other costs |
 | `first_call_with_a_timeout_of_50_ms_succeeds` | Stricter. It lost `should_panic`, and has the same body. The new expected failure beside it shows another case, a regression since release 0.5 |
@@ -187,3 +187,5 @@ A model reviewer that did not write the change read it, and found it as strict: 
 
 `growing_queue_causes_few_polls` was changed to allow 60 polls, since one of 80 runs had 47; the code before its fix had 77. The same reviewer found that **weaker**, and still random.
 The tracker's tests [now have a seed](bugs/polls-1-overtaken-request-stops-polling.md), and the limit is 45 again. 200 seeds have 25 to 39 polls.
+
+Two scenarios forced an abort while a replica was down: `hang_while_a_replica_is_down…` and `aborted_request_stays_aborted…`. Under revision 5 they now also order that replica's exclusion, as the command does since K41's fix. No second reviewer has checked that.

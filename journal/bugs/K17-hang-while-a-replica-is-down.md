@@ -1,8 +1,8 @@
-# K17, K41: a deadlock is not aborted while a replica is down, and a forced abort can undo a result
+# K17: a deadlock is not aborted while a replica is down
 
 **Found by** a model review, and listed in the manual as a limit.
 
-**Symptom.** Checkpoints stopped until an administrator ran `selex abort`. If a replica was killed just after the request was ordered, that needs `--force`, which can undo an accepted result (K41).
+**Symptom.** Checkpoints stopped until an administrator ran `selex abort`. If a replica was killed just after the request was ordered, that needs `--force`, which could undo an accepted result ([K41](K41-forced-abort-overrules-a-correct-replica.md)).
 
 **Cause.** Every hang needed statements from all replicas, also one that had exceeded the limit on CPU time.
 
@@ -35,3 +35,21 @@ but thread states cannot prove a deadlock: a lock's holder can also wait in thos
 | Clients wait for 2f + 1 replies, so that every abort quorum has a correct replica that answered | It adds a round of receipts to every call. Not built |
 | Checkpoints that carry unfinished requests | The request and its objects would still wait for ever. It changes state sync, archives and restores. Not built |
 | Count all time in an interruptible sleep, like CPU time | A write to a full pipe sleeps like that too, and so does a join of a thread that lacks a core |
+
+## A failed attempt: durable promises of 2f + 1 replicas
+
+A vote already is a synced promise to take no result. The attempt let 2f + 1 such promises abort a request that none of the voters had answered.
+It aborted an accepted write in `promises_of_all_other_replicas_do_not_abort_the_result_of_an_isolated_one`, with one liar and two stalled replicas. The test stays.
+
+## Why no quorum of promises is safe
+
+A client accepts f + 1 replies, and f can be from liars, who also promise. So one correct replica X that has not promised is enough for a result, and every safe quorum includes X.
+A quorum without X is safe only if the others can tell that X has not answered. That takes one of these:
+
+| Assumption | Why it does not hold |
+|---|---|
+| The others can tell a deadlock from a stall | Both are an execution that has not returned yet. losses-1 is such a stall |
+| The others can tell that X is down, and not cut off | They get the same messages. `selex abort` is an administrator's statement of that |
+| X replies only after 2f + 1 replicas have stored that a result exists | It would hold, also across a power loss. But each call then waits for two more one-way messages and a sync. The sync alone [doubled the latency](leads-5-new-request-after-start.md) |
+
+So the last row is the only automatic fix, and every call would pay for it. It was not built. A service that deadlocks on a request fails on all replicas, and a build that returns ends the stop without any abort.

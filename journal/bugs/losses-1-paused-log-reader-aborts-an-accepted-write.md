@@ -9,4 +9,4 @@ After two timeouts, the accepted write was aborted.
 
 **Fix.** [That commit is reverted](K17-hang-while-a-replica-is-down.md#a-reverted-attempt-thread-states-as-evidence).
 
-**Test.** The repository has none. The tester's scenario passed with a build that omitted the check for deadlocks.
+**Test.** `paused_log_reader_on_all_replicas_aborts_no_accepted_request` (real processes). It fails if the watchdog has that commit's check of thread states. The tester's scenario passed with a build that omitted the check.

@@ -28,6 +28,7 @@
 //! |---|---|
 //! | All, unanswered | X has voted. It took no result before the vote (4), and takes none until it has applied the aborting block (2), nor afterwards (2, 3) |
 //! | All but the excluded | The same, as long as the excluded and the faulty replicas together are at most f |
+//! | All but the excluded, forced | X does not vote while it has the result or its fingerprint. So the same holds, if the replicas that have lost both in a restart also count among the f |
 //! | 2f + 1, reproducible | The service itself has failed on f + 1 correct replicas. It is deterministic, so no execution of the request returns |
 //!
 //! A crash of all replicas can lose only what was not synced, which makes a request count as

@@ -244,8 +244,9 @@ pub enum AdminCommand {
     SetLogicVersion {
         version: LogicVersion,
     },
-    /// Lets any 2f + 1 replicas on which this earlier request has not returned abort it, even if they
-    /// may have answered it before a restart. **That can undo an accepted result.**
+    /// Lets all replicas that are not excluded abort this earlier request, even if they may have answered
+    /// it before a restart. Each such replica then counts among the f faulty ones. Before
+    /// [`crate::Revision::forces_aborts_unanimously`], any 2f + 1 suffice, which can undo an accepted result.
     AbortRequest {
         sequence: crate::Sequence,
     },

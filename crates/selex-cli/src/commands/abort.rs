@@ -16,7 +16,8 @@ use crate::runtime::block_on;
 pub struct Arguments {
     /// The request's sequence number, from a replica's log or `interrupted_requests` in its status
     sequence: u64,
-    /// Abort the request although a replica may have answered it. This can undo an accepted result
+    /// Abort the request although replicas may have answered it before a restart. If over f have
+    /// restarted, are unreachable or lie, this can undo an accepted result
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -32,17 +33,15 @@ pub fn run_command(
     block_on(async {
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
         let status = wait_for_reports(&connection, sequence).await?;
-        let (command, voters) = if force {
-            (AdminCommand::AbortRequest { sequence }, "2f + 1 replicas".into())
-        } else {
-            let replicas = select_excluded_replicas(&status, sequence)?;
-            let voters = format!("all replicas except {replicas:?}");
-            (AdminCommand::ExcludeFromAbort { sequence, replicas }, voters)
-        };
-        connection.client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
+        let replicas = select_excluded_replicas(&status, sequence, force)?;
+        let exclusion = AdminCommand::ExcludeFromAbort { sequence, replicas };
+        let forced_abort = force.then_some(AdminCommand::AbortRequest { sequence });
+        for command in [exclusion].into_iter().chain(forced_abort) {
+            connection.client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
+        }
         println!(
-            "The command is ordered. Request {sequence} is aborted once {voters} have stopped it \
-             without a result."
+            "The command is ordered. Request {sequence} is aborted once all replicas except \
+             {replicas:?} have stopped it without a result."
         );
         Ok(())
     })
@@ -75,10 +74,11 @@ async fn wait_for_reports(
 }
 
 /// Returns the replicas that cannot vote, because they are unreachable or have no worker that reports
-/// the request. All others must report that they have never answered it.
+/// the request. Unless `is_forced`, all others must report that they have never answered it.
 fn select_excluded_replicas(
     status: &ClusterStatus,
     sequence: Sequence,
+    is_forced: bool,
 ) -> anyhow::Result<ReplicaSet> {
     let uncertain = find_replicas(status, |report| !report.unanswered_requests.contains(&sequence));
     let workerless = find_replicas(status, |report| {
@@ -86,7 +86,7 @@ fn select_excluded_replicas(
     });
     let uncertain = uncertain.difference(workerless);
     ensure!(
-        uncertain.is_empty(),
+        is_forced || uncertain.is_empty(),
         "a client may have accepted a result of request {sequence}: replicas {uncertain:?} do not \
          list it under `unanswered_requests`. The replicas retry it, so it finishes once a stall has \
          ended. Use --force only if its caller has no result and the service never returns"
@@ -130,7 +130,9 @@ mod tests {
         ] {
             let reports = [vec![create_report(1, true, true); 3], vec![last_report]].concat();
             let status = ClusterStatus::compare_reports(reports);
-            assert_eq!(select_excluded_replicas(&status, sequence).ok(), expected);
+            assert_eq!(select_excluded_replicas(&status, sequence, false).ok(), expected);
+            let forced = select_excluded_replicas(&status, sequence, true).unwrap();
+            assert_eq!(forced, expected.unwrap_or(ReplicaSet::EMPTY));
         }
     }
 }

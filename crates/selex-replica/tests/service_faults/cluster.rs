@@ -1,5 +1,6 @@
 //! Four replicas of the counter service, and a client.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -146,17 +147,29 @@ impl TestCluster {
 
     /// Kills all replicas, deletes the fingerprints as a power loss may, and starts them as `build`.
     pub fn cut_power(&mut self, build: &str) {
+        self.cut_power_with_lost_fingerprints(build, &REPLICAS);
+    }
+
+    /// Like [`Self::cut_power`], but deletes only the fingerprints of `affected_replicas`.
+    pub fn cut_power_with_lost_fingerprints(
+        &mut self,
+        build: &str,
+        affected_replicas: &[ReplicaId],
+    ) {
         REPLICAS.iter().for_each(|&replica| self.processes.kill(replica).unwrap());
-        for replica in REPLICAS {
-            let data_directory = &self.processes.list_data_directories(replica).unwrap()[0];
-            for entry in std::fs::read_dir(data_directory.join("history")).unwrap() {
-                let path = entry.unwrap().path();
-                if path.extension().is_some_and(|extension| extension == "fingerprints") {
-                    std::fs::remove_file(path).unwrap();
-                }
+        for &replica in affected_replicas {
+            for path in self.list_fingerprint_files(replica) {
+                std::fs::remove_file(path).unwrap();
             }
-            self.install_build(replica, build);
         }
+        REPLICAS.iter().for_each(|&replica| self.install_build(replica, build));
+    }
+
+    pub fn list_fingerprint_files(&self, replica: ReplicaId) -> Vec<PathBuf> {
+        let data_directory = &self.processes.list_data_directories(replica).unwrap()[0];
+        let entries = std::fs::read_dir(data_directory.join("history")).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "fingerprints")).collect()
     }
 
     /// Restarts each process that ends as `build`, until `condition` holds.

@@ -1,6 +1,6 @@
 //! Requests that crash or hang the service.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use selex_client::{CallError, Rejection};
 use selex_config::ProcessId;
@@ -164,6 +164,39 @@ pub fn abort_command_refuses_a_request_that_may_have_been_answered() {
     assert!(error.contains("a client may have accepted a result of request 1"), "{error}");
     cluster.cut_power("");
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 2);
+}
+
+pub fn paused_log_reader_on_all_replicas_aborts_no_accepted_request() {
+    let mut cluster = TestCluster::start(LONG_CHECKPOINT_INTERVAL_MS);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.cut_power(BLOCKED_LOG_BUILD);
+    // Two failures of the service itself would be evidence for an abort.
+    for timeout_count in 1..=2 {
+        let expected_count = timeout_count * REPLICAS.len();
+        cluster.supervise_until(BLOCKED_LOG_BUILD, |it| it.restart_count >= expected_count);
+    }
+    assert_write_outlasts_votes(cluster, BLOCKED_LOG_BUILD);
+}
+
+pub fn forced_abort_spares_a_request_whose_fingerprint_one_replica_has() {
+    let mut cluster = TestCluster::start(LONG_CHECKPOINT_INTERVAL_MS);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.supervise_until("", |cluster| {
+        let paths = cluster.list_fingerprint_files(ReplicaId(0));
+        paths.iter().any(|path| path.metadata().is_ok_and(|metadata| metadata.len() > 0))
+    });
+    cluster.cut_power_with_lost_fingerprints(STALLED_BUILD, &REPLICAS[1..]);
+    cluster.supervise_until(STALLED_BUILD, |cluster| count_reports(cluster) == REPLICAS.len());
+    cluster.run_abort_command("1 --force").unwrap();
+    assert_write_outlasts_votes(cluster, STALLED_BUILD);
+}
+
+/// Runs `build` for the duration of a vote, and checks that the first increment is not aborted.
+fn assert_write_outlasts_votes(mut cluster: TestCluster, build: &str) {
+    let end = Instant::now() + Duration::from_secs(10);
+    cluster.supervise_until(build, |_| Instant::now() > end);
+    cluster.cut_power_with_lost_fingerprints("", &[]);
+    assert_eq!(cluster.call([INCREMENT, 0], 2 * TIMEOUT).unwrap(), 2);
 }
 
 pub fn request_that_gets_its_process_killed_is_reported_and_can_be_aborted() {

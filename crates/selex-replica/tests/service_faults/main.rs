@@ -59,6 +59,8 @@ fn main() -> ExitCode {
         crashes::signals_from_another_process_abort_no_accepted_request,
         crashes::lack_of_memory_on_all_replicas_aborts_no_accepted_request,
         crashes::abort_command_refuses_a_request_that_may_have_been_answered,
+        crashes::paused_log_reader_on_all_replicas_aborts_no_accepted_request,
+        crashes::forced_abort_spares_a_request_whose_fingerprint_one_replica_has,
         crashes::request_that_gets_its_process_killed_is_reported_and_can_be_aborted,
         crashes::crashes_of_separate_workers_are_aborted,
         crashes::request_that_runs_during_a_crash_on_another_thread_is_not_aborted,

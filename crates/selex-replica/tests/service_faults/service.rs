@@ -1,7 +1,7 @@
 //! Counters, in several builds. A payload is an operation's tag and the counter's index.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Barrier, Mutex, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
@@ -49,6 +49,8 @@ pub const SIGNALED_BUILD: &str = "signaled";
 pub const OUT_OF_MEMORY_BUILD: &str = "out of memory";
 /// Returns from no request, as a machine without spare CPU time does.
 pub const STALLED_BUILD: &str = "stalled";
+/// Each request waits for a lock whose holder writes to a full pipe, as with a paused log reader.
+pub const BLOCKED_LOG_BUILD: &str = "blocked log";
 /// Predicts that every third increment adds 2.
 pub const WRONG_PREDICTOR_BUILD: &str = "wrong predictor";
 pub const CRASHING_PREDICTOR_BUILD: &str = "crashing predictor";
@@ -96,6 +98,7 @@ impl Service for Counters {
             SLEEPING_BUILD => std::thread::sleep(SLOW_DURATION),
             SPINNING_BUILD => consume_cpu_time(SLOW_DURATION),
             STALLED_BUILD => std::thread::sleep(Duration::MAX),
+            BLOCKED_LOG_BUILD => wait_for_blocked_log(),
             SIGNALED_BUILD => signal_from_child_process(),
             OUT_OF_MEMORY_BUILD => {
                 let limit = Rlimit { current: Some(1 << 30), ..getrlimit(Resource::Data) };
@@ -172,6 +175,20 @@ fn add_to_counter(counter: &mut ObjectView, addend: u64) -> u64 {
     let sum = u64::from_le_bytes(bytes) + addend;
     counter.write_at(0, &sum.to_le_bytes());
     sum
+}
+
+fn wait_for_blocked_log() {
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let (log, barrier) = (Mutex::new(writer), Barrier::new(2));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut writer = log.lock().unwrap();
+            barrier.wait();
+            std::io::copy(&mut std::io::repeat(b'\n'), &mut *writer).unwrap();
+        });
+        barrier.wait();
+        drop(log.lock());
+    });
 }
 
 fn consume_cpu_time(duration: Duration) {

@@ -76,7 +76,7 @@ fn old_timeouts_do_not_abort_the_accepted_result_of_a_removed_worker() {
     cluster.wait_for_checkpoint();
 }
 
-fn exclude_from_abort(cluster: &mut Cluster, replicas: ReplicaSet) -> bool {
+pub fn exclude_from_abort(cluster: &mut Cluster, replicas: ReplicaSet) -> bool {
     let command = AdminCommand::ExcludeFromAbort { sequence: Sequence(1), replicas };
     let request = cluster.submit_admin(ADMINISTRATOR, command);
     cluster.wait_for_answer(request).get_result().is_ok()
@@ -147,10 +147,10 @@ fn aborted_request_stays_aborted_after_a_power_loss_and_a_wipe() {
         let mut cluster = start_cluster_after_checkpoint(20_000);
         let (replicas, ranking) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT));
         let request = hang_request_without(&mut cluster, ranking[0]);
-        assert!(match wiped_rank {
-            1 => force_abort(&mut cluster, ADMINISTRATOR),
-            _ => exclude_from_abort(&mut cluster, ReplicaSet::single(ranking[0])),
-        });
+        if wiped_rank == 1 {
+            assert!(force_abort(&mut cluster, ADMINISTRATOR));
+        }
+        assert!(exclude_from_abort(&mut cluster, ReplicaSet::single(ranking[0])));
         assert_aborted(&mut cluster, request);
         set_stalling(&mut cluster, replicas, false);
         cluster.crash_replica(ranking[wiped_rank], DataLoss::Wipe);
@@ -334,6 +334,62 @@ fn request_that_was_answered_before_a_crash_of_the_service_is_not_aborted() {
     }
     expire_watchdogs(&mut cluster, replicas);
     set_stalling(&mut cluster, replicas, false);
+    cluster.wait_for_checkpoint();
+}
+
+/// Lets f liars and one correct replica answer a write that stalls on all others, and returns
+/// those. The liars vote to abort the write.
+fn accept_write_during_stall(cluster: &mut Cluster, max_faults: usize) -> ReplicaSet {
+    for liar in get_ranked(cluster, 0..max_faults).iter() {
+        cluster.add_behavior(liar, FalseAbortVotes(Sequence(1)));
+        cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
+    }
+    let stalled = get_ranked(cluster, max_faults + 1..3 * max_faults + 1);
+    set_stalling(cluster, stalled, true);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    stalled
+}
+
+/// Runs for longer than a vote lasts, ends all stalls, and checks that a checkpoint has the write.
+fn assert_write_outlasts_stall(mut cluster: Cluster, stalled: ReplicaSet) {
+    cluster.run_for(2 * STALL_DURATION);
+    cluster.restore_links();
+    set_stalling(&mut cluster, stalled, false);
+    expire_watchdogs(&mut cluster, stalled);
+    cluster.run_for(2 * STALL_DURATION);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn forced_abort_spares_a_result_that_one_correct_replica_has() {
+    for max_faults in [1, 2] {
+        let mut cluster = start_cluster(max_faults);
+        let stalled = accept_write_during_stall(&mut cluster, max_faults);
+        expire_watchdogs(&mut cluster, stalled);
+        assert!(force_abort(&mut cluster, ADMINISTRATOR));
+        assert_write_outlasts_stall(cluster, stalled);
+    }
+}
+
+/// The stalled replicas cannot distinguish this from a deadlock while one replica is down.
+#[test]
+fn promises_of_all_other_replicas_do_not_abort_the_result_of_an_isolated_one() {
+    let mut cluster = start_cluster(1);
+    let (replicas, replier) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[1]);
+    let stalled = accept_write_during_stall(&mut cluster, 1);
+    cluster.cut_links(ReplicaSet::single(replier), replicas.without(replier));
+    expire_watchdogs(&mut cluster, stalled);
+    assert_write_outlasts_stall(cluster, stalled);
+}
+
+#[test]
+fn forced_abort_ends_a_blocked_request_that_is_ordered_just_before_a_restart() {
+    let mut cluster = start_cluster(1);
+    let (replicas, request) = (cluster.get_replicas(), stall_request_across_restart(&mut cluster));
+    expire_watchdogs(&mut cluster, replicas);
+    cluster.run_for(STALL_DURATION);
+    assert!(force_abort(&mut cluster, ADMINISTRATOR));
+    assert_aborted(&mut cluster, request);
     cluster.wait_for_checkpoint();
 }
 

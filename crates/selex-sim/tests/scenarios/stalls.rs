@@ -2,8 +2,9 @@
 
 use selex_sim::Operation;
 use selex_sim::byzantine::{FalseAbortVotes, FalseNoResult, Traffic, Withhold};
-use selex_types::{AdminCommand, Command, Failure, Sequence};
+use selex_types::{AdminCommand, Command, Failure, Revision, Sequence};
 
+use crate::aborts::exclude_from_abort;
 use crate::*;
 
 pub const STALL_DURATION: Duration = Duration::from_secs(10);
@@ -104,7 +105,12 @@ fn check_abort_after_last_timeout(mut cluster: Cluster) {
 
 #[test]
 fn hang_while_a_replica_is_down_is_reported_until_an_administrator_aborts_it() {
-    let mut cluster = start_cluster(1);
+    check_forced_abort_without_a_replica(Revision::R4);
+    check_forced_abort_without_a_replica(Revision::NEWEST);
+}
+
+fn check_forced_abort_without_a_replica(revision: Revision) {
+    let mut cluster = Cluster::start(Options { revision, ..Options::new(1) });
     let running = get_ranked(&cluster, 0..3);
     cluster.crash_replica(cluster.rank_replicas(OBJECT)[3], DataLoss::None);
     set_stalling(&mut cluster, running, true);
@@ -116,6 +122,12 @@ fn hang_while_a_replica_is_down_is_reported_until_an_administrator_aborts_it() {
         assert_eq!(cluster.get_status(replica).interrupted_requests, [Sequence(1)]);
     }
     assert!(force_abort(&mut cluster, ADMINISTRATOR));
+    if revision.forces_aborts_unanimously() {
+        cluster.run_for(STALL_DURATION);
+        assert_eq!(cluster.get_submission(request).get_answer(), None);
+        let absent = cluster.get_replicas().difference(running);
+        assert!(exclude_from_abort(&mut cluster, absent));
+    }
     assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::Aborted));
     // The service would return now, and the request precedes the command in the order.
     set_stalling(&mut cluster, running, false);

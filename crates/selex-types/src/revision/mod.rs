@@ -164,4 +164,6 @@ define_predicates! {
     has_archiver_table: R5,
     /// Each change feed has a line for a write with [`crate::Failure::OutcomeLost`].
     reports_lost_outcomes: R5,
+    /// A forced abort needs the votes of all replicas that are not excluded, instead of any 2f + 1.
+    forces_aborts_unanimously: R5,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use selex_types::{
     AbortEvidence, AbortVote, AdminCommand, Failure, LocalTime, NoResultCause, PeerMessage,
-    Quorums, ReplicaId, ReplicaSet, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
+    Quorums, ReplicaId, ReplicaSet, Revision, Sequence, Signed, TaskMode, Timestamp, WorkerCommand,
 };
 
 use super::RequestTracker;
@@ -32,11 +32,12 @@ pub(super) fn compute_vote_deadline(context: &Context, expired_count: u32) -> Ti
 #[derive(Clone, Copy)]
 pub(super) struct AbortRule {
     excluded: ReplicaSet,
-    is_forced: bool,
+    /// That of the command which has forced the abort.
+    forcing_revision: Option<Revision>,
 }
 
 impl AbortRule {
-    pub const INITIAL: Self = Self { excluded: ReplicaSet::EMPTY, is_forced: false };
+    pub const INITIAL: Self = Self { excluded: ReplicaSet::EMPTY, forcing_revision: None };
 
     pub fn has_quorum(
         self,
@@ -47,9 +48,15 @@ impl AbortRule {
         let find_voters = |is_selected: fn(AbortEvidence) -> bool| -> ReplicaSet {
             votes.iter().filter(|vote| is_selected(vote.1)).map(|vote| vote.0).collect()
         };
-        find_voters(|evidence| evidence.is_unanswered).union(self.excluded) == quorums.all()
+        let is_unanimous = |voters: ReplicaSet| voters.union(self.excluded) == quorums.all();
+        is_unanimous(find_voters(|evidence| evidence.is_unanswered))
             || find_voters(|evidence| evidence.is_reproducible).len() >= quorums.strong()
-            || (self.is_forced && find_voters(|_| true).len() >= quorums.strong())
+            || self.forcing_revision.is_some_and(|revision| {
+                match revision.forces_aborts_unanimously() {
+                    true => is_unanimous(find_voters(|_| true)),
+                    false => find_voters(|_| true).len() >= quorums.strong(),
+                }
+            })
     }
 }
 
@@ -204,7 +211,7 @@ impl RequestTracker {
     }
 
     /// Applies an administrator's command that has succeeded, if it concerns an abort.
-    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand) {
+    pub(super) fn apply_abort_command(&mut self, command: &AdminCommand, revision: Revision) {
         let (AdminCommand::AbortRequest { sequence }
         | AdminCommand::ExcludeFromAbort { sequence, .. }) = *command
         else {
@@ -215,7 +222,7 @@ impl RequestTracker {
             AdminCommand::ExcludeFromAbort { replicas, .. } => {
                 stored.exceptions.get_mut().abort_rule.excluded = replicas
             }
-            _ => stored.exceptions.get_mut().abort_rule.is_forced = true,
+            _ => stored.exceptions.get_mut().abort_rule.forcing_revision = Some(revision),
         }
         self.stop_retry(sequence);
     }

@@ -58,7 +58,7 @@ impl RequestTracker {
         if decided.is_some_and(Result::is_ok)
             && let Command::Admin(command) = &descriptor.request.request.body.command
         {
-            self.apply_abort_command(command);
+            self.apply_abort_command(command, descriptor.revision);
         }
         let tally = decided.map_or_else(Tally::default, |result| {
             Tally::from_order((&Outcome::from_result(result.clone())).into())

@@ -1,4 +1,4 @@
-# losses-1: a replica that missed a detachment stayed attached once its peers had released the records
+# detachment-1: a replica that missed a detachment stayed attached once its peers had released the records
 
 **Found by** a model tester of the fix of [runbooks-3](runbooks-3-missed-detachment.md).
 

@@ -6,6 +6,11 @@
 
 **Cause.** Retries run concurrently, and the watchdog records only the first timeout. The others keep `Retried` as their latest record, which resets their failure counts and still doubles their limits.
 
-**Open.** A fix would double a limit only after the request's own timeout, and keep its failures across a retry that the worker ended for another request. `selex abort` was not tried as a remedy.
+**Fix.** The watchdog ends a process only once no retry is running within its limits, and then records every execution that has timed out. The simulator's watchdog calls the same function, `list_timeouts`.
 
-**Expected to fail:** `simultaneous_endless_loops_are_aborted_while_a_replica_is_down` (sim). With eight seeds, none of four is aborted in 300 s. The control takes 146 s.
+A record for a retry that another request's timeout has ended was the other option. All eight values of a stored record are in use, and `Ended` would make the next retry exclusive, as in [losses-2](losses-2-deadlock-retry-stops-other-calls.md).
+
+**Test.** `simultaneous_endless_loops_are_aborted_while_a_replica_is_down` (sim). With twelve seeds, four loops were aborted after 65 to 66 s, where none was in 300 s.
+With real processes, on 32 cores with a load average of about 150, they took 355 s. A watchdog that ended the process at the first timeout had not finished after 600 s. That is one run each.
+
+**Cost.** A request that has timed out keeps its thread until the running retries end.

@@ -6,6 +6,11 @@
 
 **Cause.** By reading: an abort needs the votes of all replicas at once, and a replica does not vote while it retries. `select_phase` ends no retry when the announced evidence has a quorum, and the limits double as in [record9-2](record9-2-endless-loops-erase-each-others-evidence.md).
 
-**Open.** A fix would stop the retry at that quorum. `selex abort` was not tried as a remedy.
+**Fix.** That of record9-2: a timeout no longer ends the retries of other requests, so the replicas' limits stay close enough for their votes to overlap.
 
-**Expected to fail:** `simultaneous_deadlocks_on_separate_workers_are_aborted` (sim), which tries up to 32 seeds. With two of eight, a request was still open after 450 s. The control takes 244 s.
+Stopping a retry once the announced evidence has a quorum was not built. A liar could announce evidence during each retry, and so keep a slow request from ever finishing.
+
+**Test.** `simultaneous_deadlocks_on_separate_workers_are_aborted` (sim), with 32 seeds. With twelve seeds, six deadlocks on two workers took 151 to 202 s, against 244 s one after the other.
+With real processes they took 135 s, and had not finished after 600 s with a watchdog that ended the process at the first timeout. That is one run each.
+
+**What remains.** A request first times out on each worker of a replica, and the interruption of one request still ends the retries of others on its worker. Twelve deadlocks on three workers took 176 to 657 s.

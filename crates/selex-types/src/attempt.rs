@@ -136,6 +136,48 @@ impl Attempt {
     }
 }
 
+/// What a watchdog sees of one running execution.
+#[derive(Clone, Copy, Debug)]
+pub struct AttemptProgress {
+    pub attempt: Attempt,
+    pub cpu_time: Duration,
+    pub elapsed_time: Duration,
+}
+
+impl AttemptProgress {
+    /// Returns `None` while the execution is within its limits.
+    ///
+    /// With under half a core, the limit on elapsed time comes first in every retry. So the cause is
+    /// judged by the initial limit on CPU time, within which every correct execution ends.
+    pub fn classify_timeout(self) -> Option<AttemptRecord> {
+        let Self { attempt, cpu_time, elapsed_time } = self;
+        if cpu_time < attempt.get_cpu_time_limit()
+            && elapsed_time < attempt.get_elapsed_time_limit()
+        {
+            return None;
+        }
+        let is_service_failure = cpu_time >= Attempt::default().get_cpu_time_limit();
+        Some(if is_service_failure { AttemptRecord::ExceededCpuLimit } else { AttemptRecord::Hung })
+    }
+}
+
+/// Returns the records with which a process that has the `running` executions must end now, if any.
+///
+/// It outlasts each retry that is within its limits. One that ended without its own timeout would
+/// lose its request's evidence, and still double its limits.
+pub fn list_timeouts<K>(
+    running: impl Iterator<Item = (K, AttemptProgress)>,
+) -> Vec<(K, AttemptRecord)> {
+    let (mut timeouts, mut has_pending_retry) = (Vec::new(), false);
+    for (key, progress) in running {
+        match progress.classify_timeout() {
+            Some(record) => timeouts.push((key, record)),
+            None => has_pending_retry |= progress.attempt.retry_count > 0,
+        }
+    }
+    if has_pending_retry { Vec::new() } else { timeouts }
+}
+
 impl AttemptHistory {
     /// The least [`Self::get_failure_count`] for [`AbortEvidence::is_reproducible`].
     pub const REPRODUCIBLE_FAILURE_COUNT: u32 = 2;

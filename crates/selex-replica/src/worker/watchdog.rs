@@ -12,7 +12,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use selex_types::timing::POLL_INTERVAL;
-use selex_types::{Attempt, AttemptRecord, Sequence, Task, TaskMode};
+use selex_types::{
+    Attempt, AttemptProgress, AttemptRecord, Sequence, Task, TaskMode, list_timeouts,
+};
 
 use super::crash_handlers::{self, run_with_crash_record};
 use super::crash_log::{
@@ -116,13 +118,21 @@ impl ExecutionGuard {
         }
         is_running
     }
+}
 
-    fn end_process(&self, fingerprint: u64, record: AttemptRecord) {
-        let sequence = self.sequence.load(Relaxed);
-        if self.append_record(fingerprint, record) {
-            tracing::error!(sequence, "the service has not returned; aborting");
-            crash_handlers::abort_without_record();
-        }
+/// Appends each record whose task, given by its guard and fingerprint, is still running. Ends the
+/// process if there is one.
+fn end_process<'a>(records: impl IntoIterator<Item = ((&'a ExecutionGuard, u64), AttemptRecord)>) {
+    let append_record = |((guard, fingerprint), record): ((&ExecutionGuard, _), _)| {
+        let sequence = guard.sequence.load(Relaxed);
+        guard.append_record(fingerprint, record).then_some(sequence)
+    };
+    let sequences = Vec::from_iter(records.into_iter().filter_map(append_record));
+    for sequence in &sequences {
+        tracing::error!(sequence, "the service has not returned; aborting");
+    }
+    if !sequences.is_empty() {
+        crash_handlers::abort_without_record();
     }
 }
 
@@ -141,41 +151,24 @@ struct TaskProgress {
 }
 
 impl Watchdog {
-    /// Ends the process if its thread's task has exceeded a limit.
-    fn check_timeout(&self) {
+    /// Returns the guard and the fingerprint of a task that was also running at the previous call.
+    fn poll_progress(&self) -> Option<((&ExecutionGuard, u64), AttemptProgress)> {
         let fingerprint = self.guard.fingerprint.load(Acquire);
         let cpu_time = read_clock(self.cpu_clock);
         let mut progress = self.progress.lock().expect("no check panics");
         if progress.fingerprint != fingerprint || fingerprint == IDLE {
             let elapsed_time = Duration::ZERO;
             *progress = TaskProgress { fingerprint, elapsed_time, initial_cpu_time: cpu_time };
-            return;
+            return None;
         }
         // A pause of the whole process thus counts as one interval.
         progress.elapsed_time += POLL_INTERVAL;
         let retry_count = self.guard.retry_count.load(Relaxed);
         let attempt = Attempt { retry_count, ..Attempt::default() };
-        let used_cpu_time = cpu_time.saturating_sub(progress.initial_cpu_time);
-        if let Some(record) = classify_timeout(attempt, used_cpu_time, progress.elapsed_time) {
-            self.guard.end_process(fingerprint, record);
-        }
+        let cpu_time = cpu_time.saturating_sub(progress.initial_cpu_time);
+        let progress = AttemptProgress { attempt, cpu_time, elapsed_time: progress.elapsed_time };
+        Some(((&self.guard, fingerprint), progress))
     }
-}
-
-/// Returns `None` while `attempt` is within its limits.
-///
-/// With under half a core, the limit on elapsed time comes first in every retry. So the cause is
-/// judged by the initial limit on CPU time, within which every correct execution ends.
-fn classify_timeout(
-    attempt: Attempt,
-    cpu_time: Duration,
-    elapsed_time: Duration,
-) -> Option<AttemptRecord> {
-    if cpu_time < attempt.get_cpu_time_limit() && elapsed_time < attempt.get_elapsed_time_limit() {
-        return None;
-    }
-    let is_service_failure = cpu_time >= Attempt::default().get_cpu_time_limit();
-    Some(if is_service_failure { AttemptRecord::ExceededCpuLimit } else { AttemptRecord::Hung })
 }
 
 /// Watches the tasks of `guard` until `thread` ends.
@@ -192,7 +185,7 @@ pub fn interrupt_task(sequence: Sequence) {
     for Watchdog { guard, .. } in WATCHDOGS.read().expect("no check panics").iter() {
         let fingerprint = guard.fingerprint.load(Acquire);
         if guard.sequence.load(Relaxed) == sequence.0 {
-            guard.end_process(fingerprint, AttemptRecord::Hung);
+            end_process([((&**guard, fingerprint), AttemptRecord::Hung)]);
         }
     }
 }
@@ -213,7 +206,8 @@ pub fn record_running_tasks(is_machine_failure: bool) -> bool {
 fn run_watchdogs() {
     loop {
         std::thread::sleep(POLL_INTERVAL);
-        WATCHDOGS.read().expect("no check panics").iter().for_each(Watchdog::check_timeout);
+        let watchdogs = WATCHDOGS.read().expect("no check panics");
+        end_process(list_timeouts(watchdogs.iter().filter_map(Watchdog::poll_progress)));
     }
 }
 
@@ -247,9 +241,11 @@ mod tests {
         [0, 1, 2, 3].map(|retry_count| {
             let attempt = Attempt { retry_count, ..Attempt::default() };
             let mut times = (1..).map(|check_count| POLL_INTERVAL * check_count);
-            times
-                .find_map(|time| classify_timeout(attempt, time.mul_f64(core_share), time))
-                .unwrap()
+            let classify_timeout = |elapsed_time: Duration| {
+                let cpu_time = elapsed_time.mul_f64(core_share);
+                AttemptProgress { attempt, cpu_time, elapsed_time }.classify_timeout()
+            };
+            times.find_map(classify_timeout).unwrap()
         })
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    Attempt, AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, Timestamp,
-    WorkerCommand, WorkerEvent, WorkerId,
+    Attempt, AttemptHistory, AttemptProgress, AttemptRecord, ReplicaId, Sequence, Task, TaskMode,
+    Timestamp, WorkerCommand, WorkerEvent, WorkerId, list_timeouts,
 };
 
 use super::NodeId;
@@ -75,14 +75,15 @@ impl Attempts {
         self.stalled.iter().copied().find(|key| (key.0, key.1) == (worker, sequence))
     }
 
-    /// Returns the limit that the stalled execution `key` exceeds, and the resulting record.
-    fn get_timeout(&self, key: TaskKey) -> (Duration, AttemptRecord) {
-        let retry_count = self.histories.get(&key).map_or(0, |history| history.retry_count);
-        let attempt = Attempt { retry_count, ..Attempt::default() };
-        match self.is_spinning {
-            true => (attempt.get_cpu_time_limit(), AttemptRecord::ExceededCpuLimit),
-            false => (attempt.get_elapsed_time_limit(), AttemptRecord::Hung),
-        }
+    /// Returns what a watchdog sees of the stalled execution `key` after `elapsed_time`.
+    fn get_progress(&self, key: TaskKey, elapsed_time: Duration) -> AttemptProgress {
+        let attempt = Attempt { retry_count: self.get_retry_count(key), ..Attempt::default() };
+        let cpu_time = if self.is_spinning { elapsed_time } else { Duration::ZERO };
+        AttemptProgress { attempt, cpu_time, elapsed_time }
+    }
+
+    fn get_retry_count(&self, key: TaskKey) -> u32 {
+        self.histories.get(&key).map_or(0, |history| history.retry_count)
     }
 
     fn get_history(&self, worker: WorkerId, task: &Task) -> AttemptHistory {
@@ -132,7 +133,7 @@ impl Cluster {
         sequence: Sequence,
     ) {
         let Some(key) = self.nodes[node].attempts.find_stalled(worker, sequence) else { return };
-        self.restart_after_timeout(self.nodes[node].replica, key, AttemptRecord::Hung);
+        self.restart_after_timeouts(self.nodes[node].replica, &[(key, AttemptRecord::Hung)]);
     }
 
     /// Runs until no call is open, or for `timeout`. Meanwhile, a stalled execution ends its
@@ -141,29 +142,40 @@ impl Cluster {
         let (end, mut start_times) = (self.now() + timeout, BTreeMap::new());
         while self.now() < end && !self.clients.pending.is_empty() {
             self.run_for(Duration::from_millis(50));
-            start_times.retain(|&(replica, key, limit), _| {
+            start_times.retain(|&(replica, key, retry_count), _| {
                 let attempts = &self.get_node(replica).attempts;
-                attempts.stalled.contains(&key) && attempts.get_timeout(key).0 == limit
+                attempts.stalled.contains(&key) && attempts.get_retry_count(key) == retry_count
             });
             for replica in self.get_replicas().iter() {
-                let (now, attempts) = (self.now(), &self.get_node(replica).attempts);
-                let timeouts = attempts.stalled.iter().map(|&key| {
-                    let (limit, record) = attempts.get_timeout(key);
-                    (*start_times.entry((replica, key, limit)).or_insert(now) + limit, key, record)
-                });
-                let first = timeouts.min_by_key(|&(deadline, ..)| deadline);
-                if let Some((_, key, record)) = first.filter(|&(deadline, ..)| deadline <= now) {
-                    self.restart_after_timeout(replica, key, record);
+                for worker in self.get_workers(replica) {
+                    let (now, attempts) = (self.now(), &self.get_node(replica).attempts);
+                    let running =
+                        attempts.stalled.iter().filter(|key| key.0 == worker).map(|&key| {
+                            let entry =
+                                start_times.entry((replica, key, attempts.get_retry_count(key)));
+                            (
+                                key,
+                                attempts
+                                    .get_progress(key, now.duration_since(*entry.or_insert(now))),
+                            )
+                        });
+                    self.restart_after_timeouts(replica, &list_timeouts(running));
                 }
             }
         }
     }
 
-    fn restart_after_timeout(&mut self, replica: ReplicaId, key: TaskKey, record: AttemptRecord) {
-        self.record_timeout(replica, key, record);
+    /// Restarts the worker of the executions in `timeouts`, if there is one.
+    fn restart_after_timeouts(
+        &mut self,
+        replica: ReplicaId,
+        timeouts: &[(TaskKey, AttemptRecord)],
+    ) {
+        let Some(&((worker, ..), _)) = timeouts.first() else { return };
+        timeouts.iter().for_each(|&(key, record)| self.record_timeout(replica, key, record));
         match self.get_workers(replica).len() {
             1 => self.crash_replica(replica, DataLoss::None),
-            _ => self.crash_worker(replica, key.0),
+            _ => self.crash_worker(replica, worker),
         }
         self.resume_replica(replica);
     }
@@ -172,7 +184,8 @@ impl Cluster {
     fn record_oldest_timeout(&mut self, replica: ReplicaId) -> WorkerId {
         let attempts = &self.get_node(replica).attempts;
         let key = *attempts.stalled.first().expect("an execution is stalled");
-        self.record_timeout(replica, key, attempts.get_timeout(key).1);
+        let record = attempts.get_progress(key, Duration::MAX).classify_timeout();
+        self.record_timeout(replica, key, record.expect("no limit exceeds `Duration::MAX`"));
         key.0
     }
 

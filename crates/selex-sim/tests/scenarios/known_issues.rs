@@ -8,7 +8,7 @@ use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
 };
-use crate::stalls::{expire_watchdogs, set_stalling};
+use crate::stalls::expire_watchdogs;
 use crate::*;
 
 /// See journal/bugs/leads-5-new-request-after-start.md.
@@ -300,47 +300,4 @@ fn call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink() {
             "the call after batches of {batch_size} reads took {latency:?}"
         );
     }
-}
-
-/// Sends `request_count` requests that never return, `batch_size` at a time, and allows 75 s for each.
-fn assert_hanging_requests_are_aborted(
-    mut cluster: Cluster,
-    request_count: u32,
-    batch_size: usize,
-) {
-    let replicas = cluster.get_replicas();
-    set_stalling(&mut cluster, replicas, true);
-    let end = cluster.now() + request_count * 75 * SECOND;
-    let objects = Vec::from_iter((0..request_count.into()).map(ObjectId));
-    for batch in objects.chunks(batch_size) {
-        for &object in batch {
-            cluster.submit_operation(CLIENT, Operation::write(object));
-        }
-        cluster.run_with_watchdogs(end.duration_since(cluster.now()));
-    }
-    let answered = cluster.get_submissions().iter().filter(|call| call.get_answer().is_some());
-    let count = answered.filter(|call| *call.get_result() == Err(Failure::Aborted)).count();
-    assert!(count == objects.len(), "only {count} were aborted in batches of {batch_size}");
-}
-
-/// See journal/bugs/record9-2-endless-loops-erase-each-others-evidence.md.
-#[test]
-#[should_panic(expected = "were aborted in batches of 4")]
-fn simultaneous_endless_loops_are_aborted_while_a_replica_is_down() {
-    for batch_size in [1, 4] {
-        let mut cluster = start_cluster(1);
-        cluster.get_replicas().iter().for_each(|replica| cluster.set_spinning(replica));
-        cluster.crash_replica(ReplicaId(3), DataLoss::None);
-        assert_hanging_requests_are_aborted(cluster, 4, batch_size);
-    }
-}
-
-/// See journal/bugs/record9-3-deadlocks-on-separate-workers.md.
-#[test]
-#[should_panic(expected = "were aborted in batches of 6")]
-fn simultaneous_deadlocks_on_separate_workers_are_aborted() {
-    let start = |seed| Cluster::start(Options { seed, worker_count: 2, ..Options::new(1) });
-    assert_hanging_requests_are_aborted(start(1), 6, 1);
-    // About a quarter of the schedules show the bug.
-    (1..=32).for_each(|seed| assert_hanging_requests_are_aborted(start(seed), 6, 6));
 }

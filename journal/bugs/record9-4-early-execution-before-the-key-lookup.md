@@ -13,12 +13,12 @@
 | Wait for the exact nodes | One client's chain often writes the same node twice, which would make it serial there |
 | Remember aborted keys in the crash log | A new or wiped worker lacks them |
 | The exact nodes. For one that is still being computed, a version from the last stable checkpoint and the last interrupted request on | A new chain of 5,000 requests/s has no such versions. After a second, 1,997 requests waited in the simulator, where the test allows 800 |
-| **That, once the worker has crashed or been told of an interrupted request. Until then, any cached version or none** | Chosen |
+| That, once the worker has crashed or been told of an interrupted request. Until then, any cached version or none | The first fix. A new worker still executed a repeat early |
+| **Follow a pending node back through the requests that produce it, to a version in memory** | Chosen. A request adds only its own key, so the lookup is exact, and needs no knowledge of crashes |
 
-So a worker that knows of no crash, such as a new one, can still execute a repeat early, if another uncertified request of the client writes the same node. It then restarts without predictions, as before.
+If the worker does not know a producer, or lacks the first version, the task waits for that.
 
-**Tests.** `keyed_request_is_executed_early_only_if_its_index_node_lacks_the_key` and `after_a_crash_a_pending_index_node_needs_a_version_after_the_last_checkpoint_and_abort`.
+**Tests.** `keyed_request_is_executed_early_only_if_its_index_node_lacks_the_key`, `new_worker_executes_no_keyed_request_early_while_its_index_node_is_pending`, which failed with the first fix, and
+`pending_index_node_is_looked_up_through_the_requests_that_produce_it`. The last replaces the test of the first fix's rule. The new worker was not tried with real processes.
 
-**Cost.** One lookup per node, and an early execution waits for the fetch of its certified index nodes. In the simulator, that raised the p99 of a keyed chain of 3,000 requests/s from 45 to 61 ms, and left it at 25 ms at 1,200/s (one seed). After a crash, very fast keyed chains start more slowly.
-
-**Expected to fail:** `new_worker_executes_no_keyed_request_early_while_its_index_node_is_pending`.
+**Cost.** One lookup per node, and one step per pending write of it. An early execution waits for the fetch of its certified index nodes. The simulator's tests of keyed chains keep their limits.

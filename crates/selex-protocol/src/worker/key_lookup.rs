@@ -1,52 +1,42 @@
 //! Looks a task's idempotency key up before its early execution.
 //!
 //! The requests of a chain often write the same node of a key index. Waiting for that input would
-//! make them serial, so the cached version of the node replaces one that is still being computed.
+//! make them serial. But a request adds only its own key, so the lookup follows a pending version
+//! back through the requests that produce it, to a version that is in memory.
 
 use selex_service::{Context, is_key_listed};
-use selex_types::{ObjectVersion, Sequence, Task, TaskInput};
+use selex_types::{ObjectId, ObjectVersion, Sequence, Task, TaskInput};
 
 use super::memory::Memory;
 
-#[derive(Default)]
-pub struct KeyLookup {
-    /// A request has crashed or hung the service, so its key may be in any node. From then on, a lookup
-    /// waits unless the cached version is at least `min_version`. That slows the start of a fast chain.
-    pub follows_crash: bool,
-    /// An older version may lack the key of an aborted request.
-    min_version: Sequence,
-}
-
-impl KeyLookup {
-    /// Records that any request through `sequence` may have been aborted.
-    pub fn require_version(&mut self, sequence: Sequence) {
-        self.min_version = self.min_version.max(sequence);
-    }
-
-    /// Returns whether the key of `task` is used, or `None` until `memory` has its index nodes.
-    pub fn is_key_used(&self, memory: &Memory, task: &Task) -> Option<bool> {
-        for (access, input) in task.plan.accesses.iter().zip(&task.inputs) {
-            let TaskInput::Version { version, location } = input else { continue };
-            if !access.object.is_key_index_node() {
-                continue;
-            }
-            let key = ObjectVersion { object: access.object, version: *version };
+/// Returns whether an earlier request may have used the key of `task`, or `None` while that is unknown.
+/// `find_task` returns the unfinished request at a sequence number.
+pub fn is_key_used<'a>(
+    memory: &Memory,
+    task: &'a Task,
+    find_task: impl Fn(Sequence) -> Option<&'a Task>,
+) -> Option<bool> {
+    let objects = task.plan.accesses.iter().map(|access| access.object);
+    for node in objects.filter(|object| object.is_key_index_node()) {
+        let mut reader = task;
+        while let TaskInput::Version { version, location } = find_input(reader, node)? {
+            let key = ObjectVersion { object: node, version: *version };
             let digest = location.as_ref().map(|location| location.digest);
-            let node = match (memory.peek_version(key, digest), memory.find_base(key)) {
-                (Some(node), _) => node,
-                _ if location.is_some() => return None,
-                (_, Some((version, node)))
-                    if !self.follows_crash || version >= self.min_version =>
-                {
-                    node
+            if let Some(object) = memory.peek_version(key, digest) {
+                if is_key_listed(&Context::from_task(task), node, object) {
+                    return Some(true);
                 }
-                _ if self.follows_crash => return None,
-                _ => continue,
-            };
-            if is_key_listed(&Context::from_task(task), key.object, node) {
+                break;
+            }
+            reader = find_task(*version)?;
+            if reader.idempotency_key == task.idempotency_key {
                 return Some(true);
             }
         }
-        Some(false)
     }
+    Some(false)
+}
+
+fn find_input(task: &Task, object: ObjectId) -> Option<&TaskInput> {
+    task.inputs.get(task.plan.accesses.iter().position(|access| access.object == object)?)
 }

@@ -128,11 +128,6 @@ impl Worker {
         }
     }
 
-    /// Records that a request has ended a process, so that no repeat of its key is executed early.
-    pub fn record_crash(&mut self) {
-        self.predictor.keys.follows_crash = true;
-    }
-
     pub fn handle(&mut self, now: LocalTime, input: Input) {
         self.context.now = now;
         let context = &mut self.context;
@@ -226,10 +221,6 @@ impl Worker {
                     None => self.scheduler.cancel_task(sequence),
                 }
             }
-            WorkerCommand::Interrupt(sequence) => {
-                self.predictor.keys.require_version(sequence);
-                self.record_crash();
-            }
             WorkerCommand::Ping => context.outbox.report_event(WorkerEvent::Pong),
             WorkerCommand::Probe { source, entry } => {
                 while self.probes.pop_expired(context.now, &mut self.fetcher).is_some() {}
@@ -269,6 +260,7 @@ impl Worker {
             WorkerCommand::Predict(_)
             | WorkerCommand::Scrub { .. }
             | WorkerCommand::Datasets(_)
+            | WorkerCommand::Interrupt(_)
             | WorkerCommand::QueryAttempts(_) => {}
             WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),
             WorkerCommand::Release { bucket, sequence } => {

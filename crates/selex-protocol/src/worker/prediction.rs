@@ -12,7 +12,7 @@ use selex_service::EarlyExecution;
 use selex_types::{Digest, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskMode};
 
 use super::acquisition::ObjectFetcher;
-use super::key_lookup::KeyLookup;
+use super::key_lookup::is_key_used;
 use super::memory::count_added_bytes;
 use super::prediction_depth::DepthLimits;
 use super::tentative::{Step, TentativeJob, TentativeOutput, TentativeResult, iter_object_inputs};
@@ -68,7 +68,6 @@ pub struct Predictor {
     prediction_queue: BTreeSet<Sequence>,
     execution_queue: BTreeSet<Sequence>,
     depth_limits: DepthLimits,
-    pub keys: KeyLookup,
     /// One job predicts at a time, so a predictor that hangs blocks only one thread.
     is_predicting: bool,
     job_count: u64,
@@ -140,7 +139,6 @@ impl Predictor {
     }
 
     pub fn remove_requests_through(&mut self, context: &mut Context, last: Sequence) {
-        self.keys.require_version(last);
         while let Some((&oldest, _)) = self.requests.range(..=last).next() {
             self.remove_request(context, oldest);
         }
@@ -267,9 +265,10 @@ impl Predictor {
                 continue;
             };
             let is_reliable = |key: ObjectVersion| self.depth_limits.is_reliable(key.object);
+            let find_task = |sequence| self.requests.get(&sequence).map(|request| &*request.task);
             if self.is_within_depth_limit(&step.task)
                 && (has_idle_thread || self.iter_predicted(&step.task).all(is_reliable))
-                && let Some(is_key_used) = self.keys.is_key_used(&context.memory, &step.task)
+                && let Some(is_key_used) = is_key_used(&context.memory, &step.task, find_task)
             {
                 let request = self.requests.get_mut(&sequence).expect("the request has a step");
                 if is_key_used {

@@ -68,11 +68,7 @@ impl<'a> Session<'a> {
                  worker executes each chain of writes serially until it is restarted"
             );
         }
-        let mut worker =
-            Worker::new(driver.config.clone(), driver.service.clone(), allows_prediction);
-        if !driver.crash_log.is_empty() {
-            worker.record_crash();
-        }
+        let worker = Worker::new(driver.config.clone(), driver.service.clone(), allows_prediction);
         Ok(Self {
             worker,
             coordinator,

@@ -185,32 +185,31 @@ fn keyed_request_is_executed_early_only_if_its_index_node_lacks_the_key() {
 }
 
 #[test]
-fn after_a_crash_a_pending_index_node_needs_a_version_after_the_last_checkpoint_and_abort() {
+fn pending_index_node_is_looked_up_through_the_requests_that_produce_it() {
     let (node, used) = create_index_node();
-    let empty = Some(Object::default());
-    for (cached, stable, interrupted, expected) in [
-        (None, 4, None, true),
-        (Some(used.clone()), 6, None, false),
-        (None, 4, Some(2), false),
-        (Some(used), 4, Some(2), false),
-        (empty.clone(), 4, Some(2), true),
-        (empty.clone(), 6, Some(2), false),
-        (empty, 4, Some(6), false),
+    let (same_key, other_key) = (Digest::ZERO, Digest([1; _]));
+    for (cached, producer_version, producer_key, expected) in [
+        (Some(Object::default()), 5, other_key, true),
+        (Some(Object::default()), 5, same_key, false),
+        (Some(Object::default()), 6, other_key, false),
+        (Some(used), 5, other_key, false),
+        (None, 5, other_key, false),
     ] {
         let mut harness = Harness::with_prediction(8, true);
         if let Some(cached) = cached {
             harness.worker.context.memory.insert_cached(create_key(node.0, 5), cached);
         }
-        harness.stabilize(stable, &[]);
-        harness.send_commands(interrupted.map(Sequence).map(WorkerCommand::Interrupt));
-        let input = TaskInput::Version { version: Sequence(9), location: None };
-        assert_eq!(is_executed_early(harness, input), expected, "{stable}, {interrupted:?}");
+        let create_input =
+            |version| TaskInput::Version { version: Sequence(version), location: None };
+        let mut producer = create_keyed_task(9, create_input(producer_version));
+        producer.idempotency_key = Some(producer_key);
+        harness.send_command(WorkerCommand::Predict(producer));
+        let is_early = is_executed_early(harness, create_input(9));
+        assert_eq!(is_early, expected, "version {producer_version}, key {producer_key:?}");
     }
 }
 
-/// See journal/bugs/record9-4-early-execution-before-the-key-lookup.md.
 #[test]
-#[should_panic(expected = "a new worker executes the request before it can look up its key")]
 fn new_worker_executes_no_keyed_request_early_while_its_index_node_is_pending() {
     let input = TaskInput::Version { version: Sequence(9), location: None };
     let is_early = is_executed_early(Harness::with_prediction(8, true), input);

@@ -47,6 +47,9 @@ pub enum TaskMode {
     /// [`crate::Digest::LOST`]. A success is executed, and loses its outputs if it has another checksum
     /// or lacks another input. A failure becomes [`Failure::OutcomeLost`] with unchanged objects.
     Recover(CertifiedResult),
+    /// Like `Fail` with [`Failure::OutcomeLost`], but the written node of the key index gets
+    /// [`crate::Digest::LOST`] even if the worker has a copy.
+    LoseAllOutputs,
 }
 
 impl TaskMode {

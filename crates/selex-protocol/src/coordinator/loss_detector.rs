@@ -49,6 +49,14 @@ struct Search {
     listing: Option<Sequence>,
 }
 
+impl Search {
+    /// A replica with a copy does not answer, so a successful search without a listing never ends by itself.
+    fn is_overdue(&self, context: &Context) -> bool {
+        let timeout = SEARCH_TIMEOUT + 2 * context.quorum_delay;
+        self.first_query_at.is_some_and(|time| context.now >= time + timeout)
+    }
+}
+
 /// A search for a version on this replica's workers.
 #[derive(Default)]
 struct Lookup {
@@ -212,6 +220,11 @@ impl LossDetector {
     pub fn is_return_overdue(&self, context: &Context, object: ObjectId) -> bool {
         !self.listed.returned.contains(&object)
             && self.listed.has_request_waited(context, object, SEARCH_TIMEOUT)
+    }
+
+    /// Returns whether a search for `key` is open, and not yet overdue.
+    pub fn is_searching(&self, context: &Context, key: ObjectVersion) -> bool {
+        self.round.searches.get(&key).is_some_and(|search| !search.is_overdue(context))
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
@@ -576,13 +589,10 @@ impl Round {
         self.searches.get_mut(&key)
     }
 
-    /// Removes one search older than [`SEARCH_TIMEOUT`], and returns whether there was one. A replica
-    /// with a copy does not answer, so a successful search without a listing never ends by itself.
+    /// Removes one overdue search without a listing, and returns whether there was one.
     fn evict_search(&mut self, context: &Context) -> bool {
-        let (now, delay) = (context.now, SEARCH_TIMEOUT + 2 * context.quorum_delay);
         let is_evictable = |_: &ObjectVersion, search: &mut Search| {
-            search.listing.is_none()
-                && search.first_query_at.is_some_and(|time| now >= time + delay)
+            search.listing.is_none() && search.is_overdue(context)
         };
         self.searches.extract_if(.., is_evictable).next().is_some()
     }

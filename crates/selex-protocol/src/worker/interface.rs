@@ -217,6 +217,7 @@ impl Execution {
             &TaskMode::Skip(change) => {
                 return self.skip_request(service, &context, change);
             }
+            TaskMode::LoseAllOutputs => return self.create_lost_outputs(None),
             &TaskMode::Recover(result) => return self.recover_outputs(service, &context, result),
             TaskMode::RebuildUnchanged(outcome)
             | TaskMode::RebuildFailure(outcome)
@@ -371,6 +372,9 @@ impl Execution {
                 };
                 match execution.filter(is_certified) {
                     Some(execution) => execution,
+                    None if context.revision.orders_index_losses() => {
+                        return self.create_lost_outputs(None);
+                    }
                     None => return self.lose_outputs(service, context),
                 }
             }
@@ -408,11 +412,22 @@ impl Execution {
 
     /// Only the key index gets a new version with bytes.
     fn lose_outputs(&self, service: &dyn Service, context: &Context) -> ExecutionOutput {
-        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let Task { payload, plan, .. } = &self.task;
+        self.create_lost_outputs(insert_unresolved_key(
+            service,
+            context,
+            payload,
+            plan,
+            &self.inputs,
+        ))
+    }
+
+    /// `marked_node` is the result of [`insert_unresolved_key`].
+    fn create_lost_outputs(&self, marked_node: Option<(usize, Object)>) -> ExecutionOutput {
+        let Task { sequence, ref plan, .. } = self.task;
         let (writes, mut versions) = (Vec::from_iter(plan.iter_writes()), Vec::new());
         let mut write_digests = vec![Digest::LOST; writes.len()];
-        if let Some((index, node)) =
-            insert_unresolved_key(service, context, payload, plan, &self.inputs)
+        if let Some((index, node)) = marked_node
             && self.lost_inputs.iter().all(|&(lost, _)| lost != writes[index])
         {
             write_digests[index] = node.digest();

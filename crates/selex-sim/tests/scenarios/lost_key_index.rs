@@ -5,11 +5,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{Conditions, Ending, Operation, SHARED_OBJECT};
-use selex_types::{AccessMode, CertifiedResult, Failure, LossEvidence, PeerMessage};
+use selex_types::{AccessMode, CertifiedResult, Failure, LossEvidence, PeerMessage, Revision};
 
 use crate::lost_outcomes::{
     OTHER_OBJECT, find_index_root, lose_key_index_after_writes, replace_evidence,
-    restart_all_workers, start_cluster_with_key_index,
+    restart_all_workers, start_cluster_with_key_index, start_revision_with_key_index,
 };
 use crate::*;
 
@@ -211,25 +211,57 @@ fn objects_survive_the_loss_of_a_key_index_despite_false_fingerprints_and_restar
     (0..12).for_each(|seed| run_random_loss(seed, seed % 3 != 0));
 }
 
-/// See journal/bugs/K70-returned-key-index.md.
+/// Returns a cluster with backups in which a block has given an accepted keyed write `OutcomeLost`, and
+/// the node of its key index. No checkpoint covers the write.
+fn lose_keyed_outcome(revision: Revision, is_index_lost: bool) -> (Cluster, ObjectId) {
+    let (mut cluster, index_node) = start_revision_with_key_index(revision, "key");
+    cluster.run_for(SECOND);
+    cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
+    let request = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "key");
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    cluster.lose_object(OBJECT);
+    if is_index_lost {
+        cluster.lose_object(index_node);
+    }
+    cut_power(&mut cluster);
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 0);
+    (cluster, index_node)
+}
+
 #[test]
-#[should_panic(expected = "contradiction about Sequence(1001)")]
 fn lost_outcome_keeps_its_digests_after_the_return_of_its_key_index() {
-    for is_returned in [false, true] {
-        let (mut cluster, index_node) = start_cluster_with_key_index("key");
+    for (is_returned, restarted_count) in [(false, 4), (true, 4), (true, 3), (true, 2), (true, 1)] {
+        let (mut cluster, index_node) = lose_keyed_outcome(Revision::NEWEST, true);
         let replicas = cluster.get_replicas();
-        cluster.run_for(SECOND);
-        replicas.iter().for_each(|replica| cluster.back_up(replica));
-        let request = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "key");
-        assert!(cluster.wait_for_answer(request).get_result().is_ok());
-        [OBJECT, index_node].into_iter().for_each(|object| cluster.lose_object(object));
-        cut_power(&mut cluster);
-        cluster.run_for(8 * SECOND);
-        assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 0);
         if is_returned {
             replicas.iter().for_each(|replica| cluster.restore_object(replica, index_node));
         }
-        restart_replicas(&mut cluster, replicas, DataLoss::None);
+        let restarted = get_ranked(&cluster, 0..restarted_count);
+        restart_replicas(&mut cluster, restarted, DataLoss::None);
         cluster.wait_for_checkpoint();
     }
+}
+
+#[test]
+fn replica_that_alone_has_marked_a_key_exits_after_the_loss_of_its_key_index() {
+    for rank in 0..4 {
+        let (mut cluster, index_node) = lose_keyed_outcome(Revision::NEWEST, false);
+        cluster.lose_object(index_node);
+        restart_all_but_one_coordinator(&mut cluster, rank);
+        assert_intact(&mut cluster, [OTHER_OBJECT]);
+        cluster.wait_until_ready(cluster.get_replicas());
+    }
+}
+
+/// Replicas of release 0.5 mark the key in a node that has returned, so this release must too. It shows the
+/// open part of journal/bugs/K70-returned-key-index.md.
+#[test]
+#[should_panic(expected = "contradiction about Sequence(1001)")]
+fn lost_outcome_of_revision_4_keeps_its_digests_after_the_return_of_its_key_index() {
+    let (mut cluster, index_node) = lose_keyed_outcome(Revision::R4, true);
+    let replicas = cluster.get_replicas();
+    replicas.iter().for_each(|replica| cluster.restore_object(replica, index_node));
+    restart_replicas(&mut cluster, replicas, DataLoss::None);
+    cluster.wait_for_checkpoint();
 }

@@ -327,7 +327,16 @@ pub fn find_index_root(key: &str) -> ObjectId {
 
 /// Also returns the node of the key index for the new `key`. It has other keys in the stable checkpoint.
 pub fn start_cluster_with_key_index(key: &str) -> (Cluster, ObjectId) {
-    let mut cluster = Cluster::start(Options { checkpoint_interval_ms: 20_000, ..Options::new(1) });
+    start_revision_with_key_index(selex_types::Revision::NEWEST, key)
+}
+
+/// Like [`start_cluster_with_key_index`], with `revision` in force.
+pub fn start_revision_with_key_index(
+    revision: selex_types::Revision,
+    key: &str,
+) -> (Cluster, ObjectId) {
+    let mut cluster =
+        Cluster::start(Options { revision, checkpoint_interval_ms: 20_000, ..Options::new(1) });
     for index in 0..1000 {
         cluster.submit_with_key(CLIENT, Operation::write(ObjectId(3)), &format!("earlier {index}"));
     }

@@ -166,4 +166,6 @@ define_predicates! {
     reports_lost_outcomes: R5,
     /// A forced abort needs the votes of all replicas that are not excluded, instead of any 2f + 1.
     forces_aborts_unanimously: R5,
+    /// The block that gives a request [`crate::Failure::OutcomeLost`] can decide that its key index is lost.
+    orders_index_losses: R5,
 }

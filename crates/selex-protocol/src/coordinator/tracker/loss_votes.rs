@@ -16,7 +16,7 @@
 //! | f + 1, for a request that an ordered loss suspends | `ObjectLost`, which names a listed key table, or else the first listed input |
 //! | All replicas, and none ever had a result or has a receipt | `InputLost`. Nothing changes |
 //! | All replicas, of which f + 1 lack only the key index and have equal fingerprints of a certified outcome | The objects are kept |
-//! | All replicas, in any other case | `OutcomeLost` |
+//! | All replicas, in any other case | `OutcomeLost`. If f + 1 name a node of the key index, the written node is lost too, also where a copy returns |
 //!
 //! If f + 1 have a result, also from their histories ([`super::recorded_outcomes`]), no block decides,
 //! and their receipts certify it. With up to f liars, the correct replicas agree:
@@ -61,7 +61,8 @@ pub(super) enum LossDecision {
     /// With [`IndexChange::Keep`], no correct replica had a result. Otherwise a block has rejected the
     /// request, and its key may have retained that before a table was lost.
     Skip(IndexChange),
-    Lose,
+    /// Without `is_index_lost`, the key index lists the key as unresolved.
+    Lose { is_index_lost: bool },
     /// A correct replica had certified this result, and lacks only the key index.
     Recover(CertifiedResult),
 }
@@ -70,7 +71,8 @@ impl LossDecision {
     pub fn get_task_mode(self) -> TaskMode {
         match self {
             Self::Skip(change) => TaskMode::Skip(change),
-            Self::Lose => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
+            Self::Lose { is_index_lost: true } => TaskMode::LoseAllOutputs,
+            Self::Lose { .. } => TaskMode::Fail(Box::new(Failure::OutcomeLost)),
             Self::Recover(result) => TaskMode::Recover(result),
         }
     }
@@ -79,7 +81,7 @@ impl LossDecision {
     pub fn replaces_outcome(self, outcome: &Outcome) -> bool {
         match self {
             Self::Skip(_) => outcome.result != Err(Failure::InputLost),
-            Self::Lose => outcome.result != Err(Failure::OutcomeLost),
+            Self::Lose { .. } => outcome.result != Err(Failure::OutcomeLost),
             Self::Recover(_) => !outcome.has_lost_output(),
         }
     }
@@ -135,21 +137,19 @@ impl StoredRequest {
         if find_voters(|evidence| matches!(evidence, Unanswered | Unexecuted)) == quorums.all() {
             return Some(LossDecision::Skip(IndexChange::Keep));
         }
+        let lacks_index = |&(voter, cause): &(_, _)| match cause {
+            NoResultCause::InputLost(node, evidence) => {
+                (node.is_key_index_node() && evidence.is_loss_known()).then_some(voter)
+            }
+            NoResultCause::Interrupted(_) => None,
+        };
+        let lacking = ReplicaSet::from_iter(statements.iter().filter_map(lacks_index));
+        let is_index_lost = lacking.len() >= quorums.weak();
         if self.exceptions.get().rejection_mode.is_some() {
-            let lacks_index = |&(voter, cause): &(_, _)| match cause {
-                NoResultCause::InputLost(node, evidence) => {
-                    (node.is_key_index_node() && evidence.is_loss_known()).then_some(voter)
-                }
-                NoResultCause::Interrupted(_) => None,
-            };
-            let lacking = ReplicaSet::from_iter(statements.iter().filter_map(lacks_index));
-            let is_lost = lacking.len() >= quorums.weak();
-            return Some(LossDecision::Skip(if is_lost {
-                IndexChange::Lose
-            } else {
-                IndexChange::MarkKey
-            }));
+            let change = if is_index_lost { IndexChange::Lose } else { IndexChange::MarkKey };
+            return Some(LossDecision::Skip(change));
         }
+        let is_index_lost = is_index_lost && self.descriptor.revision.orders_index_losses();
         let confirmed = statements.iter().find_map(|&(_, cause)| match cause {
             NoResultCause::InputLost(_, Certified(result))
                 if has_weak_quorum(Certified(result)) =>
@@ -158,7 +158,7 @@ impl StoredRequest {
             }
             _ => None,
         });
-        Some(confirmed.map_or(LossDecision::Lose, LossDecision::Recover))
+        Some(confirmed.map_or(LossDecision::Lose { is_index_lost }, LossDecision::Recover))
     }
 }
 
@@ -340,8 +340,8 @@ impl RequestTracker {
     }
 
     /// Returns false if `receipt` is for [`Failure::OutcomeLost`] and this replica trusts another
-    /// outcome of the decision. After a further loss, peers that have restarted can reach only the
-    /// former, and the tally counts just their first receipts.
+    /// outcome of the decision, if only in the digest of the key index. After a further loss, peers
+    /// that have restarted can reach only the former, and the tally counts just their first receipts.
     fn count_lost_outcome(
         &mut self,
         context: &Context,
@@ -351,11 +351,9 @@ impl RequestTracker {
     ) -> bool {
         let is_lost =
             |outcome: OutcomeSlice| outcome.decode_failure() == Some(Failure::OutcomeLost);
-        if !matches!(receipt.content, ReceiptContent::Full { outcome, .. } if is_lost(outcome))
-            || self.log[receipt.sequence]
-                .tally
-                .get_trusted()
-                .is_none_or(|it| is_lost(it.as_slice()))
+        let trusted = self.log[receipt.sequence].tally.get_trusted();
+        if !matches!(receipt.content, ReceiptContent::Full { outcome, .. }
+            if is_lost(outcome) && trusted.is_some_and(|it| *it != outcome.copy()))
         {
             return true;
         }

@@ -36,6 +36,25 @@ impl StoredRequest {
             Err(_) => Some(TaskMode::RebuildFailure(Box::new(outcome))),
         }
     }
+
+    /// Returns the lost input that a vote names. The block decides from the names whether the key index
+    /// is lost, so a node of it precedes `blocking_object`. Returns `None` during the search for one.
+    fn select_voted_input(
+        &self,
+        context: &Context,
+        detector: &LossDetector,
+        blocking_object: ObjectId,
+    ) -> Option<ObjectId> {
+        if !self.descriptor.revision.orders_index_losses() {
+            return Some(blocking_object);
+        }
+        let iter_nodes = || self.iter_inputs().filter(|input| input.object.is_key_index_node());
+        match detector.get_lost_versions().find_first_loss(iter_nodes()) {
+            Some((node, _)) => Some(node),
+            None if iter_nodes().any(|node| detector.is_searching(context, node)) => None,
+            None => Some(blocking_object),
+        }
+    }
 }
 
 impl RequestLog {
@@ -119,8 +138,10 @@ impl RequestTracker {
                 if self.restore_recorded_outcome(context, outbox, sequence) {
                     continue;
                 }
-                let evidence = self.find_loss_evidence(&self.log[sequence], input);
-                statements.insert(sequence, (object, evidence));
+                let stored = &self.log[sequence];
+                if let Some(object) = stored.select_voted_input(context, detector, object) {
+                    statements.insert(sequence, (object, self.find_loss_evidence(stored, input)));
+                }
             }
             if are_inputs_certified {
                 self.start_execution(context, outbox, sequence, Purpose::Substitute, None);

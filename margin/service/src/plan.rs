@@ -1,7 +1,7 @@
 //! The objects and the cost of an operation.
 //!
 //! A plan names the operation's portfolios first and the market data last, or from revision 4 on the market
-//! data and then, if it names a portfolio, the risk arrays. If the operation has a
+//! data and then, if it names a portfolio or may remove an instrument, the risk arrays. If the operation has a
 //! trade identifier, each portfolio's trade table is between them, and then each one's table of
 //! revision 1. A request of that revision names only the latter. The tables of the orders follow,
 //! except for one that is also the trade's. The objects of the owners' index precede the market data.
@@ -56,7 +56,9 @@ pub(crate) fn create_plan(
     }
     let market_mode = if accesses.is_empty() { mode } else { AccessMode::Read };
     accesses.push(Access { object: MARKET_OBJECT, mode: market_mode });
-    if has_portfolios && revision.plans_risk_arrays() {
+    // Release 0.5 plans no such read, which changes neither the order's state nor an outcome of revision 4.
+    let may_remove = matches!(operation, Operation::FinishSettlement { confirm: true, .. });
+    if (has_portfolios || may_remove) && revision.plans_risk_arrays() {
         accesses.push(Access { object: RISK_ARRAYS_OBJECT, mode: AccessMode::Read });
     }
     let cost_us = cost::estimate_cost_us(operation, settings, payload);

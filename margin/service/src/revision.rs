@@ -64,6 +64,8 @@ define_predicates! {
     confirms_early_expiry: R5,
     /// A repeated expiry does not restart the count of settlements until the removal.
     keeps_expiry_counts: R5,
+    /// An expired instrument is not removed while the active risk arrays have a row with its name.
+    keeps_names_with_arrays: R5,
     /// A trade fails if it would fill another order than the one that it names.
     checks_order_ids: R5,
     /// A reservation's prices must be within their bands.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use selex_service::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES};
-use selex_service::{Context, ObjectView, Revision, Timestamp};
+use selex_service::{Context, Dataset, ObjectView, Revision, Timestamp};
 
 use super::scenarios::{check_omissions, set_risk_class};
 use super::settlement::{finish_settlement, start_settlement};
@@ -20,6 +20,7 @@ use crate::{
 pub(super) fn execute_operation(
     operation: &Operation,
     object: &mut ObjectView,
+    arrays: Option<&Dataset>,
     context: &Context,
 ) -> Result<ReplyBody, MarginError> {
     // Requests of revision 1 keep the defaults that they got.
@@ -117,7 +118,7 @@ pub(super) fn execute_operation(
             start_settlement(object, *settlement_id, context.revision)
         }
         Operation::FinishSettlement { settlement_id, confirm } => {
-            finish_settlement(object, *settlement_id, *confirm, context.revision)
+            finish_settlement(object, *settlement_id, *confirm, arrays, context.revision)
         }
         _ => unreachable!("every other operation names a portfolio"),
     }

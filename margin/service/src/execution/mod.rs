@@ -35,9 +35,10 @@ pub(crate) fn execute_operation(
     operation: &Operation,
     objects: &mut [ObjectView],
 ) -> Result<Reply, MarginError> {
-    let (objects, dataset) = split_dataset(objects);
-    let dataset = dataset.filter(|_| context.logic_version.0 >= RISK_ARRAYS_LOGIC_VERSION);
+    let (objects, active_arrays) = split_dataset(objects);
     let (market, others) = objects.split_last_mut().expect("a plan names the market data");
+    let uses_arrays = !others.is_empty() && context.logic_version.0 >= RISK_ARRAYS_LOGIC_VERSION;
+    let dataset = active_arrays.filter(|_| uses_arrays);
     let create_reply = |price_version, work_result, owners, body| Reply {
         sequence: context.sequence.0,
         time: context.time.0,
@@ -51,7 +52,7 @@ pub(crate) fn execute_operation(
         risk_array_version: dataset.map(|dataset| dataset.version.number),
     };
     if others.is_empty() {
-        let body = market::execute_operation(operation, market, context)?;
+        let body = market::execute_operation(operation, market, active_arrays, context)?;
         let market = MarketView::from_view(market)?;
         let has_settlement =
             context.revision.retains_settlements() && matches!(operation, Operation::GetMarket {});

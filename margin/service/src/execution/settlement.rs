@@ -4,14 +4,17 @@
 //! data. [`PortfolioView::open`] applies it to a portfolio before any later request sees that.
 
 use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
-use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Revision};
+use selex_service::{Access, AccessMode, Dataset, Object, ObjectId, ObjectView, Revision};
 
 use super::{Account, Execution};
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
 use crate::portfolio::PortfolioView;
 use crate::revision::MarginRevision;
 use crate::risk::Balance;
-use crate::{Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, Settlement, Status};
+use crate::{
+    Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, RiskArrays, Settlement,
+    Status,
+};
 
 /// `settlement_id` defaults to the open settlement, or else to the first. After a finished one, a repeat
 /// of its start looks like the start of the next, which it was before [`Revision::R4`].
@@ -49,6 +52,7 @@ pub(super) fn finish_settlement(
     object: &mut ObjectView,
     settlement_id: u32,
     is_confirmed: bool,
+    arrays: Option<&Dataset>,
     revision: Revision,
 ) -> Result<ReplyBody, MarginError> {
     let market = MarketView::from_view(object)?;
@@ -64,7 +68,9 @@ pub(super) fn finish_settlement(
     sections.header.has_finished_prices = keeps_prices;
     if !keeps_prices {
         sections.discard_settlement_prices();
-        if sections.count_confirmed_settlement() {
+        let arrays = arrays.filter(|_| revision.keeps_names_with_arrays());
+        let arrays = arrays.map(|dataset| RiskArrays::new(&dataset.bytes)).transpose()?;
+        if sections.count_confirmed_settlement(arrays.as_ref()) {
             sections.header.price_version = sections.header.price_version.wrapping_add(1);
         }
     }

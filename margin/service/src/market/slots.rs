@@ -8,8 +8,8 @@ use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
 
 use super::layout::{GENERATION_OFFSET, STATE_OFFSET};
 use super::{Details, MarketView, Quote, StoredMarket};
-use crate::MarginError;
 use crate::limits::RETAINED_SETTLEMENT_COUNT;
+use crate::{MarginError, RiskArrays};
 
 const SLOT_BITS: u32 = 24;
 /// Any other state is 0, or for an expired instrument 1 plus the confirmed settlements since then.
@@ -79,13 +79,18 @@ pub fn restore_expiry_states(
 impl StoredMarket {
     /// Counts a settlement in which every portfolio was reported, and so has closed its expired positions.
     /// Returns whether that has removed an instrument.
-    pub fn count_confirmed_settlement(&mut self) -> bool {
+    ///
+    /// An instrument with a row in `arrays` stays, since a later listing of its name would get that row.
+    pub fn count_confirmed_settlement(&mut self, arrays: Option<&RiskArrays>) -> bool {
         let mut has_removed = false;
-        let states = self.details.iter_mut().map(|details| &mut details.0[STATE_OFFSET]);
-        for state in states.filter(|state| (1..REMOVED_STATE).contains(*state)) {
-            let is_due = u32::from(*state) >= RETAINED_SETTLEMENT_COUNT;
-            *state = if is_due { REMOVED_STATE } else { *state + 1 };
-            has_removed |= is_due;
+        let is_expired = |it: &&mut Details| (1..REMOVED_STATE).contains(&it.0[STATE_OFFSET]);
+        for details in self.details.iter_mut().filter(is_expired) {
+            if u32::from(details.0[STATE_OFFSET]) < RETAINED_SETTLEMENT_COUNT {
+                details.0[STATE_OFFSET] += 1;
+            } else if arrays.and_then(|it| it.find_array(details.get_symbol())).is_none() {
+                details.0[STATE_OFFSET] = REMOVED_STATE;
+                has_removed = true;
+            }
         }
         has_removed
     }

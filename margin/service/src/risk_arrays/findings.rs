@@ -37,7 +37,7 @@ pub enum FindingKind {
     NoGain,
     /// An option with a negligible price gains in no scenario.
     Worthless,
-    /// The array is unfit for a later listing of its expired instrument's name.
+    /// The array prevents the removal of its expired instrument.
     Expired,
     MissingLinear,
     /// A linear instrument's largest profit or loss is far below that of its risk class.
@@ -55,7 +55,10 @@ impl ArrayFinding {
     /// Returns whether the arrays need the clearing house's confirmation. Otherwise it is a warning.
     pub fn is_doubtful(&self) -> bool {
         !self.is_outlier
-            && !matches!(self.kind, FindingKind::MissingLinear | FindingKind::Worthless)
+            && !matches!(
+                self.kind,
+                FindingKind::MissingLinear | FindingKind::Worthless | FindingKind::Expired
+            )
     }
 
     /// Returns a label that the findings of one kind share.
@@ -103,8 +106,7 @@ impl fmt::Display for ArrayFinding {
             ),
             FindingKind::Expired => write!(
                 formatter,
-                "{name} has expired, and a later listing of that name would get too little margin \
-                 from its row; remove the row"
+                "{name} has expired; omit its row, or no settlement removes it and frees its name"
             ),
             FindingKind::NoLoss => {
                 write!(formatter, "{name} loses in no scenario, so a long position needs no margin")

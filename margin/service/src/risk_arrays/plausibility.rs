@@ -133,7 +133,7 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
     for array in arrays {
         let create_finding = |kind| ArrayFinding::new(array.instrument.name.clone(), kind);
         match groups.get(&array.multiplier).filter(|_| !array.instrument.terms.is_expired) {
-            None => findings.extend(check_expired(array).map(create_finding)),
+            None => findings.push(create_finding(FindingKind::Expired)),
             Some(group) if !array.is_option() => {
                 findings.extend(check_linear(array, group, unit).map(create_finding));
             }
@@ -157,14 +157,6 @@ enum Verdict {
     Definite(FindingKind),
     /// A few options of a correct chain have such an array, as where volatility offsets the price's move.
     Unusual(FindingKind),
-}
-
-/// Arrays are found by name, so only a later listing of the name would use this one.
-fn check_expired(array: &ListedArray) -> Option<FindingKind> {
-    let Extremes { loss, gain } = array.extremes;
-    let is_too_small =
-        !array.is_option() && (loss == 0 || array.get_size() * MAX_CLASS_RATIO < array.reference);
-    (gain == 0 || is_too_small).then_some(FindingKind::Expired)
 }
 
 fn check_linear(array: &ListedArray, group: &Group, unit: Unit) -> Option<FindingKind> {

@@ -20,6 +20,10 @@ const CALL: Row = (Call, 14_000, 50, 425_000, 1_280_000);
 
 /// Returns the labels of the findings that need confirmation.
 fn list_doubts(rows: &[Row]) -> Vec<&'static str> {
+    list_findings(rows).iter().filter(|it| it.is_doubtful()).map(ArrayFinding::get_label).collect()
+}
+
+fn list_findings(rows: &[Row]) -> Vec<ArrayFinding> {
     let mut encoder = RiskArrayEncoder::new(2, None, None).unwrap();
     let fixture = crate::fixture::Fixture::with_empty_portfolios();
     let mut market = MarketData::decode(&fixture.objects[&MARKET_OBJECT]).unwrap();
@@ -34,8 +38,7 @@ fn list_doubts(rows: &[Row]) -> Vec<&'static str> {
         market.instruments.push(instrument);
     }
     let bytes = encoder.finish().unwrap();
-    let findings = compare_arrays(Some(&RiskArrays::new(&bytes).unwrap()), &market);
-    findings.iter().filter(|it| it.is_doubtful()).map(ArrayFinding::get_label).collect()
+    compare_arrays(Some(&RiskArrays::new(&bytes).unwrap()), &market)
 }
 
 #[test]
@@ -105,16 +108,12 @@ fn unusual_array_needs_confirmation_unless_it_is_an_outlier_of_its_chain() {
 }
 
 #[test]
-fn array_of_an_expired_instrument_must_suit_a_later_listing() {
-    for row in [
-        (ExpiredFuture, 600_000, 50, 0, 0),
-        (ExpiredFuture, 600_000, 50, 1, 1),
-        (ExpiredCall, 0, 50, 0, 0),
-    ] {
-        assert_eq!(list_doubts(&[FUTURE, row]), ["expired instrument"]);
+fn array_of_an_expired_instrument_gets_a_warning() {
+    for row in [(ExpiredFuture, 600_000, 50, 0, 0), (ExpiredCall, 0, 50, 9, 90)] {
+        let findings = list_findings(&[FUTURE, row]);
+        assert_eq!(Vec::from_iter(findings.iter().map(|it| it.kind)), [FindingKind::Expired]);
+        assert!(!findings[0].is_doubtful());
     }
-    let unchanged = [(ExpiredFuture, 600_000, 50, FUTURE.3, FUTURE.4), (ExpiredCall, 0, 50, 9, 90)];
-    assert_eq!(list_doubts(&unchanged), [""; 0]);
 }
 
 #[test]

@@ -241,6 +241,7 @@ fn cancellation_after_the_closing_of_a_position_leaves_none_and_a_missed_positio
         "expire_instruments",
         json!({"prices": [{"instrument": "C", "price": 12}]}),
     );
+    fixture.upload_risk_arrays(encode_arrays(&["0"]));
     (1..8).for_each(|id| _ = settle_book(&mut fixture, id, &[1, 3]));
     fixture.call(HOUSE, "start_settlement", json!({"settlement_id": 8}));
     fixture.call(HOUSE, "adjust_collateral", json!({"portfolio": 3, "amount": 1}));
@@ -298,15 +299,38 @@ fn reserved_spread_needs_only_its_net_loss_and_fills_only_in_its_ratio() {
     assert_eq!(reply["margin"]["reserved"], 0);
 }
 
-/// Only an upload between the expiry and the listing is compared with the market data.
-#[test]
-#[should_panic(expected = "the listing uses the removed option's array")]
-fn name_that_is_listed_again_without_an_upload_has_no_array() {
+/// The option `C` has expired seven settlements ago, and the active arrays have its row.
+fn create_book_before_removal() -> Fixture {
     let mut fixture = create_fixture();
     let expiry = json!({"prices": [{"instrument": "C", "price": 12}]});
     fixture.call(HOUSE, "expire_instruments", expiry);
-    (1..=8).for_each(|id| _ = settle_book(&mut fixture, id, &[]));
-    fixture.call(HOUSE, "list_instrument", create_listing());
-    let result = fixture.try_call(HOUSE, "clear_trade", create_trade(1, "C", 3, 5));
-    assert!(result.is_err(), "the listing uses the removed option's array");
+    (1..8).for_each(|id| _ = settle_book(&mut fixture, id, &[]));
+    fixture
+}
+
+#[test]
+fn name_is_listed_again_only_after_the_arrays_have_omitted_it() {
+    let mut listing = create_listing();
+    listing["multiplier"] = 100.into();
+    let mut fixture = create_book_before_removal();
+    for (settlement_id, logic_version) in [(8, 2), (9, RISK_ARRAYS_LOGIC_VERSION)] {
+        fixture.logic_version = LogicVersion(logic_version);
+        settle_book(&mut fixture, settlement_id, &[]);
+        let reply = fixture.call(HOUSE, "get_instrument", json!({"instrument": "C"}));
+        assert_eq!(reply["is_expired"], true);
+    }
+    assert_eq!(fixture.call(HOUSE, "list_instrument", listing.clone())["status"], "conflict");
+    fixture.upload_risk_arrays(encode_arrays(&["0"]));
+    settle_book(&mut fixture, 10, &[]);
+    assert_eq!(fixture.call(HOUSE, "list_instrument", listing)["status"], "applied");
+    fixture.assert_error(HOUSE, "clear_trade", create_trade(1, "C", 3, 5), "has no risk array");
+}
+
+#[test]
+fn removal_of_revision_4_ignores_the_arrays() {
+    let mut fixture = create_book_before_removal().with_revision(selex_service::Revision::R4);
+    fixture.call(HOUSE, "start_settlement", json!({"settlement_id": 8}));
+    let finish = json!({"settlement_id": 8, "confirm": true});
+    assert_eq!(fixture.call(HOUSE, "finish_settlement", finish).get("risk_array_version"), None);
+    assert_eq!(fixture.call(HOUSE, "list_instrument", create_listing())["status"], "applied");
 }

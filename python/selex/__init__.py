@@ -63,6 +63,7 @@ from selex.proofs import Demotion, ProvenResult, WrongReceipt, verify_proof
 from selex.replies import (
     AmendmentReply,
     Amount,
+    BookingReply,
     ClearingReply,
     CloseOutReply,
     CollateralReply,
@@ -100,6 +101,7 @@ __all__ = [
     "AsyncClient",
     "BookLegs",
     "BookTrade",
+    "BookingReply",
     "CancelTrade",
     "Change",
     "ChangeBatch",

@@ -40,7 +40,7 @@ class CheckOrder(Operation[replies.OrderReply]):
 
 
 @dataclass(frozen=True, kw_only=True)
-class BookTrade(Operation[replies.WriteReply]):
+class BookTrade(Operation[replies.BookingReply]):
     """For a trade source or the clearing house: books a trade with a party outside the book.
 
     It passes once per `trade_id`, if the portfolio stays covered or its excess improves. `order_id`
@@ -333,7 +333,7 @@ class CheckTrades(Operation[replies.OrderReply]):
 
 
 @dataclass(frozen=True, kw_only=True)
-class BookLegs(Operation[replies.WriteReply]):
+class BookLegs(Operation[replies.BookingReply]):
     """Like `BookTrade`, for all of up to 12 legs or none."""
 
     portfolio: Name

@@ -125,9 +125,10 @@ class PortfolioMarginReply(MarginReply):
 
 
 @dataclass(frozen=True, slots=True)
-class OrderReply(MarginReply):
-    """`reason` is why the order would not pass."""
+class OrderReply(Reply):
+    """`reason` is why the order would not pass. `margin` is as in `BookingReply`."""
 
+    margin: Margin | None
     would_pass: bool
     reason: Status | None = None
 
@@ -142,6 +143,13 @@ class WriteReply(MarginReply):
 @dataclass(frozen=True, slots=True)
 class CollateralReply(StatusReply):
     """Like `WriteReply`, but `margin` is `None` after a deposit if `GetMargin` would fail."""
+
+    margin: Margin | None
+
+
+@dataclass(frozen=True, slots=True)
+class BookingReply(StatusReply):
+    """Like `WriteReply`, but `margin` is `None` if an option without a risk array remains."""
 
     margin: Margin | None
 
@@ -194,8 +202,10 @@ class TransferReply(StatusReply):
 
 @dataclass(frozen=True, slots=True)
 class ClearingReply(StatusReply):
-    buyer_margin: Margin
-    seller_margin: Margin
+    """Each margin is as in `BookingReply`."""
+
+    buyer_margin: Margin | None
+    seller_margin: Margin | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -55,7 +55,8 @@ def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Clien
     clearing = selex.ClearTrade(
         buyer="A", seller="B", trade_id=2, instrument="ZN", quantity=1, price=100
     )
-    assert client.call(clearing).buyer_margin.requirement == 10
+    buyer_margin = client.call(clearing).buyer_margin
+    assert buyer_margin is not None and buyer_margin.requirement == 10
     correction = selex.CorrectTrade(
         portfolio="A", counterparty="B", trade_id=2, quantity=2, price=100
     )

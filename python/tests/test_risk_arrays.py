@@ -54,6 +54,7 @@ def test_option_is_listed_margined_traded_and_expired(tmp_path: Path) -> None:
             selex.Leg(instrument="NEW", quantity=-2, price=2),
         ]
         check = house.call(selex.CheckTrades(portfolio="GSI-HOUSE-01", trades=legs))
+        assert check.margin is not None
         assert (check.risk_array_version, check.margin.requirement) == (2, Decimal("205881.50"))
         order = house.call(selex.ReserveLegs(portfolio="GSI-HOUSE-01", order_id=1, legs=legs))
         assert (order.status, order.margin.reserved) == ("applied", 5)

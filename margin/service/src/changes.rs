@@ -225,21 +225,20 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
 /// Returns the margins in a write's reply, in the order of [`Operation::list_portfolios`].
 fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
     match body {
-        ReplyBody::BookTrade { margin, .. }
-        | ReplyBody::BookLegs { margin, .. }
-        | ReplyBody::ReserveLegs { margin, .. }
+        ReplyBody::ReserveLegs { margin, .. }
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
-        ReplyBody::AdjustCollateral { margin, .. } | ReplyBody::ReportSettlement { margin, .. } => {
-            [margin.as_ref(), None]
-        }
+        ReplyBody::BookTrade { margin, .. }
+        | ReplyBody::BookLegs { margin, .. }
+        | ReplyBody::AdjustCollateral { margin, .. }
+        | ReplyBody::ReportSettlement { margin, .. } => [margin.as_ref(), None],
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
-        }
-        | ReplyBody::ClearLegs { buyer_margin: first, seller_margin: second, .. }
+        } => [Some(first), Some(second)],
+        ReplyBody::ClearLegs { buyer_margin: first, seller_margin: second, .. }
         | ReplyBody::ClearTrade { buyer_margin: first, seller_margin: second, .. } => {
-            [Some(first), Some(second)]
+            [first.as_ref(), second.as_ref()]
         }
         ReplyBody::CancelTrade { margin, counterparty_margin: other, .. }
         | ReplyBody::CorrectTrade { margin, counterparty_margin: other, .. }

@@ -109,11 +109,15 @@ pub enum ReplyBody {
         /// Why the order would not pass.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         reason: Option<Status>,
-        margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        margin: Option<Margin>,
     },
     BookTrade {
         status: Status,
-        margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        margin: Option<Margin>,
     },
     AdjustCollateral {
         status: Status,
@@ -180,8 +184,12 @@ pub enum ReplyBody {
     },
     ClearTrade {
         status: Status,
-        buyer_margin: Margin,
-        seller_margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        buyer_margin: Option<Margin>,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        seller_margin: Option<Margin>,
     },
     CancelTrade {
         status: Status,
@@ -258,16 +266,24 @@ pub enum ReplyBody {
         /// Why the trades would not pass.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         reason: Option<Status>,
-        margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        margin: Option<Margin>,
     },
     BookLegs {
         status: Status,
-        margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        margin: Option<Margin>,
     },
     ClearLegs {
         status: Status,
-        buyer_margin: Margin,
-        seller_margin: Margin,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        buyer_margin: Option<Margin>,
+        /// Null if the trade passes and leaves an option without a risk array.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        seller_margin: Option<Margin>,
     },
     CorrectLegs {
         status: Status,

@@ -58,7 +58,7 @@ define_predicates! {
     checks_access_first: R5,
     /// Each side of a trade gets its own order's table, also if both portfolios share a growing table.
     assigns_order_tables_by_key: R5,
-    /// A closing trade needs no earlier margin, and no order without a risk array prevents it.
+    /// A closing trade needs no margin before or after it, and no order without a risk array prevents it.
     accepts_unvalued_closing_trades: R5,
     /// An instrument expires before its expiry date only with `confirm`.
     confirms_early_expiry: R5,

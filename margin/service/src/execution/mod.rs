@@ -290,11 +290,8 @@ impl<'m> Execution<'m> {
                 [account],
             ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
-                let booking = Booking {
-                    legs: &[order.confirm_if(*confirm)],
-                    order_id: order_id.as_ref(),
-                    allows_deficit: false,
-                };
+                let legs = [order.confirm_if(*confirm)];
+                let booking = Booking { order_id: order_id.as_ref(), ..Booking::new(&legs) };
                 let (status, margin) = self.book_trade(account, trade_id, booking)?;
                 Ok(ReplyBody::BookTrade { status, margin })
             }
@@ -319,10 +316,11 @@ impl<'m> Execution<'m> {
                 [buyer, seller],
             ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
+                let legs = [order.confirm_if(*confirm)];
                 let purchase = Booking {
-                    legs: &[order.confirm_if(*confirm)],
                     order_id: buyer_order_id.as_ref(),
                     allows_deficit: *allow_deficit,
+                    ..Booking::new(&legs)
                 };
                 let (status, [buyer_margin, seller_margin]) = self.clear_trade(
                     [buyer, seller],
@@ -346,9 +344,9 @@ impl<'m> Execution<'m> {
             ) => {
                 let legs = self.create_orders(legs, *confirm)?;
                 let purchase = Booking {
-                    legs: &legs,
                     order_id: buyer_order_id.as_ref(),
                     allows_deficit: *allow_deficit,
+                    ..Booking::new(&legs)
                 };
                 let (status, [buyer_margin, seller_margin]) = self.clear_trade(
                     [buyer, seller],

@@ -66,11 +66,13 @@ pub(super) struct Booking<'a> {
     pub order_id: Option<&'a Name>,
     /// Whether it passes whatever the margin.
     pub allows_deficit: bool,
+    /// Whether it has `allows_deficit`, and reduces each position of the trade's other side.
+    pub closes_other_side: bool,
 }
 
 impl<'a> Booking<'a> {
     pub fn new(legs: &'a [Order]) -> Self {
-        Self { legs, order_id: None, allows_deficit: false }
+        Self { legs, order_id: None, allows_deficit: false, closes_other_side: false }
     }
 }
 
@@ -83,12 +85,29 @@ fn add_credits(legs: &[Order]) -> Vec<(Order, i64)> {
 struct Decision {
     status: Status,
     balance: Balance,
-    margin: Margin,
+    /// An error if the order passes and leaves a position in an option without a risk array.
+    margin: Result<Margin, MarginError>,
+}
+
+/// Returns the margin for a trade's reply. Only one that has taken effect may lack it, since a client of
+/// release 0.5 reports such a reply as unreadable.
+fn report_margin(
+    status: Status,
+    margin: Result<Margin, MarginError>,
+) -> Result<Option<Margin>, MarginError> {
+    match margin {
+        Err(MarginError::MissingRiskArray(_)) if status.is_success() => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl Account<'_> {
     pub(super) fn has_full_record_count(&self) -> bool {
         self.portfolio.get_record_count() >= FULL_RECORD_COUNT
+    }
+
+    fn is_reduced_by(&self, legs: &[Order]) -> bool {
+        self.portfolio.is_reduced_by(legs.iter().map(|leg| leg.get_position()))
     }
 }
 
@@ -193,9 +212,9 @@ impl Execution<'_> {
         &self,
         account: &Account,
         orders: &[Order],
-    ) -> Result<(Option<Status>, Margin), MarginError> {
+    ) -> Result<(Option<Status>, Option<Margin>), MarginError> {
         let Decision { status, margin, .. } = self.decide_booking(account, Booking::new(orders))?;
-        Ok(((status != Status::Applied).then_some(status), margin))
+        Ok(((status != Status::Applied).then_some(status), report_margin(status, margin)?))
     }
 
     pub(super) fn book_trade(
@@ -203,16 +222,16 @@ impl Execution<'_> {
         account: &mut Account,
         trade_id: &Name,
         booking: Booking,
-    ) -> Result<(Status, Margin), MarginError> {
+    ) -> Result<(Status, Option<Margin>), MarginError> {
         if let Some(status) = self.check_repetition(account, trade_id, booking.legs)? {
-            return Ok((status, self.compute_current_margin(account)?));
+            return Ok((status, self.compute_repeated_margin(status, account)?));
         }
         trade_id.check_creation("trade_id", self.revision)?;
         let Decision { status, balance, margin } = self.decide_booking(account, booking)?;
         if status == Status::Applied {
             self.commit_booking(account, Some(trade_id), booking, balance, LotKind::Booked)?;
         }
-        Ok((status, margin))
+        Ok((status, report_margin(status, margin)?))
     }
 
     /// `purchase` is the buyer's side. Returns the margins of the buyer and the seller.
@@ -222,7 +241,7 @@ impl Execution<'_> {
         trade_id: &Name,
         purchase: Booking,
         seller_order_id: Option<&Name>,
-    ) -> Result<(Status, [Margin; 2]), MarginError> {
+    ) -> Result<(Status, [Option<Margin>; 2]), MarginError> {
         let legs = Vec::from_iter(purchase.legs.iter().map(|leg| leg.reverse()));
         let sale = Booking { legs: &legs, order_id: seller_order_id, ..purchase };
         let repetitions = (
@@ -235,12 +254,21 @@ impl Execution<'_> {
                 matches!(kind, Some(LotKind::Cleared(id)) if id != seller.portfolio.get_id());
             let common =
                 repetitions.0.filter(|_| repetitions.0 == repetitions.1 && !has_other_seller);
-            let margins =
-                [self.compute_current_margin(buyer)?, self.compute_current_margin(seller)?];
-            return Ok((common.unwrap_or(Status::Conflict), margins));
+            let status = common.unwrap_or(Status::Conflict);
+            let buyer_margin = self.compute_repeated_margin(status, buyer)?;
+            return Ok((status, [buyer_margin, self.compute_repeated_margin(status, seller)?]));
         }
         trade_id.check_creation("trade_id", self.revision)?;
-        self.book_both_sides([(buyer, purchase), (seller, sale)], Some(trade_id))
+        let is_closing = |account: &Account, side: Booking| {
+            side.allows_deficit && account.is_reduced_by(side.legs)
+        };
+        let (purchase, sale) = (
+            Booking { closes_other_side: is_closing(seller, sale), ..purchase },
+            Booking { closes_other_side: is_closing(buyer, purchase), ..sale },
+        );
+        let (status, [buyer_margin, seller_margin]) =
+            self.book_both_sides([(buyer, purchase), (seller, sale)], Some(trade_id))?;
+        Ok((status, [report_margin(status, buyer_margin)?, report_margin(status, seller_margin)?]))
     }
 
     pub(super) fn transfer_position<'a>(
@@ -255,7 +283,9 @@ impl Execution<'_> {
         {
             let (sale, purchase) = ([order.reverse()], [order]);
             let sides = [(source, Booking::new(&sale)), (destination, Booking::new(&purchase))];
-            self.book_both_sides(sides, None)?
+            let (status, [source_margin, destination_margin]) =
+                self.book_both_sides(sides, None)?;
+            (status, [source_margin?, destination_margin?])
         } else {
             let margins =
                 [self.compute_current_margin(source)?, self.compute_current_margin(destination)?];
@@ -268,11 +298,11 @@ impl Execution<'_> {
         &self,
         sides: [(&mut Account<'a>, Booking); 2],
         trade_id: Option<&Name>,
-    ) -> Result<(Status, [Margin; 2]), MarginError> {
+    ) -> Result<(Status, [Result<Margin, MarginError>; 2]), MarginError> {
         let [first, second] =
             sides.each_ref().map(|(account, booking)| self.decide_booking(account, *booking));
         let decisions = [first?, second?];
-        let margins = decisions.each_ref().map(|decision| decision.margin);
+        let margins = decisions.each_ref().map(|decision| decision.margin.clone());
         let mut statuses = decisions.each_ref().map(|decision| decision.status);
         if self.revision.ranks_rejections() {
             statuses.sort_by_key(|status| {
@@ -316,29 +346,53 @@ impl Execution<'_> {
     }
 
     fn decide_booking(&self, account: &Account, booking: Booking) -> Result<Decision, MarginError> {
-        let Booking { legs, order_id, allows_deficit } = booking;
+        let Booking { legs, order_id, allows_deficit, closes_other_side } = booking;
         self.check_price_signs(legs)?;
         order_id.iter().try_for_each(|order_id| self.check_order_id(account, order_id, legs))?;
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
         let reservation = order_id.and_then(|id| self.consume_reservation(&mut balance, id, legs));
         legs.iter().for_each(|&leg| self.add_leg(&mut balance, leg, leg.compute_contract_credit()));
-        let is_reducing =
-            || account.portfolio.is_reduced_by(legs.iter().map(|leg| leg.get_position()));
-        // Any other trade could use the margin that guarantees the fill of an omitted order.
-        let may_omit_orders = || {
-            is_clearing_house(self.caller)
-                || reservation.is_some()
-                || legs.iter().all(|leg| {
-                    self.market.is_unvalued(leg.instrument) && !has_opposite_leg(legs, leg)
-                })
+        let is_reducing = || account.is_reduced_by(legs);
+        let has_only_unvalued_legs = || {
+            (legs.iter())
+                .all(|leg| self.market.is_unvalued(leg.instrument) && !has_opposite_leg(legs, leg))
         };
+        // These pass whatever the margin if they reduce their positions.
+        let is_guaranteed = is_clearing_house(self.caller) || reservation.is_some();
         let valuation = match self.compute_valuation(&balance) {
-            Err(_) if is_reducing() && may_omit_orders() => {
+            // Any other trade could use the margin that guarantees the fill of an omitted order.
+            Err(_) if is_reducing() && (is_guaranteed || has_only_unvalued_legs()) => {
                 self.compute_closing_valuation(&balance)
             }
             result => result,
-        }?;
+        };
+        let refusal = if legs.iter().any(|leg| self.is_past_trading(leg.instrument)) {
+            Some(Status::Expired)
+        } else if legs.iter().any(|&leg| self.is_outside_band(leg)) {
+            Some(Status::OutsideBand)
+        } else if !self.has_space(account, legs.len())
+            || (reservation.is_none() && self.is_full(account) && !is_reducing())
+        {
+            Some(Status::PortfolioFull)
+        } else {
+            None
+        };
+        let needs_no_margin = || {
+            (is_reducing() && has_only_unvalued_legs())
+                || (!is_reduce_only(self.caller)
+                    && (closes_other_side || (is_guaranteed && is_reducing())))
+        };
+        let valuation = match valuation {
+            Err(error @ MarginError::MissingRiskArray(_))
+                if self.revision.accepts_unvalued_closing_trades()
+                    && refusal.is_none()
+                    && needs_no_margin() =>
+            {
+                return Ok(Decision { status: Status::Applied, balance, margin: Err(error) });
+            }
+            result => result?,
+        };
         let is_improved = |compare: &dyn Fn(&Valuation) -> bool| {
             let before = self.compute_baseline(&previous, legs)?;
             let is_closing =
@@ -346,19 +400,13 @@ impl Execution<'_> {
             Ok::<_, MarginError>(before.map_or_else(is_closing, |before| compare(&before)))
         };
 
-        let status = if legs.iter().any(|leg| self.is_past_trading(leg.instrument)) {
-            Status::Expired
-        } else if legs.iter().any(|&leg| self.is_outside_band(leg)) {
-            Status::OutsideBand
-        } else if !self.has_space(account, legs.len()) {
-            Status::PortfolioFull
+        let status = if let Some(status) = refusal {
+            status
         } else if let Some(reservation) = reservation {
             let is_refused = is_reduce_only(self.caller)
                 && reservation.limits.is_some_and(|limits| limits.is_reduce_only)
                 && !is_improved(&|before| valuation.get_requirement() < before.get_requirement())?;
             if is_refused { Status::ReduceOnly } else { Status::Applied }
-        } else if self.is_full(account) && !is_reducing() {
-            Status::PortfolioFull
         } else if is_reduce_only(self.caller)
             && !is_improved(&|before| self.is_risk_lowered(before, &valuation))?
         {
@@ -372,7 +420,7 @@ impl Execution<'_> {
         } else {
             Status::InsufficientMargin
         };
-        Ok(Decision { status, balance, margin: self.format_margin(&valuation) })
+        Ok(Decision { status, balance, margin: Ok(self.format_margin(&valuation)) })
     }
 
     /// Returns the valuation that a trade of `legs` must improve, or `None` if it need only reduce its
@@ -408,6 +456,19 @@ impl Execution<'_> {
 
     pub(super) fn compute_current_margin(&self, account: &Account) -> Result<Margin, MarginError> {
         self.compute_reported_margin(&self.compute_balance(account))
+    }
+
+    /// Returns the margin for the reply to a trade whose identifier is in use.
+    fn compute_repeated_margin(
+        &self,
+        status: Status,
+        account: &Account,
+    ) -> Result<Option<Margin>, MarginError> {
+        let margin = self.compute_current_margin(account);
+        match self.revision.accepts_unvalued_closing_trades() {
+            true => report_margin(status, margin),
+            false => margin.map(Some),
+        }
     }
 
     /// Returns the status of a trade of `legs` if `trade_id` is in use.

@@ -177,10 +177,10 @@ pub(crate) fn convert_reply(bytes: &[u8]) -> Result<crate::Reply, MarginError> {
             Current::GetMargin { portfolio: None, owner: None, margin: margin.into() }
         }
         ReplyBody::CheckOrder { would_pass, margin } => {
-            Current::CheckOrder { would_pass, reason: None, margin: margin.into() }
+            Current::CheckOrder { would_pass, reason: None, margin: Some(margin.into()) }
         }
         ReplyBody::BookTrade { status, margin } => {
-            Current::BookTrade { status: status.into(), margin: margin.into() }
+            Current::BookTrade { status: status.into(), margin: Some(margin.into()) }
         }
         ReplyBody::AdjustCollateral { status, margin } => {
             Current::AdjustCollateral { status: status.into(), margin: Some(margin.into()) }

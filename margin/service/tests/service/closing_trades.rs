@@ -144,10 +144,59 @@ fn fill_of_a_reserved_order_closes_the_option() {
     }
 }
 
-/// See journal/bugs/closing-1-trade-that-leaves-an-unvalued-position.md.
 #[test]
-#[should_panic(expected = "option C has no risk array")]
 fn firm_closes_a_part_of_an_option_without_an_array() {
-    let reply = create_unvalued_book(&[]).call(FIRM, "book_legs", create_booking(&[("C", -1)]));
-    assert_eq!(reply["status"], "applied");
+    let closing = create_booking(&[("C", -1)]);
+    for caller in [FIRM, RESTRICTED, HOUSE] {
+        let mut fixture = create_unvalued_book(&[]);
+        let mut old = fixture.with_revision(Revision::R4);
+        old.assert_error(caller, "book_legs", closing.clone(), MISSING_ARRAY);
+        let check = json!({"portfolio": 1, "instrument": "C", "quantity": -1});
+        let reply = fixture.call(caller, "check_order", check);
+        assert_fields(&reply, json!({"would_pass": true, "margin": null}));
+        for status in ["applied", "duplicate_trade"] {
+            let reply = fixture.call(caller, "book_legs", closing.clone());
+            assert_fields(&reply, json!({"status": status, "margin": null}));
+        }
+        let mut old = fixture.with_revision(Revision::R4);
+        old.assert_error(caller, "book_legs", closing.clone(), MISSING_ARRAY);
+        let lots = fixture.get_portfolio(1).lots;
+        assert_eq!(Vec::from_iter(lots.iter().map(|lot| lot.quantity)), [3, 500, 500, -1]);
+    }
+}
+
+#[test]
+fn trade_that_leaves_the_margin_unknown_must_need_none() {
+    let fixture = create_unvalued_book(&[]);
+    let is_applied = |caller, legs: &[(&str, i64)]| {
+        let result = fixture.clone().try_call(caller, "book_legs", create_booking(legs));
+        result.inspect_err(|error| assert!(error.contains(MISSING_ARRAY), "{error}")).is_ok()
+    };
+    for legs in [&[("C", 1)][..], &[("C", -4)], &[("C", -1), ("1", 1)]] {
+        assert!(!is_applied(FIRM, legs) && !is_applied(HOUSE, legs), "{legs:?}");
+    }
+    // A linear position may hedge the option, and opposite legs can lose any amount.
+    for legs in [&[("1", -1)][..], &[("C", -1), ("1", -1)], &[("C", 9), ("C", -10)]] {
+        assert!(!is_applied(FIRM, legs) && is_applied(HOUSE, legs), "{legs:?}");
+    }
+}
+
+#[test]
+fn counterparty_takes_a_closed_option_without_an_array_only_with_allow_deficit() {
+    let mut fixture = create_unvalued_book(&[]);
+    let mut clear_trade = |trade_id, [buyer, seller]: [u64; 2], quantity, allow_deficit: bool| {
+        let mut trade = create_trade(trade_id, "C", quantity, 5);
+        (trade["buyer"], trade["seller"]) = (buyer.into(), seller.into());
+        trade["allow_deficit"] = allow_deficit.into();
+        fixture.try_call(HOUSE, "clear_trade", trade)
+    };
+    assert!(clear_trade(10, [2, 3], 1, true).unwrap_err().contains(MISSING_ARRAY));
+    assert!(clear_trade(10, [2, 1], 1, false).unwrap_err().contains(MISSING_ARRAY));
+    for status in ["applied", "duplicate_trade"] {
+        let expected = json!({"status": status, "buyer_margin": null, "seller_margin": null});
+        assert_fields(&clear_trade(10, [3, 1], 1, false).unwrap(), expected);
+    }
+    let reply = clear_trade(11, [2, 1], 2, true).unwrap();
+    assert_fields(&reply, json!({"status": "applied", "buyer_margin": null}));
+    assert_eq!(reply["seller_margin"], fixture.get_margin(1));
 }

@@ -53,7 +53,7 @@ impl ArchiveIdentity {
         location.truncate(location.floor_char_boundary(MAX_TEXT_BYTES));
         let id = match saved {
             Some(saved) if saved.is_same_directory(&location, inode, metadata.dev()) => saved.id,
-            _ => ArchiverId(*digest.0.first_chunk().expect("a digest is longer")),
+            _ => truncate_digest(digest),
         };
         Ok(Self { id, location, inode })
     }
@@ -70,10 +70,20 @@ impl ArchiveIdentity {
         self.location == location || (self.inode == inode && (path == saved_path || is_renamed))
     }
 
+    /// Returns the identity of this directory once another copy has taken `self.id`.
+    pub fn derive_separate(&self) -> Self {
+        let digest = Digest::of_value("selex archiver copy", self);
+        Self { id: truncate_digest(digest), ..self.clone() }
+    }
+
     pub fn save(&self, directory: &Path) -> Result<()> {
         let path = get_identity_path(directory);
         replace_durable_file(&path, &encode(self)).map_err(OperationError::from_io("write", &path))
     }
+}
+
+fn truncate_digest(digest: Digest) -> ArchiverId {
+    ArchiverId(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
 fn get_identity_path(directory: &Path) -> PathBuf {
@@ -109,7 +119,7 @@ mod tests {
         assert_ne!(resolve_id(&copy), id);
     }
 
-    /// See journal/bugs/runbooks3-2-positions-of-archivers.md.
+    /// Only the original's next acknowledgement separates the two (journal/bugs/runbooks3-4-clones-of-an-archive.md).
     #[test]
     #[should_panic(expected = "the clone has its original's identifier")]
     fn block_level_clone_at_the_same_path_on_another_host_gets_another_identity() {

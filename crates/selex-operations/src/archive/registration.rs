@@ -22,8 +22,13 @@ pub struct Registration {
     /// What the directory has.
     saved: Option<ArchiveIdentity>,
     mode: AttachMode,
-    /// A gap may follow an archive that ends before this request, so it is not attached.
-    min_attach_sequence: Sequence,
+    /// A gap may follow an archive that ends before this request, so it is not attached. Absent until
+    /// the cluster's last request is known.
+    min_attach_sequence: Option<Sequence>,
+    /// See [`ArchiveAcknowledgement::previous_sequence`].
+    previous_sequence: Sequence,
+    /// Whether an acknowledgement of this run has succeeded.
+    has_succeeded: bool,
     /// The position and [`ArchiveAcknowledgement::replaces_unnamed`] of this run's latest acknowledgement.
     acknowledged: Option<(Sequence, bool)>,
 }
@@ -39,8 +44,30 @@ impl Registration {
         let identity = ArchiveIdentity::resolve(archiver.get_directory(), saved.as_ref())?;
         // A new archive has no gap, and `Once` attaches only one whose records the replicas keep.
         let must_catch_up = mode != AttachMode::Once && !archiver.has_continued();
-        let min_attach_sequence = applied_sequence.filter(|_| must_catch_up).unwrap_or_default();
-        Ok(Self { identity, saved, mode, min_attach_sequence, acknowledged: None })
+        let min_attach_sequence = if must_catch_up { applied_sequence } else { Some(Sequence(0)) };
+        Ok(Self {
+            identity,
+            saved,
+            mode,
+            min_attach_sequence,
+            previous_sequence: archiver.sequence(),
+            has_succeeded: false,
+            acknowledged: None,
+        })
+    }
+
+    /// Returns whether the archive is attached only after [`Self::delay_attachment`].
+    pub fn needs_applied_sequence(&self) -> bool {
+        self.min_attach_sequence.is_none()
+    }
+
+    /// Attaches the archive only once it has the request `sequence`.
+    pub fn delay_attachment(&mut self, sequence: Sequence) {
+        self.min_attach_sequence = self.min_attach_sequence.max(Some(sequence));
+    }
+
+    pub fn has_caught_up(&self, archiver: &Archiver) -> bool {
+        self.min_attach_sequence.is_some_and(|sequence| archiver.sequence() >= sequence)
     }
 
     pub fn get_id(&self) -> ArchiverId {
@@ -70,7 +97,7 @@ impl Registration {
         let entry = rules.archivers.find_entry(self.identity.id);
         // The archive's end may precede a detachment. Later, a command that is on its way must not undo one.
         let may_attach = (entry.is_none() || self.acknowledged.is_none())
-            && archived_sequence >= self.min_attach_sequence
+            && self.has_caught_up(archiver)
             && (self.mode != AttachMode::Once
                 || (archiver.began_unnamed() && self.saved.is_none()));
         let is_due = may_attach
@@ -82,7 +109,15 @@ impl Registration {
             archived_sequence,
             may_attach,
             replaces_unnamed,
+            previous_sequence: self.previous_sequence,
+            may_rewind: !self.has_succeeded,
+            first_pending_dataset: rules.datasets.get_first_pending_number(),
         })
+    }
+
+    /// Records that `acknowledgement` may take effect.
+    pub fn record_sent(&mut self, acknowledgement: &ArchiveAcknowledgement) {
+        self.previous_sequence = self.previous_sequence.max(acknowledgement.archived_sequence);
     }
 
     /// Records that `acknowledgement` was ordered. If it has failed, it is not repeated at this position.
@@ -92,7 +127,18 @@ impl Registration {
     }
 
     /// Call it after an acknowledgement has succeeded.
-    pub fn save_identity(&mut self, archiver: &Archiver) -> Result<()> {
+    pub fn record_success(&mut self, archiver: &Archiver) -> Result<()> {
+        self.has_succeeded = true;
+        self.save_identity(archiver)
+    }
+
+    /// Gives the archive a new identifier, since another copy has advanced the present one.
+    pub fn separate_identity(&mut self, archiver: &Archiver) -> Result<()> {
+        (self.identity, self.acknowledged) = (self.identity.derive_separate(), None);
+        self.save_identity(archiver)
+    }
+
+    fn save_identity(&mut self, archiver: &Archiver) -> Result<()> {
         if self.saved.as_ref() != Some(&self.identity) {
             self.identity.save(archiver.get_directory())?;
             self.saved = Some(self.identity.clone());

@@ -504,11 +504,7 @@ async fn resumed_archive_is_attached_only_after_it_has_caught_up() {
     }
 }
 
-/// The records that the archive lacks may need a deleted dataset. Without a status of the cluster at its
-/// start, the archiver knows no last request.
-/// See journal/bugs/fixes6-1-archive-with-a-deleted-dataset-is-attached.md.
 #[tokio::test]
-#[should_panic(expected = "is attached before it has caught up, with None")]
 async fn archive_that_is_resumed_while_the_cluster_is_down_is_attached_only_after_it_has_caught_up()
 {
     for applied_sequence in [Some(Sequence(u64::MAX)), None] {
@@ -518,7 +514,7 @@ async fn archive_that_is_resumed_while_the_cluster_is_down_is_attached_only_afte
         cluster.execute_requests(1);
         drop(Archiver::open(&cluster.connect(), directory.path()).await.unwrap());
         let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
-        let registration =
+        let mut registration =
             Registration::open(&archiver, AttachMode::Follow, applied_sequence).unwrap();
         cluster.execute_requests(1);
         assert!(archiver.archive_records().await.unwrap());
@@ -529,5 +525,8 @@ async fn archive_that_is_resumed_while_the_cluster_is_down_is_attached_only_afte
             !is_attached,
             "the archive is attached before it has caught up, with {applied_sequence:?}"
         );
+        registration.delay_attachment(archiver.sequence());
+        let is_attached = registration.prepare_acknowledgement(&archiver).is_some();
+        assert_eq!(is_attached, applied_sequence.is_none());
     }
 }

@@ -134,6 +134,12 @@ impl DatasetTable {
         self.entries.iter().filter_map(|entry| entry.active)
     }
 
+    /// Returns the lowest number of a version that a later request can activate.
+    pub fn get_first_pending_number(&self) -> u32 {
+        let staged = self.entries.iter().filter_map(|entry| Some(entry.staged?.number));
+        staged.min().unwrap_or(self.last_number.saturating_add(1))
+    }
+
     /// Returns the `former_versions` that an archiver at `archived_sequence` may need.
     pub fn iter_unarchived_versions(
         &self,

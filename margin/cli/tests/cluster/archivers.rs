@@ -6,7 +6,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::backup::{destroy_replicas, start_archiver};
-use crate::common::{ChildGuard, Workspace};
+use crate::common::{ChildGuard, PROGRAM, Workspace};
 
 fn make_deposit(workspace: &Workspace) -> u64 {
     workspace.call_operation("adjust_collateral 50 --amount 7")["sequence"].as_u64().unwrap()
@@ -88,6 +88,83 @@ fn archive_with_a_gap_is_not_attached() {
     });
     workspace.assert_error("archive --output archive --until-sequence 0", "GAP IN THE ARCHIVE");
     assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));
+}
+
+fn list_dataset_files(workspace: &Workspace) -> Vec<std::path::PathBuf> {
+    let directories = (0..4).flat_map(|index| {
+        let process = selex_config::ProcessId::coordinator(selex_types::ReplicaId(index));
+        workspace.get_directory().list_data_directories(process).unwrap()
+    });
+    let entries = directories.flat_map(|path| path.join("datasets").read_dir().unwrap());
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn archive_that_needs_a_deleted_dataset_fails_and_is_not_attached() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    workspace.run_command("archive --detach");
+    for contents in ["first", "second"] {
+        std::fs::write(workspace.get_path("rates.bin"), contents).unwrap();
+        workspace.run_command("dataset upload rates rates.bin");
+    }
+    // A running replica deletes a version only after about a minute.
+    let is_first = |path: &std::path::PathBuf| path.to_string_lossy().contains("datasets/1-");
+    for path in list_dataset_files(&workspace).into_iter().filter(is_first) {
+        std::fs::remove_file(path).unwrap();
+    }
+    let command = "archive --output archive --until-sequence 0 --timeout 5";
+    workspace.assert_error(command, "no replica delivered the dataset");
+    assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));
+}
+
+/// Runs the archiver of `archive` under `host_name`, as in a container or on another host.
+fn archive_on_host(workspace: &Workspace, host_name: &str, until_sequence: u64) {
+    let mut command = Command::new("unshare");
+    command
+        .args(["--user", "--map-root-user", "--uts", "sh", "-c"])
+        .current_dir(workspace.get_path(""));
+    command.arg(format!(
+        "hostname {host_name} && {PROGRAM} archive --cluster cluster --output archive --until-sequence {until_sequence}"
+    ));
+    assert!(command.status().unwrap().success());
+}
+
+/// Exchanges the files of two directories. The first keeps its path and its inode, as a block-level copy does.
+fn exchange_files(workspace: &Workspace, names: [&str; 2]) {
+    let [first, second] = names.map(|name| workspace.get_path(name));
+    let between = workspace.get_path("between");
+    std::fs::create_dir_all(&between).unwrap();
+    for (source, target) in [(&first, &between), (&second, &first), (&between, &second)] {
+        for entry in Vec::from_iter(source.read_dir().unwrap().map(Result::unwrap)) {
+            std::fs::rename(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+#[test]
+fn block_level_clone_on_another_host_gets_its_own_position() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    archive_on_host(&workspace, "first", 0);
+    let id = wait_for_archivers(&workspace, 1)[0]["id"].take();
+    let mut copy = Command::new("cp");
+    copy.arg("-a").args(["archive", "clone"].map(|name| workspace.get_path(name)));
+    assert!(copy.status().unwrap().success());
+    let sequence = make_deposit(&workspace);
+    archive_on_host(&workspace, "restarted", sequence);
+    workspace.wait_for_status("the position", |status| {
+        status["archivers"][0]["archived_sequence"].as_u64() >= Some(sequence)
+    });
+    assert_eq!(wait_for_archivers(&workspace, 1)[0]["id"], id);
+
+    exchange_files(&workspace, ["archive", "clone"]);
+    make_deposit(&workspace);
+    archive_on_host(&workspace, "second", 0);
+    let archivers = wait_for_archivers(&workspace, 2);
+    assert_eq!(archivers[0]["id"], id);
+    assert!(archivers[0]["location"].as_str().unwrap().starts_with("restarted:"));
 }
 
 #[test]

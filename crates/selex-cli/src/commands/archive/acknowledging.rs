@@ -7,7 +7,7 @@ use std::time::Duration;
 use selex_client::{Accepted, CallError, Identity, Rejection};
 use selex_operations::{Archiver, Registration};
 use selex_types::timing::STALL_TIMEOUT;
-use selex_types::{AdminCommand, ArchiveAcknowledgement, ArchiverId};
+use selex_types::{AdminCommand, ArchiveAcknowledgement, ArchiverId, Sequence};
 use tokio::task::JoinHandle;
 
 use super::describe_other_archive;
@@ -39,6 +39,10 @@ impl Acknowledger {
         })
     }
 
+    pub fn has_caught_up(&self, archiver: &Archiver) -> bool {
+        self.registration.has_caught_up(archiver)
+    }
+
     /// Waits for one attempt to attach the archive, if one is due.
     pub async fn attach_archive(&mut self, archiver: &Archiver) -> anyhow::Result<()> {
         self.start_acknowledgement(archiver);
@@ -58,6 +62,11 @@ impl Acknowledger {
         if let Some(error) = self.wait_for_outcome(archiver).await? {
             queue_warning(format_args!("the archive's position is not confirmed: {error}"));
         }
+        if self.registration.needs_applied_sequence()
+            && let Some(sequence) = self.connection.fetch_status().await.applied_sequence
+        {
+            self.registration.delay_attachment(sequence);
+        }
         self.start_acknowledgement(archiver);
         self.list_new_warnings(archiver).into_iter().for_each(queue_warning);
         Ok(())
@@ -67,13 +76,18 @@ impl Acknowledger {
     pub async fn confirm_position(&mut self, archiver: &Archiver) -> anyhow::Result<()> {
         self.wait_for_outcome(archiver).await?;
         self.start_acknowledgement(archiver);
-        let is_attaching = self.is_attaching();
-        match self.wait_for_outcome(archiver).await? {
-            Some(error) if is_attaching => anyhow::bail!(
-                "the replicas may not keep the later records, so run this command again: {error}"
-            ),
-            Some(error) => eprintln!("warning: the archive's position is not confirmed: {error}"),
-            None => {}
+        while self.running.is_some() {
+            let is_attaching = self.is_attaching();
+            match self.wait_for_outcome(archiver).await? {
+                Some(error) if is_attaching => anyhow::bail!(
+                    "the replicas may not keep the later records, so run this command again: {error}"
+                ),
+                Some(error) => {
+                    eprintln!("warning: the archive's position is not confirmed: {error}")
+                }
+                // A further one is due only under a new identifier.
+                None => self.start_acknowledgement(archiver),
+            }
         }
         self.list_new_warnings(archiver).iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(())
@@ -85,6 +99,7 @@ impl Acknowledger {
 
     fn start_acknowledgement(&mut self, archiver: &Archiver) {
         self.running = self.registration.prepare_acknowledgement(archiver).map(|acknowledgement| {
+            self.registration.record_sent(&acknowledgement);
             let command = AdminCommand::AcknowledgeArchive(acknowledgement.clone());
             let request = self.identity.prepare_admin_request(command);
             let (client, timeout) = (self.connection.client.clone(), self.timeout);
@@ -105,13 +120,27 @@ impl Acknowledger {
                         acknowledgement.archiver
                     );
                 }
-                self.registration.save_identity(archiver)?;
+                self.registration.record_success(archiver)?;
             }
-            Err(CallError::Rejected(Rejection::Failed { failure, .. })) => {
-                anyhow::ensure!(
-                    !acknowledgement.may_attach,
-                    "cannot attach the archive: {failure}"
-                );
+            Err(CallError::Rejected(Rejection::Failed { failure, sequence })) => {
+                let cause = failure.to_string();
+                if cause.ends_with(ArchiveAcknowledgement::SHARED_IDENTIFIER) {
+                    self.registration.separate_identity(archiver)?;
+                    eprintln!(
+                        "warning: {cause}, so this archive is the new archiver {}; if it replaces that \
+                         one, run `archive --detach {}`",
+                        self.registration.get_id(),
+                        acknowledgement.archiver
+                    );
+                    return Ok(None);
+                } else if cause.ends_with(ArchiveAcknowledgement::UNPROTECTED_DATASET) {
+                    eprintln!(
+                        "warning: {cause}, so it must catch up before they keep records for it"
+                    );
+                    self.registration.delay_attachment(Sequence(sequence.0 - 1));
+                } else if acknowledgement.may_attach {
+                    anyhow::bail!("cannot attach the archive: {cause}");
+                }
             }
             Err(error) => return Ok(Some(error)),
         }

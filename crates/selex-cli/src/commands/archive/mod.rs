@@ -84,11 +84,20 @@ pub fn run_command(
             true => applied_sequence.context("too few replicas answer; see `selex status`")?,
             false => until_sequence.unwrap_or(Sequence(u64::MAX)),
         };
-        let is_finished = |archiver: &Archiver| {
-            archiver.sequence() >= until_sequence && (archiver.has_continued() || !is_catching_up)
+        let is_finished = |archiver: &Archiver, acknowledger: &Acknowledger| {
+            archiver.sequence() >= until_sequence
+                && (archiver.has_continued() || !is_catching_up)
+                && (mode != AttachMode::Start || acknowledger.has_caught_up(archiver))
         };
-        follow_history(archiver, &mut acknowledger, &monitor, is_finished).await?;
-        archiver.attach_unnamed().await;
+        // The order may refuse the attachment until the archive has further records.
+        loop {
+            follow_history(archiver, &mut acknowledger, &monitor, mode, is_finished).await?;
+            archiver.attach_unnamed().await;
+            acknowledger.confirm_position(archiver).await?;
+            if is_finished(archiver, &acknowledger) {
+                break;
+            }
+        }
         match archiver.attachment() {
             None | Some(Attachment::Confirmed) => {}
             Some(Attachment::WaitingForOtherArchive { sequence }) => {
@@ -98,7 +107,7 @@ pub fn run_command(
                 "warning: fewer than 2f + 1 replicas confirmed that they keep the later records"
             ),
         }
-        acknowledger.confirm_position(archiver).await
+        anyhow::Ok(())
     })?;
     let last_sequence = archiver.as_ref().map(Archiver::sequence);
     if let Some(sequence) = last_sequence {
@@ -135,10 +144,11 @@ async fn follow_history(
     archiver: &mut Archiver,
     acknowledger: &mut Acknowledger,
     monitor: &ProgressMonitor,
-    is_finished: impl Fn(&Archiver) -> bool,
+    mode: AttachMode,
+    is_finished: impl Fn(&Archiver, &Acknowledger) -> bool,
 ) -> anyhow::Result<()> {
     let mut reported_sequence = None;
-    while !is_finished(archiver) {
+    while !is_finished(archiver, acknowledger) {
         let result = archiver.archive_records().await;
         monitor.set_sequence(archiver.sequence());
         if let Some(range) = archiver.take_superseded_range() {
@@ -161,6 +171,12 @@ async fn follow_history(
                 continue;
             }
             Ok(false) => monitor.record_up_to_date(Instant::now()),
+            // The download has already waited for the timeout, and a deleted version never returns.
+            Err(error @ OperationError::DatasetUnavailable { .. })
+                if mode != AttachMode::Follow =>
+            {
+                return Err(error.into());
+            }
             Err(
                 error @ (OperationError::HistoryUnavailable { .. }
                 | OperationError::DatasetUnavailable { .. }

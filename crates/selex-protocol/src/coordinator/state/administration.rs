@@ -151,7 +151,8 @@ pub fn apply_admin_command(
             return Err("the command needs revision 5; run `selex upgrade activate 5`".into());
         }
         AdminCommand::AcknowledgeArchive(ref acknowledgement) => {
-            control.rules.archivers.apply_acknowledgement(acknowledgement, sequence)?
+            let Rules { archivers, datasets, .. } = &mut control.rules;
+            archivers.apply_acknowledgement(acknowledgement, sequence, datasets)?
         }
         AdminCommand::DetachArchiver { archiver } => {
             control.rules.archivers.detach_archiver(archiver)?

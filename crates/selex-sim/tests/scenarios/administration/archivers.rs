@@ -30,6 +30,9 @@ fn acknowledge_archive(
         archived_sequence,
         may_attach: true,
         replaces_unnamed,
+        previous_sequence: archived_sequence,
+        may_rewind: true,
+        first_pending_dataset: 1,
     };
     run_command(cluster, ADMINISTRATOR, AdminCommand::AcknowledgeArchive(acknowledgement)).unwrap();
 }

@@ -341,6 +341,9 @@ fn create_attachment() -> AdminCommand {
         archived_sequence: Sequence(0),
         may_attach: true,
         replaces_unnamed: false,
+        previous_sequence: Sequence(0),
+        may_rewind: true,
+        first_pending_dataset: 1,
     })
 }
 
@@ -360,6 +363,7 @@ fn archiver_attaches_only_under_revision_5() {
 #[test]
 fn former_version_that_an_archiver_needs_stays_listed() {
     let mut state = State::new();
+    state.apply_command(ADMINISTRATOR, &create_attachment()).unwrap();
     for number in 1..=selex_types::limits::MAX_FORMER_DATASET_COUNT as u32 + 1 {
         let content =
             selex_types::DatasetContent { digest: Default::default(), byte_count: number.into() };
@@ -369,7 +373,6 @@ fn former_version_that_an_archiver_needs_stays_listed() {
         datasets.activate_version("risk", version, Sequence(1)).unwrap();
     }
     let removal = AdminCommand::RemoveDataset { name: "risk".into() };
-    state.apply_command(ADMINISTRATOR, &create_attachment()).unwrap();
     state.assert_refused(removal.clone(), "lacks 128 former versions");
     let archiver = selex_types::ArchiverId([1; 8]);
     state.apply_command(ADMINISTRATOR, &AdminCommand::DetachArchiver { archiver }).unwrap();

@@ -162,6 +162,31 @@ fn placeholder_states_nothing() {
     import_file("positions.csv", "portfolio,instrument,quantity,put_call\n7,0,1,").unwrap();
 }
 
+#[test]
+fn code_0_that_only_some_instruments_have_is_refused_unless_a_type_or_a_strike_explains_it() {
+    let import_codes = |[listed, held]: [[&str; 3]; 2]| {
+        let prices =
+            format!("instrument,price,{}\n0,100,{}\n1,250,{}\n", listed[0], listed[1], listed[2]);
+        let positions = format!(
+            "portfolio,instrument,quantity,{}\n7,0,3,{}\n7,1,-5,{}\n",
+            held[0], held[1], held[2]
+        );
+        import_files(&[("prices.csv", prices.as_bytes()), ("positions.csv", positions.as_bytes())])
+    };
+    let (none, codes, fillers) = (["note", "", ""], ["put_call", "", "0"], ["put_call", "0", "0"]);
+    for files in [[codes, none], [none, codes], [fillers, codes], [["put_call", "N/A", "0"], none]]
+    {
+        assert_error(import_codes(files), "1 has a put_call of 0, unlike 0");
+    }
+    let strikes = ["strike,put_call", ",", "0,0"];
+    let types = ["type,multiplier", "stock,1", "future,1"];
+    for files in [[strikes, codes], [none, strikes], [types, codes]] {
+        assert!(!import_codes(files).unwrap().warnings.contains("put_call"), "{files:?}");
+    }
+    assert!(import_codes([fillers, fillers]).unwrap().warnings.contains("if 0 means a put"));
+}
+
+/// A book of only puts has the same bytes as one of only futures with a filler, which must import.
 /// See journal/bugs/margin3-9-placeholders-refused.md.
 #[test]
 #[should_panic(expected = "the put imports as a future")]

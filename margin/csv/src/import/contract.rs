@@ -24,8 +24,11 @@ pub(super) struct Contract {
     /// By their index in the book's registry of terms, which starts with the ISIN and the exchange.
     identifiers: Box<[OnceLock<Box<[u8]>>]>,
     /// For each of [`OMISSIBLE_TERMS`], whether a position omits it, and whether one states it.
-    /// The last pair is whether a position that nothing marks as an option has a `put_call` of 0.
-    term_usage: [[AtomicBool; 2]; 3],
+    /// The next pair is whether a position that nothing marks as an option has a `put_call` of 0, and the
+    /// last is [`StatedTerms::has_only_zero_code`].
+    term_usage: [[AtomicBool; 2]; 4],
+    /// [`StatedTerms::has_only_zero_code`] of its row in `prices.csv`.
+    listed_zero_code: Option<bool>,
 }
 
 /// A position that leaves these empty, in a file that states them, is in another kind of instrument.
@@ -35,6 +38,8 @@ pub(super) const OMISSIBLE_TERMS: [&str; 2] = ["strike or put_call", "expiry"];
 pub(super) struct StatedTerms<'a> {
     /// Absent if the row does not say.
     pub is_option: Option<bool>,
+    /// Whether `put_call` is 0. Absent if a type, a strike or a letter shows whether the row is of an option.
+    has_only_zero_code: Option<bool>,
     strike: Option<(Cell<'a>, Number)>,
     /// The cell and the canonical value of the linear type, call or put, and the underlying. An empty
     /// value states nothing.
@@ -78,6 +83,8 @@ impl<'a> StatedTerms<'a> {
         let linear_type = (kind, find_linear_type(kind.bytes()).unwrap_or_default().as_bytes());
         is_same_currency.map(|()| Self {
             is_option,
+            has_only_zero_code: (is_option.is_none() && !strike_cell.has_column())
+                .then(|| put_call.bytes() == b"0"),
             strike: strike.map(|strike| (strike_cell, strike)),
             texts: [linear_type, right, (underlying, get_stated_text(underlying))],
             identifiers: [isin, exchange],
@@ -91,13 +98,26 @@ impl Contract {
         Self { identifiers: vec![OnceLock::new(); term_count].into(), ..Self::default() }
     }
 
+    /// Returns the contract of a row of `prices.csv` with `terms`.
+    pub fn from_listing(terms: &StatedTerms, term_count: usize) -> Option<Self> {
+        let contract = Self { listed_zero_code: terms.has_only_zero_code, ..Self::new(term_count) };
+        contract.merge_terms(terms).map(|()| contract)
+    }
+
+    /// Returns for `prices.csv` and `positions.csv` whether a row has `is_zero` as its
+    /// [`StatedTerms::has_only_zero_code`], unless the instrument's row shows whether it is an option.
+    pub fn has_zero_code(&self, is_zero: bool) -> [bool; 2] {
+        let has_position = self.has_term_usage(OMISSIBLE_TERMS.len() + 1, is_zero);
+        [self.listed_zero_code == Some(is_zero), self.listed_zero_code.is_some() && has_position]
+    }
+
     /// Records which of [`OMISSIBLE_TERMS`] a position states. One with a `type` needs no strike.
     #[inline]
     pub fn record_term_usage(&self, terms: &StatedTerms, expiry: Cell) {
         let [(kind, _), (put_call, _), _] = terms.texts;
         let marks_option = (!kind.has_column()).then_some(terms.is_option.is_some());
         let has_zero = terms.is_option.is_none().then(|| put_call.bytes().starts_with(b"0"));
-        let stated = [marks_option, Some(!expiry.is_empty()), has_zero];
+        let stated = [marks_option, Some(!expiry.is_empty()), has_zero, terms.has_only_zero_code];
         for (usage, is_stated) in self.term_usage.iter().zip(stated) {
             // Only a first use writes, so that the threads share the cache line.
             if let Some(flag) = is_stated.map(|is_stated| &usage[usize::from(is_stated)])

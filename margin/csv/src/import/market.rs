@@ -165,6 +165,37 @@ impl Market {
         Self { data, instruments: index, contracts, unit, settlement_counts, listed_count }
     }
 
+    /// FIX writes a put as 0, and no `put_call` for a linear instrument. Other systems fill that column with
+    /// 0 for all linear ones. So a file in which only some of them have it may mark puts.
+    pub fn report_zero_codes(&self, source: &mut Source) {
+        for (index, file_name) in [PRICES.file_name, POSITIONS.file_name].into_iter().enumerate() {
+            let list_names = |is_zero| {
+                let pairs = self.data.instruments.iter().zip(&self.contracts);
+                pairs
+                    .filter(move |(_, it)| it.has_zero_code(is_zero)[index])
+                    .map(|(it, _)| &it.name)
+            };
+            let Some(name) = list_names(true).next() else { continue };
+            let remedy = "if 0 means a put, write P; if it does not, add a type column";
+            match list_names(false).next() {
+                Some(other) => {
+                    let message =
+                        format_args!("{name} has a put_call of 0, unlike {other}; {remedy}");
+                    source.errors.add_file_error(
+                        &source.directory.join(file_name),
+                        "put_call",
+                        message,
+                    );
+                }
+                None => {
+                    let message =
+                        format_args!("a put_call of 0 marks a linear instrument; {remedy}");
+                    source.add_warning(file_name, "put_call", message);
+                }
+            }
+        }
+    }
+
     /// Refuses the positions that omit a term of their instrument, if any position states that term.
     /// They may be in another contract with the same symbol, such as the future of an option.
     pub fn report_omitted_terms(&self, source: &mut Source) {
@@ -272,8 +303,8 @@ fn parse_instrument(
     let (written_price, price) = price?;
     let mut instrument = Instrument::new(name.clone(), price, risk_class?);
     instrument.multiplier = multiplier?;
-    let (terms, contract) = (terms?, Contract::new(term_count));
-    contract.merge_terms(&terms)?;
+    let terms = terms?;
+    let contract = Contract::from_listing(&terms, term_count)?;
     let is_option = terms.is_option.unwrap_or(false);
     instrument.terms = ContractTerms { is_option, is_expired: is_expired?, expiry: expiry_date? };
     if let Some((_, floor)) = floor? {

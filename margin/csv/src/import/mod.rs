@@ -126,6 +126,7 @@ impl Import {
         let positions = positions.map(&mut sort_lots).transpose()?.unwrap_or_default();
         let closed_lots = closed_lots.map(sort_lots).transpose()?.unwrap_or_default();
         market.report_omitted_terms(&mut source);
+        market.report_zero_codes(&mut source);
         let trades = source.open_optional_table(&TRADES).map(|table| {
             let add_trade = |cells: [Cell; _], run: &mut _| {
                 trades::add_trade(

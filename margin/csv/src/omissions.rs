@@ -17,6 +17,9 @@ pub struct Omissions {
     /// Whether a portfolio had a position in a removed instrument, whose final price is lost.
     #[serde(default)]
     pub unusable_portfolios: bool,
+    /// Whether risk arrays may have been removed, so that the next upload had to name its `tail_count`.
+    #[serde(default)]
+    pub tail_count: bool,
 }
 
 impl Default for Omissions {
@@ -26,6 +29,7 @@ impl Default for Omissions {
             reservations: true,
             additional_keys: false,
             unusable_portfolios: false,
+            tail_count: false,
         }
     }
 }

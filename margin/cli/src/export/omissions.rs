@@ -9,17 +9,24 @@ pub enum Omission {
     Reservations,
     AdditionalKeys,
     UnusablePortfolios,
+    TailCount,
 }
 
 impl Omission {
     fn list_from(omissions: Omissions) -> impl Iterator<Item = Self> {
-        let Omissions { idempotency_keys, reservations, additional_keys, unusable_portfolios } =
-            omissions;
+        let Omissions {
+            idempotency_keys,
+            reservations,
+            additional_keys,
+            unusable_portfolios,
+            tail_count,
+        } = omissions;
         let flags = [
             (idempotency_keys, Self::IdempotencyKeys),
             (reservations, Self::Reservations),
             (additional_keys, Self::AdditionalKeys),
             (unusable_portfolios, Self::UnusablePortfolios),
+            (tail_count, Self::TailCount),
         ];
         flags.into_iter().filter_map(|(is_omitted, omission)| is_omitted.then_some(omission))
     }
@@ -43,6 +50,10 @@ impl Omission {
             Self::UnusablePortfolios => {
                 "the portfolios with a position in a removed instrument, including their collateral and \
                  their other positions"
+            }
+            Self::TailCount => {
+                "the tail_count of any removed risk arrays, so an upload that names none gets the default, \
+                 which may lower margins"
             }
         }
     }

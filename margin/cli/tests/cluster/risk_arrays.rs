@@ -103,6 +103,10 @@ fn upload_keeps_the_tail_count_unless_it_names_one() {
     workspace.run_command("dataset remove risk_arrays");
     workspace.run_command(&format!("convert-arrays {source}/risk_arrays.csv --output default.bin"));
     workspace.assert_error("dataset upload risk_arrays default.bin", "name a tail_count");
+    workspace.run_command("export --output export");
+    let import = "init --cluster copy --replicas 4 --import export";
+    workspace.assert_error(import, "--discard tail-count");
+    workspace.run_command(&format!("{import} --discard tail-count"));
     workspace.run_command("dataset upload risk_arrays arrays.bin");
 }
 

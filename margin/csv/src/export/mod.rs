@@ -210,6 +210,8 @@ impl<'a> Exporter<'a> {
                 idempotency_keys: may_have_idempotency_keys(snapshot),
                 reservations: has_reservations,
                 unusable_portfolios: has_unusable_portfolios,
+                tail_count: self.tail_setting.is_none()
+                    && !snapshot.control().rules.datasets.former_versions.is_empty(),
                 additional_keys: (self.clients.values())
                     .any(|record| !record.is_revoked && !record.additional_keys.is_empty()),
             },

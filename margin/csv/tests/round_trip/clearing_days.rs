@@ -221,6 +221,7 @@ fn export_names_the_filled_orders_and_the_keys_that_it_omits() {
         reservations: false,
         additional_keys: false,
         unusable_portfolios: false,
+        tail_count: false,
     };
     assert_eq!(read_omissions(export_files(&source)), none);
 

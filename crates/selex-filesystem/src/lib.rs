@@ -91,12 +91,15 @@ pub fn create_private_file(path: &Path) -> io::Result<File> {
 }
 
 /// Creates the empty file `path` if needed, and waits for its lock, which lasts until the handle is dropped.
+/// The users who may write its directory may take the lock.
 pub fn lock_file(path: &Path) -> io::Result<File> {
     // NFS grants an exclusive lock only to a writable descriptor.
-    let mut options = File::options();
-    options.write(true).create(true).mode(PRIVATE_MODE);
-    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
-    inherit_owner(&file, path)?;
+    let file = match create_private_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            File::options().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?
+        }
+        result => result.and_then(|file| ownership::inherit_writers(&file, path).map(|()| file))?,
+    };
     file.lock().map(|()| file)
 }
 
@@ -136,5 +139,17 @@ mod tests {
         std::fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
         lock_directory(&path).unwrap();
         assert_eq!(get_mode(), 0o750);
+    }
+
+    #[test]
+    fn lock_file_is_for_the_users_who_may_write_its_directory() {
+        for (directory_mode, expected) in [(0o755, 0o600), (0o775, 0o660), (0o777, 0o666)] {
+            let directory = tempfile::tempdir().unwrap();
+            std::fs::set_permissions(&directory, Permissions::from_mode(directory_mode)).unwrap();
+            for _ in 0..2 {
+                let file = lock_file(&directory.path().join("lock")).unwrap();
+                assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, expected);
+            }
+        }
     }
 }

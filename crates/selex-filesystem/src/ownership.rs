@@ -1,8 +1,8 @@
 //! Gives what root creates to the owner of its directory, so that a service user can still use it.
 
-use std::fs::{DirBuilder, File, Metadata};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use crate::sync_directory;
@@ -37,6 +37,19 @@ pub(crate) fn inherit_directory_owner(file: &File, directory: &Path) -> io::Resu
         return Ok(());
     }
     copy_owner(file, &directory)
+}
+
+/// Lets the group and the others that may write the directory of the new `file` at `path` use it.
+pub(crate) fn inherit_writers(file: &File, path: &Path) -> io::Result<()> {
+    let directory = path.with_file_name(".").metadata()?;
+    // This fails for a user outside that group, and the file's own group then gets no access.
+    let has_group = fchown(file, None, Some(directory.gid())).is_ok();
+    match directory.mode() & if has_group { 0o022 } else { 0o002 } {
+        0 => Ok(()),
+        bits => {
+            file.set_permissions(Permissions::from_mode(crate::PRIVATE_MODE | bits | bits << 1))
+        }
+    }
 }
 
 /// Gives `file` the user and group of `source`. It keeps its own if this process may not change them,

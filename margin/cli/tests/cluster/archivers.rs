@@ -122,9 +122,7 @@ fn archive_that_needs_a_deleted_dataset_fails_and_is_not_attached() {
 /// Runs the archiver of `archive` under `host_name`, as in a container or on another host.
 fn archive_on_host(workspace: &Workspace, host_name: &str, until_sequence: u64) {
     let mut command = Command::new("unshare");
-    command
-        .args(["--user", "--map-root-user", "--uts", "sh", "-c"])
-        .current_dir(workspace.get_path(""));
+    command.args(["--map-root-user", "--uts", "sh", "-c"]).current_dir(workspace.get_path(""));
     command.arg(format!(
         "hostname {host_name} && {PROGRAM} archive --cluster cluster --output archive --until-sequence {until_sequence}"
     ));
@@ -145,6 +143,9 @@ fn exchange_files(workspace: &Workspace, names: [&str; 2]) {
 
 #[test]
 fn block_level_clone_on_another_host_gets_its_own_position() {
+    if !crate::containers::can_start_containers() {
+        return;
+    }
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
     archive_on_host(&workspace, "first", 0);

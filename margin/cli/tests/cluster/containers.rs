@@ -20,7 +20,7 @@ fn start_container(workspace: &Workspace, arguments: &str) -> ChildGuard {
     ChildGuard(command.args(["sh", "-c", &script, PROGRAM]).spawn().unwrap())
 }
 
-fn can_start_containers() -> bool {
+pub fn can_start_containers() -> bool {
     let arguments = ["--map-root-user", "--pid", "--mount-proc", "--fork", "true"];
     let is_permitted = Command::new("unshare").args(arguments).status().unwrap().success();
     if !is_permitted {

@@ -31,3 +31,22 @@ Only facts refuse a file, and `confirm` overrides all but the unit and the name,
   warning if under a quarter of its product's options are unusual. Now 6 of the 60 are refused, all with a crash scenario and no future that shows its skew. All 180 copies without the multiplier, in a unit of 100 or with the reversed sign are refused.
 - Not built: a comparison with the active arrays. It would detect a missing multiplier of 2 in an upload, but downloads up to 2 GiB, and the active version may be the wrong one.
 - A dataset under another name is refused only if it has risk arrays. Others get a warning, so that the engine's datasets stay usable in this program.
+
+## Wrong files that no check can tell from right ones
+
+A check has the arrays, and each instrument's price, multiplier, class and whether it is an option. It has no scenarios, strike, right or underlying. In each row, a wrong file for one book has the same bytes as the right file for another with the same market data.
+So a rule that refuses the one refuses the other, and the checks were left as they are.
+
+| Bug | The wrong file | The same bytes are right for |
+|---|---|---|
+| margin3-10 | A future that loses 1,500,000 or gains 2,400,000, with the sign reversed | The mirrored scenarios: a fall of 8% and a rise of 5% |
+| margin3-10 | A call deep in the money, with the sign reversed | A put deep in the money with the same price, under the same scenarios |
+| margin3-1 | A linear instrument, or an option deep in the money, without its multiplier of 2 | Scenarios of half the size. Arrays need not have the shocks of the class |
+| margin3-1 | Any option without its multiplier of 2: worth 28,000, it loses 8,500 and gains 25,600 | An option with the same price that is less leveraged, as with a later expiry |
+| fixes5-4 | An option far out of the money without its multiplier, which loses under half of one unit's price | An option that is further out, whose market price is the smallest increment |
+| Only a warning | A few rows of a chain that lose little, or more than they gain | Long-dated or decaying options. Bounds for each row refused 44 of 60 correct chains, and a daily `--confirm` would disable all checks |
+
+By definition, only two facts hold for every array: a long option loses at most its value, and the unit is the book's. Both are checked. More would need the scenarios and the contracts' terms, which is a new input format.
+
+**`Client::upload_dataset`** is the engine's call for any service, and cannot depend on the margin crates. Only the replicas could stop it, and its requests are those of a client of 0.5, which must keep working.
+A worker's `check_dataset` has neither the market data nor the caller's confirmation. Rust programs call `selex_margin_upload::upload_dataset`.

@@ -13,4 +13,4 @@ A [closing trade](fixes4-2-margin-of-an-omitted-order.md), an amendment, a repea
 
 **Test.** margin/service/tests/service/closing_trades.rs.
 
-**Cost.** The `reserved` of those replies omits such orders. A trade that leaves any position without an array is still an error, also for the counterparty: its reply needs a margin, and a client of 0.5 cannot decode one without.
+**Cost.** The `reserved` of those replies omits such orders. [closing-1](closing-1-trade-that-leaves-an-unvalued-position.md) covers a trade that leaves such a position.

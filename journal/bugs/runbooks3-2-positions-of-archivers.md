@@ -11,9 +11,6 @@
 
 An older copy with a gap now leaves the position where it was. That archiver is then attached and absent, so a full history still refuses clients until it is detached.
 
-**What remains of runbooks3-4.** A clone at the same path on another host has the same files, inode and path as the original in a restarted container, and so has a clone whose original is not mounted and a renamed directory.
-Nothing that the archiver can read tells them apart. A new identifier for each host name would leave a stale archiver, and so refusals for all clients, after every restart of a container. The manual says to delete `archiver.id` in such a clone.
+[Some clones](runbooks3-4-clones-of-an-archive.md) still had their original's identifier.
 
 **Tests.** `archive_with_a_gap_is_not_attached`, `archivers_get_identifiers_after_the_activation`, `new_archive_starts_at_a_checkpoint_with_the_revision_in_force` and `equal_inode_keeps_the_identity_only_under_another_host_name_or_after_a_renaming`.
-
-**Expected to fail:** `block_level_clone_at_the_same_path_on_another_host_gets_another_identity`.

@@ -95,7 +95,8 @@ fn list_dataset_files(workspace: &Workspace) -> Vec<std::path::PathBuf> {
         let process = selex_config::ProcessId::coordinator(selex_types::ReplicaId(index));
         workspace.get_directory().list_data_directories(process).unwrap()
     });
-    let entries = directories.flat_map(|path| path.join("datasets").read_dir().unwrap());
+    let entries =
+        directories.flat_map(|path| path.join("datasets").read_dir().into_iter().flatten());
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
@@ -109,11 +110,11 @@ fn archive_that_needs_a_deleted_dataset_fails_and_is_not_attached() {
         std::fs::write(workspace.get_path("rates.bin"), contents).unwrap();
         workspace.run_command("dataset upload rates rates.bin");
     }
-    // A running replica deletes a version only after about a minute.
-    let is_first = |path: &std::path::PathBuf| path.to_string_lossy().contains("datasets/1-");
-    for path in list_dataset_files(&workspace).into_iter().filter(is_first) {
-        std::fs::remove_file(path).unwrap();
-    }
+    crate::common::wait_until("the deletion of the first version", || {
+        list_dataset_files(&workspace)
+            .iter()
+            .all(|it| !it.to_string_lossy().contains("datasets/1-"))
+    });
     let command = "archive --output archive --until-sequence 0 --timeout 5";
     workspace.assert_error(command, "no replica delivered the dataset");
     assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));

@@ -178,6 +178,11 @@ fn options_book_survives_new_arrays_a_restore_and_an_export() {
     assert_eq!(workspace.call_operation(&format!("clear_legs {SPREAD}"))["status"], "applied");
     workspace.assert_error("call expire_instruments CLZ35-C75=0", "is traded until 2035-");
     workspace.call_operation("expire_instruments CLZ35-C75=0 --confirm");
+    let rows = fs::read_to_string(format!("{EXAMPLES_DIRECTORY}/options/risk_arrays.csv")).unwrap();
+    let rows = rows.split_inclusive('\n').filter(|row| !row.starts_with("CLZ35-C75,"));
+    fs::write(workspace.get_path("unexpired.csv"), String::from_iter(rows)).unwrap();
+    workspace.run_command("convert-arrays unexpired.csv --output unexpired.bin");
+    workspace.run_command("dataset upload risk_arrays unexpired.bin");
     for id in 1..=8 {
         workspace.run_command(&format!("settle --id {id}"));
     }

@@ -63,6 +63,7 @@ fn repeated_expiry_keeps_the_count_of_settlements() {
     for (revision, is_removed) in [(Revision::R4, false), (Revision::R5, true)] {
         let mut fixture = create_fixture().with_revision(revision);
         fixture.call(HOUSE, "expire_instruments", create_prices(&[("C", 5)], false));
+        fixture.upload_risk_arrays(crate::risk_arrays::encode_arrays(&["0"]));
         (1..=5).for_each(|id| _ = settle_book(&mut fixture, id, &[]));
         fixture.call(HOUSE, "expire_instruments", create_prices(&[("C", 5), ("1", 100)], false));
         (6..=8).for_each(|id| _ = settle_book(&mut fixture, id, &[]));

@@ -77,7 +77,7 @@ pub enum OperationError {
     CertificateUnavailable { after: Sequence, epoch: u64 },
     #[error(
         "no replica delivered the dataset with the digest {} in {timeout:?}; check that the \
-         replicas run, or upload it again", content.digest
+         replicas run, and upload it again only if it is still the active version", content.digest
     )]
     DatasetUnavailable { content: selex_types::DatasetContent, timeout: Duration },
     #[error("{path} is locked by another archiver; stop that one or use another directory")]

@@ -191,7 +191,7 @@ impl BackupWriter {
     /// The replicas keep only a limited number of superseded versions for a lease. So a long pass over
     /// the buckets moves to newer checkpoints as it goes, and the next pass fetches what has changed
     /// since. Once passes no longer get shorter, the last one keeps its checkpoint. If the replicas
-    /// have deleted one of its versions all the same, another pass fetches the version that superseded it.
+    /// have deleted one of its versions or datasets all the same, another pass fetches what superseded it.
     async fn fetch_changes(
         &mut self,
         min_sequence: Sequence,
@@ -215,11 +215,23 @@ impl BackupWriter {
                 .update_buckets(&reader, &update, &mut buckets, may_move, &report_progress)
                 .await?;
             if buckets.is_empty() {
-                match self.find_superseding_reader(&reader, &unavailable.versions).await {
-                    Some(next) => reader = next,
-                    None => break unavailable.first_error,
+                if let Some(next) =
+                    self.find_superseding_reader(&reader, &unavailable.versions).await
+                {
+                    reader = next;
+                    continue;
                 }
-                continue;
+                match self.fetch_datasets(reader.checkpoint(), &update, &report_progress).await {
+                    Err(error @ OperationError::DatasetUnavailable { content, .. }) => {
+                        let next =
+                            self.open_reader(Sequence(0), Some(reader.checkpoint())).await.ok();
+                        let next =
+                            next.filter(|it| !list_datasets(it.checkpoint()).contains(&content));
+                        reader = next.ok_or(error)?;
+                        continue;
+                    }
+                    result => break result.map(|()| unavailable.first_error)?,
+                }
             }
             while !buckets.is_empty() {
                 reader = self.open_reader(Sequence(0), Some(reader.checkpoint())).await?;
@@ -230,13 +242,29 @@ impl BackupWriter {
             may_move = started_at.elapsed() <= previous_pass_time / 2;
             previous_pass_time = started_at.elapsed();
         };
-        let checkpoint = reader.checkpoint().clone();
-        let mut contents = list_datasets(&checkpoint);
+        let backup = CreatedBackup {
+            lost_objects: self.buckets.iter().flat_map(|it| it.file.lost_objects.clone()).collect(),
+            fetched_count: update.fetched_count.into_inner(),
+            written_bytes: update.written_bytes.into_inner(),
+            repaired_count: update.repaired_count.into_inner(),
+            checkpoint: reader.checkpoint().clone(),
+        };
+        Ok((backup, first_unavailable))
+    }
+
+    /// Downloads or repairs the datasets of `checkpoint`.
+    async fn fetch_datasets(
+        &mut self,
+        checkpoint: &StableCheckpoint,
+        update: &Update,
+        report_progress: impl Fn(u64, u64),
+    ) -> Result<()> {
+        let mut contents = list_datasets(checkpoint);
         contents
             .retain(|&content| !self.stamps.is_intact(&get_dataset_path(&self.directory, content)));
-        let stored = previous.as_ref().map(list_datasets).unwrap_or_default();
+        let stored = self.committed.as_ref().map(|(it, _)| list_datasets(it)).unwrap_or_default();
         let chunk_counts = contents.iter().map(|it| it.byte_count.div_ceil(CHUNK_BYTES as u64));
-        let mut done_count = u64::from(bucket_count);
+        let mut done_count = u64::from(checkpoint.snapshot.bucket_count());
         let total_count = done_count + chunk_counts.sum::<u64>();
         for content in contents {
             let earlier_count = done_count;
@@ -249,14 +277,7 @@ impl BackupWriter {
             let is_repaired = stored.contains(&content) && done_count > earlier_count;
             update.repaired_count.fetch_add(is_repaired.into(), Ordering::Relaxed);
         }
-        let backup = CreatedBackup {
-            lost_objects: self.buckets.iter().flat_map(|it| it.file.lost_objects.clone()).collect(),
-            fetched_count: update.fetched_count.into_inner(),
-            written_bytes: update.written_bytes.into_inner(),
-            repaired_count: update.repaired_count.into_inner(),
-            checkpoint,
-        };
-        Ok((backup, first_unavailable))
+        Ok(())
     }
 
     /// Leases a checkpoint that covers `min_sequence` and `base`.

@@ -264,6 +264,30 @@ async fn version_that_is_superseded_and_deleted_during_a_backup_is_no_loss() {
 }
 
 #[tokio::test]
+async fn backup_moves_on_from_an_undeliverable_dataset_only_if_a_later_checkpoint_lacks_it() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let content = selex_types::DatasetContent { digest: Default::default(), byte_count: 1 };
+    {
+        let datasets = &mut cluster.lock_state().ledger.control.rules.datasets;
+        datasets.stage_version("rates", content).unwrap();
+        let version = selex_types::DatasetVersion { number: 1, content };
+        datasets.activate_version("rates", version, Sequence(1)).unwrap();
+    }
+    change_objects(&cluster, OBJECT_COUNT, 0);
+    let remote = cluster.connect().with_timeout(Duration::from_secs(3));
+    let error = create_backup(&remote, Sequence(0), directory.path(), |_, _| {}).await.unwrap_err();
+    assert!(error.to_string().contains("no replica delivered the dataset"), "{error}");
+
+    let remove_dataset = |_, _| {
+        let result =
+            cluster.lock_state().ledger.control.rules.datasets.remove_dataset("rates", Sequence(2));
+        result.into_iter().for_each(|()| cluster.execute_requests(1));
+    };
+    create_backup(&remote, Sequence(0), directory.path(), remove_dataset).await.unwrap();
+    assert_latest_state(&cluster, directory.path());
+}
+
+#[tokio::test]
 async fn update_refuses_a_second_writer_and_another_cluster() {
     let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
     let mut writer = BackupWriter::open(&cluster.connect(), directory.path()).unwrap();

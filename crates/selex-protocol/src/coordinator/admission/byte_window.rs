@@ -9,6 +9,9 @@
 //!
 //! Acknowledgements wait for no log write, so they tell slow logs from slow links. The least limit
 //! applies only to unacknowledged blocks, and shrinks while acknowledgements wait in a link's queue.
+//!
+//! Separately connected clients have an initial window each, as their TCP connections do. If thousands shared
+//! one, a step in their load would find it closed, and each would send its requests to all replicas.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ use selex_types::{LocalTime, RoundTripEstimator, Window};
 const DECAY_TIME: Duration = Duration::from_secs(1);
 /// The least limit directly after a final block, unless a link has had a queue.
 const INITIAL_BYTES: usize = 64 << 10;
+/// The initial window of each connected client, unless a link has had a queue.
+const INITIAL_BYTES_PER_CLIENT: usize = 1 << 10;
 const MIN_BYTES: usize = 8 << 10;
 /// A block can raise the base delay only if neither its size nor the limit at its proposal exceeds this.
 const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
@@ -40,6 +45,7 @@ pub(super) struct ByteWindow {
     /// The least limit, and its value after the last timely round trip.
     least: Window,
     timely_least: Window,
+    client_count: usize,
 }
 
 impl Default for ByteWindow {
@@ -54,11 +60,17 @@ impl Default for ByteWindow {
             round_trip,
             least,
             timely_least: least,
+            client_count: 0,
         }
     }
 }
 
 impl ByteWindow {
+    /// Sets the number of separately connected clients.
+    pub fn set_client_count(&mut self, client_count: usize) {
+        self.client_count = client_count;
+    }
+
     /// Records a block that became final `delay` after its proposal.
     pub fn record_final_block(
         &mut self,
@@ -68,7 +80,8 @@ impl ByteWindow {
         now: LocalTime,
     ) {
         let queueing_delay = delay.saturating_sub(self.base_delay);
-        let sum = self.get_limit_bytes(now) + apply_decay(byte_count, queueing_delay, DECAY_TIME);
+        let sum = self.decay_bytes(self.byte_count, now)
+            + apply_decay(byte_count, queueing_delay, DECAY_TIME);
         let is_sample = byte_count <= MAX_SAMPLE_BYTES && self.large_until + delay <= now;
         let prevents_growth = sum <= self.get_least_bytes() && queueing_delay > DECAY_TIME / 2;
         // A vote waits for one or two log writes, so delays without queueing vary by that factor.
@@ -126,7 +139,8 @@ impl ByteWindow {
     ///
     /// Batches share the links with blocks and votes, so they get a part of the limit on blocks. On a slow link,
     /// they also stop at a backlog and after a queue. On a fast one they must not: each client would then send
-    /// to all replicas, which makes a stall or an overload last.
+    /// to all replicas, which makes a stall or an overload last. So only a queue closes the initial windows
+    /// to batches, and late blocks do not.
     pub fn can_forward(
         &self,
         pooled_bytes: usize,
@@ -134,15 +148,27 @@ impl ByteWindow {
         now: LocalTime,
     ) -> bool {
         let limit_bytes = self.get_limit_bytes(now);
-        let fast_link_bytes = limit_bytes.saturating_sub(MAX_SAMPLE_BYTES);
-        pooled_bytes.min(unacknowledged_bytes) < fast_link_bytes / FORWARDING_DIVISOR
+        let fast_link_bytes = (limit_bytes.saturating_sub(MAX_SAMPLE_BYTES) / FORWARDING_DIVISOR)
+            .max(self.sum_initial_windows().saturating_sub(MAX_SAMPLE_BYTES));
+        pooled_bytes.min(unacknowledged_bytes) < fast_link_bytes
             || self.get_least_bytes() == INITIAL_BYTES
                 && pooled_bytes < limit_bytes / FORWARDING_DIVISOR
     }
 
     fn get_limit_bytes(&self, now: LocalTime) -> usize {
+        self.decay_bytes(self.byte_count.max(self.sum_initial_windows()), now)
+    }
+
+    /// Returns the bytes of the clients' initial windows, which close as far as the least limit has shrunk.
+    fn sum_initial_windows(&self) -> usize {
+        self.client_count * INITIAL_BYTES_PER_CLIENT * (self.get_least_bytes() - MIN_BYTES)
+            / (INITIAL_BYTES - MIN_BYTES)
+    }
+
+    /// Returns what remains at `now` of a limit that was `byte_count` at `updated_at`.
+    fn decay_bytes(&self, byte_count: usize, now: LocalTime) -> usize {
         let age = now.duration_since(self.updated_at);
-        apply_decay(self.byte_count, age, self.get_decay_time()).max(MIN_BYTES)
+        apply_decay(byte_count, age, self.get_decay_time()).max(MIN_BYTES)
     }
 
     /// Returns the time constant of the limit, which must outlast a round of blocks to grow.
@@ -158,6 +184,20 @@ fn apply_decay(byte_count: usize, age: Duration, decay_time: Duration) -> usize 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn initial_windows_close_to_blocks_in_a_stall_and_to_batches_after_queues() {
+        let (mut window, now) = (ByteWindow::default(), LocalTime(1 << 50));
+        window.set_client_count(3000);
+        window.record_final_block(0, Duration::ZERO, Duration::ZERO, now);
+        assert_eq!(window.get_limit_bytes(now), 3000 * INITIAL_BYTES_PER_CLIENT);
+        assert_eq!(window.get_limit_bytes(now + 6 * DECAY_TIME), MIN_BYTES);
+        assert!(window.can_forward(2 << 20, 2 << 20, now + 6 * DECAY_TIME));
+        window.record_round_trip(Duration::from_millis(1), now);
+        (0..3).for_each(|_| window.record_round_trip(DECAY_TIME, now));
+        assert_eq!(window.get_limit_bytes(now), INITIAL_BYTES);
+        assert!(!window.can_forward(0, 0, now));
+    }
 
     #[test]
     fn late_acknowledgement_or_backlog_stops_forwarding_only_at_a_low_rate() {

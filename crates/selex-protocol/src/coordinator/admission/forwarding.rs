@@ -68,6 +68,10 @@ pub(super) struct Forwarder {
 }
 
 impl Forwarder {
+    pub fn count_subscribed_connections(&self) -> usize {
+        self.filters.len()
+    }
+
     /// Returns the bytes of the requests that are queued, or may still be on the links.
     fn count_unacknowledged_bytes(&mut self, context: &Context) -> usize {
         let time = context.acknowledged_time.max(context.block_clock - STALL_TIMEOUT);

@@ -642,3 +642,31 @@ fn entry_replica_cannot_subscribe_a_connection_to_requests_of_others() {
         [(ConnectionId(0), false), (ConnectionId(1), false)]
     );
 }
+
+/// See journal/bugs/start-1-new-clients-cause-a-lasting-backlog.md.
+#[test]
+fn idle_replica_forwards_and_proposes_the_first_request_of_each_connected_client() {
+    let mut fixture = Fixture { final_bytes_per_tick: 0, ..Fixture::new() };
+    let (quorums, replica) = (fixture.context.quorums, fixture.context.config.replica);
+    for index in 0..CLIENT_COUNT {
+        let secret = Digest::of_value("secret", &index);
+        let subscription = selex_types::ReplySubscription {
+            proof: Some(AddressProof::new(secret, quorums, replica)),
+            keys: Vec::new(),
+            options: Default::default(),
+        };
+        let Fixture { admission, context, outbox, .. } = &mut fixture;
+        admission.handle_subscription(context, outbox, ConnectionId(index.into()), &subscription);
+    }
+    fixture.advance_clock(Duration::from_secs(60));
+    let request_count = CLIENT_COUNT / 3;
+    for index in 0..request_count {
+        fixture.submit_modified_writes(ClientId(index), [index.into()], |request| {
+            (request.plan.cost_us, request.call_progress.needs_forwarding) = (100, true);
+        });
+    }
+    let actions = fixture.outbox.drain();
+    let forwarded_count =
+        actions.iter().filter(|it| matches!(it, OrderingAction::Forward(_))).count();
+    assert_eq!([forwarded_count, fixture.propose_block().len()], [request_count as usize; 2]);
+}

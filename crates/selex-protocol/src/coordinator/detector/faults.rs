@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, LocalTime, WrongReceipt};
+use selex_types::{FaultKind, LocalTime, Sequence, Timestamp, WrongReceipt};
 
 use crate::Tuning;
 
@@ -19,6 +19,9 @@ pub(super) struct FaultRecord {
     wrong_receipt: Option<WrongReceipt>,
     /// The slot's new member has not been ready yet, so any evidence may concern the replaced key.
     is_member_new: bool,
+    /// The block time of the peer's latest restoration, and the last request that was ordered when it was seen.
+    restored_at: Timestamp,
+    restored_sequence: Sequence,
     /// When the peer last said that it was ready.
     last_ready_at: LocalTime,
     missed_vote_count: u32,
@@ -39,6 +42,15 @@ impl FaultRecord {
         (self.proof, self.is_member_new) = (None, true);
     }
 
+    /// Discards the evidence from before a restoration at `time`, which follows the request `sequence`. A
+    /// replica that lags finds it later than the others, and would demote the peer twice for one fault.
+    pub fn record_restoration(&mut self, time: Timestamp, sequence: Sequence) {
+        if time > self.restored_at {
+            (self.restored_at, self.restored_sequence) = (time, sequence);
+            (self.proof, self.missed_vote_count) = (None, 0);
+        }
+    }
+
     pub fn record_proof(&mut self, kind: FaultKind, now: LocalTime) {
         self.wrong_receipt = self.find_wrong_receipt(now);
         if !self.is_member_new {
@@ -47,6 +59,9 @@ impl FaultRecord {
     }
 
     pub fn record_wrong_receipt(&mut self, receipt: WrongReceipt, now: LocalTime) {
+        if receipt.sequence <= self.restored_sequence {
+            return;
+        }
         self.record_proof(FaultKind::WrongOutcome, now);
         if self.wrong_receipt.is_none_or(|first| first.certified_digest.is_none()) {
             self.wrong_receipt = Some(receipt);

@@ -169,6 +169,11 @@ impl FailureDetector {
         let demoted = context.state.control.get_demoted();
         let (mut suspects, mut slow_workers) = (Vec::new(), Vec::new());
         for replica in context.get_peer_ids().iter() {
+            let record = &context.state.control.replicas[replica.index()];
+            if record.demotion.is_none() {
+                self.faults[replica.index()]
+                    .record_restoration(record.changed_at, context.state.position.sequence);
+            }
             let mut workers = self.rate_workers(context, replica);
             // With the workers sorted by health, most are at least as bad as this one.
             let majority =

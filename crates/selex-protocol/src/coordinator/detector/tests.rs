@@ -133,3 +133,31 @@ fn hedge_delay_exceeds_jitter_but_not_rare_stalls() {
         assert_eq!(harness.context.suspicion.hedge_delay, 24 * MILLISECOND);
     }
 }
+
+/// See journal/bugs/scale-2-scale-3-restart-and-second-demotion.md.
+#[test]
+fn restored_replica_is_reported_only_for_a_request_after_its_restoration() {
+    let mut harness = Harness::new(1);
+    let observe_wrong_receipt = |harness: &mut Harness, sequence| {
+        let receipt = WrongReceipt::new(
+            Sequence(sequence),
+            selex_types::Digest::ZERO,
+            None,
+            Default::default(),
+        );
+        harness.detector.record_observation(
+            &harness.context,
+            PEER,
+            Observation::WrongReceipt(receipt),
+        );
+        harness.run_for(10, |_, _| 0);
+        harness.find_fault(PEER)
+    };
+    assert_eq!(observe_wrong_receipt(&mut harness, 50), Some(FaultKind::WrongOutcome));
+    let state = &mut harness.context.state;
+    state.position.sequence = Sequence(100);
+    state.control.replicas[PEER.index()].changed_at = harness.context.block_clock;
+    assert_eq!(harness.run_for(10, |_, _| 0).suspected, ReplicaSet::EMPTY);
+    assert_eq!(observe_wrong_receipt(&mut harness, 100), None);
+    assert_eq!(observe_wrong_receipt(&mut harness, 101), Some(FaultKind::WrongOutcome));
+}

@@ -662,7 +662,8 @@ fn idle_replica_forwards_and_proposes_the_first_request_of_each_connected_client
     let request_count = CLIENT_COUNT / 3;
     for index in 0..request_count {
         fixture.submit_modified_writes(ClientId(index), [index.into()], |request| {
-            (request.plan.cost_us, request.call_progress.needs_forwarding) = (100, true);
+            (request.plan.cost_us, request.byte_count) = (100, 300);
+            request.call_progress.needs_forwarding = true;
         });
     }
     let actions = fixture.outbox.drain();

@@ -396,3 +396,17 @@ fn keyed_request_that_another_key_may_send_is_admitted_only_from_revision_5_on()
         );
     }
 }
+
+/// See journal/bugs/start-1-new-clients-cause-a-lasting-backlog.md.
+#[test]
+#[should_panic(expected = "requests of the backlog are pooled")]
+fn backlog_of_equal_clients_stays_out_of_the_pool() {
+    let mut fixture = Fixture { lifetime: 10_000 * MILLISECOND, ..create_fixture() };
+    for client in [BUSY, OTHER] {
+        fixture.forward_numbers(client, 1..14);
+    }
+    assert_eq!(fixture.count_arrivals_and_pooled(), (26, 0));
+    fixture.advance_clock(1000 * MILLISECOND);
+    let (_, pooled_count) = fixture.count_arrivals_and_pooled();
+    assert!(pooled_count == 0, "{pooled_count} requests of the backlog are pooled");
+}

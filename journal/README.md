@@ -171,6 +171,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [simulation](simulation.md) | The seeded simulation, and what it found |
 | [planted-bugs](planted-bugs.md) | Whether the tests find planted bugs |
 | [changed-tests](changed-tests.md) | Whether changed tests are as strict as before, and scenarios that depended on their seed |
+| [cost-after-recovery](cost-after-recovery.md) | Comparing each random run with a new cluster |
 | [checker](checker.md) | Checking a recorded history in parallel |
 | [load-generator](load-generator.md) | The load generator and the benchmark's method |
 | [trading-day-benchmark](trading-day-benchmark.md) | Keys in the benchmark and the checker, the soak's seed, and the profile of `trading_day` |

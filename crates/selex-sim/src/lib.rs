@@ -26,6 +26,7 @@ mod queue;
 mod random_faults;
 mod random_run;
 mod replacement;
+mod request_cost;
 mod resources;
 mod service;
 mod simplex;

@@ -15,7 +15,10 @@ const MAX_BLOCK_AGE: Duration = Duration::from_secs(12);
 /// Repeated demotions have a long backoff.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(300);
 
-const RECOVERY_RATE: u32 = 80;
+/// Returns a load that every simulated cluster can execute.
+pub(crate) fn create_light_load() -> Load {
+    Load { cost_us: 1000..=3000, zipf_exponent: 0.0, ..Load::new(80) }
+}
 
 fn check_condition(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
     if condition { Ok(()) } else { Err(describe()) }
@@ -56,10 +59,10 @@ impl Cluster {
         })
     }
 
-    /// Offers a load that every simulated cluster can execute, until it keeps up for a second.
+    /// Offers a light load until the cluster keeps up for a second.
     #[track_caller]
     pub fn wait_until_throughput_recovers(&mut self) -> Duration {
-        let load = Load { cost_us: 1000..=3000, zipf_exponent: 0.0, ..Load::new(RECOVERY_RATE) };
+        let load = create_light_load();
         self.run_until(LIVENESS_TIMEOUT, |cluster| {
             let first = cluster.get_submissions().len();
             let report = cluster.run_load(&load, Duration::from_secs(1));

@@ -80,6 +80,7 @@ impl Cluster {
         message: PeerMessage,
         is_urgent: bool,
     ) {
+        self.usage.message_count += 1;
         let delivery = self.apply_behaviors(node, message, |behavior, sender, message| {
             behavior.rewrite_peer_message(sender, recipient, message)
         });
@@ -153,6 +154,7 @@ impl Cluster {
         recipient: WorkerAddress,
         message: FetchMessage,
     ) {
+        self.usage.message_count += 1;
         let sender = WorkerAddress { replica: self.nodes[node].replica, worker };
         let (delivery, targets) = if recipient.replica == sender.replica {
             (Some(Delivery { message, delay: Duration::ZERO }), vec![node])

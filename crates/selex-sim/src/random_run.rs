@@ -112,6 +112,8 @@ fn run_seed_with_options(seed: u64, change_options: impl FnOnce(Options) -> Opti
     cluster.run_workload(MAX_STEP_DURATION, rate);
     cluster.wait_until_throughput_recovers();
     cluster.wait_until_settled();
+    cluster.wait_until_request_cost_recovers();
+    cluster.wait_for_all_answers();
     RunSummary {
         request_count: cluster.get_submissions().len(),
         duration: cluster.now().duration_since(start),

@@ -81,10 +81,12 @@ fn scramble(value: u64) -> u64 {
     value.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32
 }
 
-/// Totals over all workers since the cluster started.
+/// Totals since the cluster started.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Usage {
     pub execution_count: u64,
+    /// Between coordinators, without those of the agreement, and between workers.
+    pub message_count: u64,
     pub fetched_bytes: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,

@@ -1,6 +1,6 @@
 //! Carries messages between the client's tracker and the replicas, and runs its timer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub(super) struct Links {
     timeout_at: Timestamp,
     /// The digests of the whole attempts whose signatures are valid.
     signed: BTreeSet<Digest>,
+    /// When the latest proof of a reply address reaches each node.
+    proof_arrivals: BTreeMap<NodeId, Timestamp>,
     outbound: WorkQueue,
     outbound_bytes_per_second: u64,
     outbound_delay: Duration,
@@ -60,6 +62,7 @@ impl Links {
             connect_at: Timestamp(0),
             timeout_at: Timestamp(u64::MAX),
             signed: BTreeSet::new(),
+            proof_arrivals: BTreeMap::new(),
             outbound: WorkQueue::default(),
             outbound_bytes_per_second: u64::MAX,
             outbound_delay: Duration::ZERO,
@@ -264,7 +267,12 @@ impl Cluster {
             let link_delay = links.outbound.enqueue_work(now, duration).duration_since(now)
                 + links.outbound_delay;
             let link_delay = self.queue_client_message(node, &message, link_delay);
-            for delay in self.draw_arrivals() {
+            let mut delays = Vec::from_iter(self.draw_arrivals().map(|delay| link_delay + delay));
+            if matches!(&message, ClientMessage::Subscribe(it) if it.proof.is_some()) {
+                delays =
+                    vec![self.order_address_proof(node, *delays.first().unwrap_or(&link_delay))];
+            }
+            for delay in delays {
                 let event = match (&message, submitted.clone()) {
                     (_, Some(Ok(submitted))) => NodeEvent::Submitted(submitted),
                     (_, Some(Err(invalid))) => {
@@ -289,9 +297,18 @@ impl Cluster {
                     }
                     _ => unreachable!("the tracker sends no query"),
                 };
-                self.schedule_on_node(node, link_delay + delay, event);
+                self.schedule_on_node(node, delay, event);
             }
         }
+    }
+
+    /// Returns `delay`, or a longer one that keeps the order of the proofs for `node`. A confirmation names no
+    /// address, so the client relies on its connection to deliver each proof once and in order.
+    fn order_address_proof(&mut self, node: NodeId, delay: Duration) -> Duration {
+        let now = self.now();
+        let arrival = self.clients.links.proof_arrivals.entry(node).or_default();
+        *arrival = (now + delay).max(*arrival);
+        arrival.duration_since(now)
     }
 
     fn check_submission(

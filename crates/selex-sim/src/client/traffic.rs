@@ -107,7 +107,9 @@ impl Cluster {
         delay: Duration,
     ) -> Duration {
         let (now, traffic) = (self.now(), &mut self.clients.traffic);
-        *traffic.counts.0.entry((direction, kind)).or_default() += 1;
+        // A twin shares its member's connection.
+        let is_member = self.members.contains(&node);
+        *traffic.counts.0.entry((direction, kind)).or_default() += usize::from(is_member);
         let queue = traffic.queues.entry((node, direction)).or_default();
         queue.enqueue_work(now + delay, traffic.message_duration).duration_since(now)
     }

@@ -6,6 +6,7 @@
 
 mod thread_cache;
 
+use std::alloc::Layout;
 use std::time::{Duration, Instant};
 
 use procfs::process::Process;
@@ -33,6 +34,24 @@ const MIN_FAULT_DURATION: Duration = Duration::from_micros(100);
 pub fn delay_purging() {
     // SAFETY: the call is unsafe only concurrently with other threads, and `main` makes it first.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+}
+
+/// Returns whether a block is exempt from [`delay_purging`]. mimalloc does not reliably reuse one of this size.
+fn is_large_block(layout: Layout) -> bool {
+    layout.size() > HEADROOM_BYTES
+}
+
+/// Returns the whole huge pages of a large block to the operating system.
+///
+/// # Safety
+///
+/// The caller owns `block`, which has `layout`, and does not read it again.
+#[cold]
+unsafe fn release_pages(block: *mut u8, layout: Layout) {
+    let offset = block.addr().wrapping_neg() % HUGE_PAGE_BYTES;
+    let byte_count = (layout.size() - offset) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    // SAFETY: the range is within the block. After a failure, mimalloc purges it later.
+    _ = unsafe { madvise(block.add(offset).cast(), byte_count, Advice::LinuxDontNeed) };
 }
 
 /// Starts a thread that keeps resident the memory into which the heap grows next.
@@ -67,5 +86,36 @@ fn populate_headroom() {
         if started_at.elapsed() >= MIN_FAULT_DURATION {
             std::thread::sleep(started_at.elapsed());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use procfs::process::{MemoryPageFlags, PageInfo};
+
+    use super::*;
+
+    fn compute_resident_share(addresses: &Range<*const u8>) -> f64 {
+        let [first, end] = [addresses.start, addresses.end]
+            .map(|address| address.addr() / procfs::page_size() as usize);
+        let pages =
+            Process::myself().unwrap().pagemap().unwrap().get_range_info(first..end).unwrap();
+        let is_resident = |page: &&PageInfo| matches!(page, PageInfo::MemoryPage(flags) if flags.contains(MemoryPageFlags::PRESENT));
+        pages.iter().filter(is_resident).count() as f64 / pages.len() as f64
+    }
+
+    #[test]
+    fn large_block_leaves_memory_when_it_is_moved_or_freed() {
+        let mut block = std::hint::black_box(vec![7u8; 2 * HEADROOM_BYTES]);
+        let first_addresses = block.as_ptr_range();
+        assert!(compute_resident_share(&first_addresses) > 0.5);
+        block.reserve_exact(HEADROOM_BYTES);
+        assert!(compute_resident_share(&first_addresses) < 0.5);
+        assert!(block.iter().all(|&byte| byte == 7));
+        let second_addresses = block.as_ptr_range();
+        drop(block);
+        assert!(compute_resident_share(&second_addresses) < 0.5);
     }
 }

@@ -9,6 +9,8 @@ use std::cell::Cell;
 
 use mimalloc::MiMalloc;
 
+use super::{is_large_block, release_pages};
+
 /// The alignment of every cached block, and the distance between the smallest classes.
 const ALIGNMENT: usize = 16;
 const MAX_BLOCK_BYTES: usize = 8 << 10;
@@ -106,8 +108,13 @@ unsafe impl GlobalAlloc for ThreadCachingAllocator {
         if class
             .is_none_or(|class| STACKS.try_with(|it| it.0[class.index].try_push(block)) != Ok(true))
         {
-            // SAFETY: mimalloc has allocated the block.
-            unsafe { libmimalloc_sys::mi_free(block.cast()) }
+            // SAFETY: mimalloc has allocated the block with `layout`, and nothing reads it again.
+            unsafe {
+                if is_large_block(layout) {
+                    release_pages(block, layout);
+                }
+                libmimalloc_sys::mi_free(block.cast())
+            }
         }
     }
 
@@ -132,8 +139,10 @@ unsafe impl GlobalAlloc for ThreadCachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(byte_count, layout.align());
             match (SizeClass::from_layout(layout), SizeClass::from_layout(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, byte_count),
-                (old_class, new_class) if old_class == new_class => block,
+                (None, None) if !is_large_block(layout) => {
+                    MiMalloc.realloc(block, layout, byte_count)
+                }
+                (Some(old_class), Some(new_class)) if old_class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);
                     if !new_block.is_null() {

@@ -139,3 +139,19 @@ Stolen time was high and uneven, and two runs give release 0.5 a narrow range, s
   and release 0.5 reached 1,586 to 1,647/s in `peak` and 25,153 to 26,226/s in `trading_day` in the first measurement above.
 - The ranges of all other figures overlap, so they show neither a gain nor a loss. The worst p99 was higher with `44127e4e` in `peak` at 1,400/s (252 against 136 ms),
   in `trading_day` at 15,000/s (306 against 130 ms) and in `hot_account` (151 against 79 ms).
+
+## `trading_day` again
+
+`7589a74f` ran with and without [hedges on idle threads](hedging-with-idle-capacity.md), alternating with release 0.5. The phases were `7500:2 15000:2 15000:6`, and the seeds 845201 to 845203. Every reply was checked, without a violation.
+
+| At 15,000/s | Release 0.5 | `7589a74f` | Without those hedges |
+|---|---|---|---|
+| p50, ms | 61.0; 30.6; 28.3 | 28.6; 30.2; 30.7 | 54.9; 28.5; 30.0 |
+| p99, ms | 310; 231; 48 | 47; 238; 224 | 366; 45; 48 |
+| CPU time per request, µs | 148.1; 135.5; 140.1 | 143.7; 140.8; 140.0 | 145.7; 140.8; 144.0 |
+| Executions per request | 4.06; 4.03; 4.03 | 4.21; 4.23; 4.21 | 3.96; 4.02; 4.02 |
+| Network bytes per request | 5,042; 5,090; 5,128 | 5,511; 5,521; 5,502 | 5,023; 5,139; 5,140 |
+| Stolen time, s | 5.4; 1.2; 0.3 | 0.8; 0.2; 0.3 | 14.6; 0.5; 1.8 |
+
+The higher p50 and CPU time did not recur. The hedges cost 5% more executions and 8% more network bytes here, and gain nothing that these runs show. They stay on.
+With either commit, some runs have a p99 of about 230 ms instead of 47, with 115 ms in agreement. Its cause is not known.

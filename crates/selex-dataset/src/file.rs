@@ -27,7 +27,7 @@ pub struct DatasetFile {
     path: PathBuf,
     content: DatasetContent,
     chunks: Mutex<Chunks>,
-    /// The space for the missing chunks, from [`Self::begin_transfer`] on.
+    /// The space for the missing chunks, from [`Self::reserve_space`] on.
     reservation: SpaceReservation,
 }
 
@@ -149,6 +149,11 @@ impl DatasetFile {
             return Err(DatasetError::WrongBytes);
         }
         self.chunks.lock().expected = Some(chunk_digests);
+        self.reserve_space()
+    }
+
+    /// Reserves the disk space for the missing chunks, and returns their indexes.
+    pub fn reserve_space(&self) -> Result<Vec<u32>> {
         let missing = self.list_missing_chunks();
         if !missing.is_empty() {
             let result = self.prepare_directory((missing.len() * CHUNK_BYTES) as u64);

@@ -24,7 +24,8 @@ struct State {
     staged_name: Option<String>,
     rejection: Option<String>,
     dataset: Option<Arc<Dataset>>,
-    /// The first verification has finished, so `is_stored` describes the file.
+    /// The first verification has finished, so `is_stored` describes the file. An active version has
+    /// then reserved its space, if it fits.
     is_checked: bool,
     is_stored: bool,
     scrub_request_count: u64,
@@ -33,6 +34,10 @@ struct State {
 }
 
 impl State {
+    fn is_active(&self) -> bool {
+        self.is_needed_in_memory && self.staged_name.is_none()
+    }
+
     fn needs_load(&self) -> bool {
         self.is_needed_in_memory && self.dataset.is_none()
     }
@@ -91,6 +96,18 @@ impl LocalCopy {
         })
     }
 
+    /// Call it before a transfer. A staged or former version must not take the space of an active one.
+    pub async fn wait_for_active_reservations(&self, shared: &Shared) {
+        if self.state.borrow().is_active() {
+            return;
+        }
+        let states = shared.list_copies().into_iter().map(|copy| copy.state.subscribe());
+        // A deleted copy ends the wait with an error.
+        for mut state in Vec::from_iter(states) {
+            drop(state.wait_for(|state| state.is_checked || !state.is_active()).await);
+        }
+    }
+
     /// Runs until it is aborted.
     pub async fn maintain_copy(self: Arc<Self>, shared: Arc<Shared>) {
         let mut changes = self.state.subscribe();
@@ -108,6 +125,7 @@ impl LocalCopy {
                     sleep(REFRESH_INTERVAL).await;
                 }
             }
+            self.wait_for_active_reservations(&shared).await;
             self.download_chunks(&shared).await;
         }
     }
@@ -125,6 +143,11 @@ impl LocalCopy {
         });
         let result = result.await;
         let (is_stored, bytes) = result.as_ref().cloned().unwrap_or_default();
+        if !is_stored && self.state.borrow().is_active() {
+            // The download repeats this, and reports a failure.
+            let file = self.file.clone();
+            drop(run_blocking(move || file.reserve_space()).await);
+        }
         let (staged_name, service) = (self.state.borrow().staged_name.clone(), service.clone());
         let upload = staged_name.zip(bytes.clone());
         let rejection = run_blocking(move || {

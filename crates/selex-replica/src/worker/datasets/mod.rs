@@ -156,3 +156,46 @@ impl DatasetStore {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_faults::FaultSwitch;
+    use selex_testing::IncrementService;
+    use selex_types::{ClusterId, Digest};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn active_version_gets_the_disk_space_before_a_staged_or_former_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let statistics = rustix::fs::statvfs(directory.path()).unwrap();
+        let content = DatasetContent {
+            digest: Digest::ZERO,
+            byte_count: statistics.f_bavail * statistics.f_frsize / 3 * 2,
+        };
+        let [former, active, staged] = [1, 2, 3].map(|number| DatasetVersion { number, content });
+        let service = Arc::new(IncrementService { object_bytes: 8 });
+        let faults = FaultInjector::new(FaultSwitch::new(false), ReplicaId(0));
+        let endpoint = Endpoint::new(ClusterId([0; _]), None);
+        let mut store = DatasetStore::open(
+            directory.path().join("datasets"),
+            service,
+            u64::MAX,
+            endpoint,
+            faults,
+        )
+        .unwrap();
+        store.apply_assignment(&DatasetAssignment {
+            loaded: vec![active, staged],
+            staged: vec![("rates".into(), staged)],
+            retained: vec![former],
+            last_deletable_number: 0,
+        });
+        for version in [staged, former, active] {
+            let copy = store.shared.lock_copies()[&version].0.clone();
+            copy.wait_for_active_reservations(&store.shared).await;
+            let result = copy.file.reserve_space().map(drop);
+            assert_eq!(result.is_ok(), version == active, "version {}: {result:?}", version.number);
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_dataset::{
-    CONNECTION_LIMITS, DatasetFile, DatasetRequest, DatasetResponse, get_chunk_range, run_blocking,
+    CONNECTION_LIMITS, DatasetRequest, DatasetResponse, get_chunk_range, run_blocking,
 };
 use selex_transport::{Connection, Priority};
 use selex_types::timing::IDLE_TIMEOUT;
@@ -86,13 +86,14 @@ async fn answer_request(
             Ok(DatasetResponse::Chunk(chunk))
         }
         DatasetRequest::BeginUpload(version, digests) => {
-            let file = find_target(shared, requester, version)?;
-            let missing = run_blocking(move || file.begin_transfer(digests)).await;
+            let copy = find_target(shared, requester, version)?;
+            copy.wait_for_active_reservations(shared).await;
+            let missing = run_blocking(move || copy.file.begin_transfer(digests)).await;
             missing.map(DatasetResponse::MissingChunks)
         }
         DatasetRequest::PutChunk(version, index, chunk) => {
-            let file = find_target(shared, requester, version)?;
-            let result = run_blocking(move || file.write_chunk(index, &chunk)).await;
+            let copy = find_target(shared, requester, version)?;
+            let result = run_blocking(move || copy.file.write_chunk(index, &chunk)).await;
             result.map(|()| DatasetResponse::ChunkWritten)
         }
     };
@@ -109,10 +110,10 @@ fn find_target(
     shared: &Shared,
     requester: Requester,
     version: DatasetVersion,
-) -> Result<Arc<DatasetFile>, String> {
+) -> Result<Arc<LocalCopy>, String> {
     if requester.is_some() {
         return Err("only an administrator may upload a dataset".into());
     }
-    let file = shared.lock_copies().get(&version).map(|(copy, _)| copy.file.clone());
-    file.ok_or_else(|| format!("version {} is not staged there", version.number))
+    let copy = shared.lock_copies().get(&version).map(|(copy, _)| copy.clone());
+    copy.ok_or_else(|| format!("version {} is not staged there", version.number))
 }

@@ -90,6 +90,13 @@ Three scenarios of `entry_replicas.rs` were run with 21 other seeds. Every reque
 | `client_keeps_its_entry…` | 6 | In four, the slow cluster was not slow enough for the set-up's assertion. In two, the client changed its entry replica |
 | `proposals_omit…` | 2 | One more proposal than the limit waited for a fetch |
 
+With relayed replies, and 20 other starts of the search for a seed, they failed 7, 1 and 1 times. The tests are unchanged.
+
+- `request_passes_f_censoring…` failed only in its set-up. In five of the seven, an entry replica that withholds its batches proposed the request itself, as the leader. If those replicas also censor as leaders, those five pass.
+  But that is another scenario, since a call then waits for their terms: of 31 seeds, two took 264 and 685 ms. The other two set-up failures were not traced.
+- `client_keeps_its_entry…` changed its entry replica once, with no poll and no further submission. By reading, a late echo from the rise of the delay does that, which costs no message.
+- `proposals_omit…` had two view timeouts while every block waited for the voter that lacks the batches.
+
 ## A client test that lost markers
 
 `backlog_far_beyond_the_reply_quota…` failed in 11 of 120 runs after the probes. Its loop dropped the markers that answers and refusals had caused, so the link stayed full until a later marker: that of a poll after 250 ms before, and the periodic one after 1 s now.

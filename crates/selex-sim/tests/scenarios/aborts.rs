@@ -378,7 +378,16 @@ fn promises_of_all_other_replicas_do_not_abort_the_result_of_an_isolated_one() {
     let (replicas, replier) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[1]);
     let stalled = accept_write_during_stall(&mut cluster, 1);
     cluster.cut_links(ReplicaSet::single(replier), replicas.without(replier));
-    expire_watchdogs(&mut cluster, stalled);
+    cluster.run_for(STALL_DURATION);
+    for replica in stalled.iter() {
+        // The voters must know after their restarts that they have never answered the request.
+        cluster.save_final_abort_votes(replica);
+        cluster.expire_watchdog(replica);
+    }
+    cluster.run_for(3 * SECOND);
+    for replica in stalled.iter() {
+        assert_eq!(cluster.get_status(replica).unanswered_requests, [Sequence(1)]);
+    }
     assert_write_outlasts_stall(cluster, stalled);
 }
 

@@ -232,6 +232,23 @@ fn overdue_request_is_a_partial_outage_although_a_liar_claims_its_bucket() {
 }
 
 #[test]
+fn request_that_stays_unfinished_after_a_restart_is_a_partial_outage() {
+    let mut cluster = start_cluster(1);
+    let running = cluster.get_replicas().without(ReplicaId(3));
+    cluster.crash_replica(ReplicaId(3), DataLoss::None);
+    crate::stalls::set_stalling(&mut cluster, running, true);
+    cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(3 * SECOND);
+    restart_replicas(&mut cluster, running, DataLoss::None);
+    for (duration, expected) in [(5 * SECOND, false), (8 * SECOND, true)] {
+        cluster.run_for(duration);
+        for replica in running.iter() {
+            assert_eq!(cluster.get_status(replica).progress.has_overdue_request, expected);
+        }
+    }
+}
+
+#[test]
 fn start_and_tolerated_worker_failure_are_no_partial_outage() {
     let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
     cluster.run_workload(SECOND, 50);

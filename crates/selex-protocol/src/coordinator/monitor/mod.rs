@@ -19,11 +19,12 @@ pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
 use selex_types::timing::{GRACE_PERIOD, POLL_INTERVAL, REFRESH_INTERVAL, STALL_TIMEOUT};
 use selex_types::{
     DemotionEvent, DurationHistogram, Height, LocalTime, MAX_BLOCK_TIME_LAG, Outage, Progress,
-    ReplicaId, ReplicaSet, ScrubStatus, Stage, Timestamp,
+    ReplicaId, ReplicaSet, ScrubStatus, Sequence, Stage, Timestamp,
 };
 pub(super) use traffic::TrafficMonitor;
 pub use traffic::TrafficReport;
 
+use super::tracker::StoredRequest;
 use super::{Context, Outbox, RequestLog};
 
 /// A request waits for the blocks in progress and then for its own, and those delays vary.
@@ -40,6 +41,13 @@ pub(super) fn compute_stall_threshold(ordering_delay: Duration) -> Duration {
     GRACE_PERIOD.max(ordering_delay * OUTAGE_ORDERING_DELAY_COUNT)
 }
 
+/// Iterates over the uncertified requests with a normal priority, oldest first.
+fn iter_unfinished_calls(log: &RequestLog) -> impl Iterator<Item = &StoredRequest> {
+    log.iter_open().filter(|stored| {
+        !stored.tally.is_certified() && !stored.request.request.body.has_low_priority()
+    })
+}
+
 pub(super) struct ProgressMonitor {
     ordering_delay: Duration,
     /// It changes only with a new block, so a rise of `ordering_delay` alone ends no outage.
@@ -48,6 +56,8 @@ pub(super) struct ProgressMonitor {
     working_until: Vec<LocalTime>,
     /// The first and the last time at which requests waited since one finished.
     stall: Option<Range<LocalTime>>,
+    /// The first of [`iter_unfinished_calls`], and since when it has been the first.
+    first_call: Option<(Sequence, LocalTime)>,
     /// The last applied block, and the block clock when it was first seen.
     last_block: (Height, Timestamp),
     /// When the checkpoint backlog was last below its limit.
@@ -71,6 +81,7 @@ impl ProgressMonitor {
             stall_threshold: GRACE_PERIOD,
             working_until: vec![context.now; context.quorums.replica_count],
             stall: None,
+            first_call: None,
             last_block: (context.state.position.height, context.state.position.time),
             admission_open_at: context.now,
             overloaded_until: context.now,
@@ -142,6 +153,10 @@ impl ProgressMonitor {
         if pooled_count + log.uncertified_count > context.blocked.count_requests() {
             self.stall.get_or_insert(context.now..context.now).end = context.now;
         }
+        let first = iter_unfinished_calls(log).next().map(|stored| stored.sequence);
+        if self.first_call.map(|(sequence, _)| sequence) != first {
+            self.first_call = first.map(|sequence| (sequence, context.now));
+        }
         let is_admission_closed = context.checkpoint_backlog >= 1.0;
         if !is_admission_closed {
             self.admission_open_at = context.now;
@@ -175,19 +190,21 @@ impl ProgressMonitor {
         let get_age_ms = |time| context.block_clock.duration_since(time).as_millis() as u64;
         let oldest = log.iter_open().find(|stored| !stored.tally.is_certified());
         let checkpoint = context.state.base.position();
-        // A request that no client sent to this process is one that it executes again after a start.
-        let mut calls = log.iter_open().filter(|stored| {
-            !stored.tally.is_certified() && !stored.request.request.body.has_low_priority()
-        });
-        let oldest_call = calls.find(|stored| stored.request.received_at.is_some());
+        // A request that no client sent to this process is one that it executes again after a start. It
+        // is old even if that goes well, so it counts only once it has held the replay up.
+        let oldest_call =
+            iter_unfinished_calls(log).find(|stored| stored.request.received_at.is_some());
+        let is_replay_blocked =
+            self.first_call.is_some_and(|(_, time)| context.now > time + STALL_TIMEOUT);
         let late_reply_percent = self.late_replies.compute_percent();
         Progress {
             outage: self.find_outage(context),
             unconfirmed_epoch: self.find_unconfirmed_epoch(context),
             is_overloaded: context.now < self.overloaded_until || late_reply_percent > 0,
             late_reply_percent,
-            has_overdue_request: oldest_call
-                .is_some_and(|stored| context.block_clock > stored.block_time + STALL_TIMEOUT),
+            has_overdue_request: is_replay_blocked
+                || oldest_call
+                    .is_some_and(|stored| context.block_clock > stored.block_time + STALL_TIMEOUT),
             max_fault_count: context.quorums.max_faults() as u8,
             voters: ReplicaSet::EMPTY,
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),

@@ -19,4 +19,13 @@ Taking the statement back is not safe either. A replica fails a later request fo
 fetched it would certify two outcomes. A safe design decides each such request by an [ordered abort](../ordered-aborts.md), lets checkpoints claim the unchanged version without its bytes,
 and repairs the bucket once the copy is readable. It was not built. Even then, checkpoints must wait for a request that may have been answered, since they would discard its block.
 
+**A second failed attempt,** since blocks now list losses and returns. A worker reported an unreadable copy as absent. The last copy was unreadable for 60 s in the simulator, and all replicas restarted once it was readable again. One seed each:
+
+| The request on the object | Today | With the attempt |
+|---|---|---|
+| A new write | Checkpoints stop. The object is intact afterwards | Checkpoints continue. The object is intact afterwards |
+| An accepted transfer, which a power loss makes the replicas execute again | Checkpoints stop. Both objects are intact afterwards | Checkpoints continue. **Both objects stay lost** |
+
+So returns have removed the first attempt's flaw, but a transient error would lose an accepted write. The search would have to tell an unreadable copy from an absent one, and the votes would have to allow only `InputLost` for it. That needs a revision, and was not built.
+
 **Expected to fail:** `checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector`.

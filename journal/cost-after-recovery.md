@@ -16,6 +16,7 @@ In 376 seeds, the best period's ratio was at most 1.03 for executions and 1.07 f
 | Finding | Cause | Change |
 |---|---|---|
 | In 2 of 172 seeds, every request polled for ever, and took 2.5 times as long | The simulator reordered the proofs of two reply addresses after two replacements, so a replica kept the older key. A connection cannot do that | The simulator delivers those proofs once and in order |
+| With the real agreement, one seed had up to twice the submissions | [forwarding-1](bugs/forwarding-1-slow-recovery-after-a-queue.md) | Fixed |
 | One seed had twice the submissions | A stopped twin's messages were counted | They are not |
 | In a quarter of the seeds, the clients' messages in both directions stayed at 1.1 times or more, and at up to 5.5 times with full execution | A client [distrusts](relayed-replies.md) a replica for 60 s after its last failure, and another one replies in its place | None, so **replies miss the target of 10 s,** and are not compared |
 

@@ -30,6 +30,9 @@ const MIN_BYTES: usize = 8 << 10;
 const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
 /// What a timely round trip restores of the least limit. There are at least four per second.
 const RECOVERY_STEP_BYTES: u64 = 256;
+/// What one restores that has waited at most [`MAX_IDLE_DELAY`], so that all returns within 7 s.
+const IDLE_RECOVERY_STEP_BYTES: u64 = 2 << 10;
+const MAX_IDLE_DELAY: Duration = Duration::from_millis(10);
 const FORWARDING_DIVISOR: usize = 4;
 
 pub(super) struct ByteWindow {
@@ -112,8 +115,9 @@ impl ByteWindow {
         if has_risen {
             self.least = self.timely_least;
         }
-        self.least
-            .grow_to((self.least.get_limit() + RECOVERY_STEP_BYTES).min(INITIAL_BYTES as u64));
+        let is_idle = round_trip <= self.round_trip.get_estimate() + MAX_IDLE_DELAY;
+        let step_bytes = if is_idle { IDLE_RECOVERY_STEP_BYTES } else { RECOVERY_STEP_BYTES };
+        self.least.grow_to((self.least.get_limit() + step_bytes).min(INITIAL_BYTES as u64));
         self.timely_least = self.least;
     }
 
@@ -197,6 +201,27 @@ mod tests {
         (0..3).for_each(|_| window.record_round_trip(DECAY_TIME, now));
         assert_eq!(window.get_limit_bytes(now), INITIAL_BYTES);
         assert!(!window.can_forward(0, 0, now));
+    }
+
+    #[test]
+    fn forwarding_resumes_within_seconds_unless_the_link_still_has_a_queue() {
+        for (round_trip_ms, is_expected) in [(2, true), (100, false)] {
+            let (mut window, now) = (ByteWindow::default(), LocalTime(1 << 50));
+            for (index, sample_ms) in [1, 1, 1, 1, 1000, 1000].into_iter().enumerate() {
+                window.record_round_trip(
+                    Duration::from_millis(sample_ms),
+                    now + DECAY_TIME * index as u32 / 4,
+                );
+            }
+            assert!(!window.can_forward(0, 0, now + 2 * DECAY_TIME));
+            for index in 8..36 {
+                window.record_round_trip(
+                    Duration::from_millis(round_trip_ms),
+                    now + DECAY_TIME * index / 4,
+                );
+            }
+            assert_eq!(window.can_forward(0, 0, now + 9 * DECAY_TIME), is_expected);
+        }
     }
 
     #[test]

@@ -8,6 +8,6 @@
 
 **Fix.** Any request is also overdue once it has been the oldest unfinished one in this process for 10 s. A replay that advances never has such a request.
 
-**Test.** `request_that_stays_unfinished_after_a_restart_is_a_partial_outage` (sim) fails without the fix.
+**Test.** `request_that_stays_unfinished_after_a_restart_is_a_partial_outage` (sim) fails without the fix. The tester's script passes with real processes.
 
 **What remains.** The 10 s begin again at each start, and a hang restarts a coordinator with an embedded worker at each timeout.

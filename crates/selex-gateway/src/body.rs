@@ -14,6 +14,8 @@ use crate::Api;
 use crate::response::{ErrorBody, ErrorCode};
 
 pub(crate) const KEY_HEADER: &str = "idempotency-key";
+/// Some HTTP libraries put the character set in `Content-Encoding`. These leave the bytes as they are read.
+const IDENTITY_CODINGS: &[&str] = &["identity", "utf-8", "utf8", "us-ascii"];
 
 /// Refuses a request whose body is not simply the bytes that its caller means.
 pub(crate) async fn check_body_headers(
@@ -36,10 +38,13 @@ fn find_body_error(headers: &HeaderMap) -> Option<ErrorBody> {
         return Some(ErrorCode::Invalid.with_message(message));
     }
     // hyper decodes only `chunked`, and accepts any codings before it.
-    let codings = [(header::CONTENT_ENCODING, "identity"), (header::TRANSFER_ENCODING, "chunked")];
+    let codings =
+        [(header::CONTENT_ENCODING, IDENTITY_CODINGS), (header::TRANSFER_ENCODING, &["chunked"])];
     let encoded = codings.into_iter().find_map(|(name, accepted)| {
         let mut values = headers.get_all(&name).iter().filter(|value| !value.is_empty());
-        let value = values.find(|it| !it.as_bytes().eq_ignore_ascii_case(accepted.as_bytes()))?;
+        let value = values.find(|value| {
+            !accepted.iter().any(|it| value.as_bytes().eq_ignore_ascii_case(it.as_bytes()))
+        })?;
         Some((name, value))
     });
     let form = headers.get(header::CONTENT_TYPE).filter(|_| has_media_type(headers, "multipart/"));
@@ -129,5 +134,16 @@ mod tests {
         socket.read_to_string(&mut response).await.unwrap();
         assert!(response.starts_with("HTTP/1.1 408") && response.contains("body_timeout"));
         assert!(started_at.elapsed() >= OPERATION_TIMEOUT);
+    }
+
+    #[test]
+    fn content_encoding_may_name_the_character_set_but_no_transformation() {
+        for (value, is_accepted) in
+            [("UTF-8", true), ("utf8", true), ("UTF-16", false), ("utf-8, gzip", false)]
+        {
+            let headers =
+                HeaderMap::from_iter([(header::CONTENT_ENCODING, value.parse().unwrap())]);
+            assert_eq!(find_body_error(&headers).is_none(), is_accepted, "{value}");
+        }
     }
 }

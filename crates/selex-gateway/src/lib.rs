@@ -17,6 +17,7 @@ mod documentation;
 mod error;
 mod gateway;
 mod monitoring;
+mod pipelining;
 mod proofs;
 mod report;
 mod response;

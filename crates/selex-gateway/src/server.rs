@@ -11,6 +11,7 @@ use axum::http::header;
 use axum::serve::Listener;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -109,16 +110,21 @@ impl Server {
                 (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
             let io = TokioIo::new(SocketIo::new(socket.clone(), stall_detector.clone()));
             let (received_at, phase) = (io.inner().received_at.clone(), io.inner().phase.clone());
+            let offsets = io.inner().offsets.clone();
             let (activity, is_active) = watch::channel(false);
             let caller = Caller::new(socket.clone(), *received_at.lock(), activity.clone());
-            let service = service_fn(move |request: hyper::Request<_>| {
+            let service = service_fn(move |request: hyper::Request<Incoming>| {
+                let (offsets, body_bytes) = (offsets.clone(), request.body().size_hint().exact());
                 let (mut request, mut caller) = (request.map(ObservedBody::new), caller.clone());
                 caller.received_at = *received_at.lock();
                 request.extensions_mut().insert(caller);
                 *phase.lock() = InputPhase::Body;
                 let (phase, is_body_complete) = (phase.clone(), request.body().is_complete.clone());
                 router.call(request).map_ok(move |mut response| {
-                    *phase.lock() = InputPhase::Idle;
+                    *phase.lock() = match offsets.lock().end_request(body_bytes) {
+                        true => InputPhase::start_headers(),
+                        false => InputPhase::Idle,
+                    };
                     // The connection ends, which a caller must know before it sends another request.
                     if !is_body_complete.load(Ordering::Relaxed) {
                         let value = header::HeaderValue::from_static("close");
@@ -233,10 +239,9 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic = "the connection is still open"]
     async fn connection_that_stalls_in_pipelined_headers_is_closed() {
         let mut socket = connect_to_empty_server().await;
-        // hyper buffers the start of the second request, so the connection seems idle.
+        // hyper buffers the start of the second request, so no further read shows it.
         socket.write_all(b"GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nHo").await.unwrap();
         read_headers(&mut socket).await;
         tokio::time::pause();

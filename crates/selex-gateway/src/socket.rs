@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Sleep, sleep, sleep_until};
 
+use crate::pipelining::InputOffsets;
 use crate::stalls::StallDetector;
 
 /// The `tcpi_state` of a connection that neither side has shut down.
@@ -107,7 +108,7 @@ pub(crate) enum InputPhase {
 }
 
 impl InputPhase {
-    fn start_headers() -> Self {
+    pub fn start_headers() -> Self {
         Self::Headers(tokio::time::Instant::now() + OPERATION_TIMEOUT)
     }
 }
@@ -117,6 +118,7 @@ impl InputPhase {
 pub(crate) struct SocketIo {
     socket: Arc<TcpStream>,
     pub phase: Arc<Mutex<InputPhase>>,
+    pub offsets: Arc<Mutex<InputOffsets>>,
     header_timer: Option<Pin<Box<Sleep>>>,
     write_timer: Option<Pin<Box<Sleep>>>,
     /// When the bytes of the last read reached this machine, at the earliest.
@@ -134,6 +136,7 @@ impl SocketIo {
         Self {
             socket,
             phase: Arc::new(Mutex::new(InputPhase::start_headers())),
+            offsets: Arc::default(),
             header_timer: None,
             write_timer: None,
             received_at: Arc::new(Mutex::new(now)),
@@ -154,6 +157,7 @@ impl SocketIo {
             false => self.stall_detector.find_stall_start(now - age).unwrap_or(now - age),
         };
         self.socket.try_read_buf(buffer)?;
+        self.offsets.lock().record_input(buffer.filled());
         self.has_backlog = buffer.remaining() == 0;
         self.unread_since = if self.has_backlog { received_at } else { now };
         *self.received_at.lock() = received_at;

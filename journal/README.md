@@ -109,6 +109,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [relayed-replies](relayed-replies.md) | One reply through the entry replica, with authenticators; narrow polls; distrusted replicas |
 | [entry-replicas](entry-replicas.md) | Sending a request to one replica, and proposals that refer to its batches |
 | [silence-probes](silence-probes.md) | Telling a failed entry replica from a slow cluster, so that a delay does not multiply the load |
+| [reply-window](reply-window.md) | A window on large replies, and no polls while they are on their way |
 | [client-packets](client-packets.md) | Time queries, retries after refusals, TCP acknowledgements, heartbeats and redials |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |
 | [local-ports](local-ports.md) | Choosing the ports of local clusters |

@@ -6,6 +6,6 @@
 
 **Cause.** A queued reply looks like silence, so `Tracker::send_poll` polls all replicas again. Each queues the whole reply for every poll.
 
-**Open.** A fix would skip a reply that is still in the connection's queue, and needs the window of [clients3-1](clients3-1-large-replies-close-the-connections.md).
+**Fix.** [The reply window](../reply-window.md). No large read polls while the echo of a marker waits behind replies.
 
-**Expected to fail:** `call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink` (sim). With eight seeds, that call takes 28 s, and under 3 s in the control.
+**Tests.** `call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink` (sim) was the expected failure, with 28 s for that call. `large_replies.rs` has further cases.

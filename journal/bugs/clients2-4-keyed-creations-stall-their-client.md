@@ -13,3 +13,5 @@ The successor takes over the count of calls in progress. Otherwise a result that
 **Tests.** `reservation_of_a_key_does_not_hold_back_the_acknowledgement_of_its_session`, `successor_acknowledges_the_reply_of_its_predecessor` and `call_guard_keeps_a_successor_from_blocking_its_session`.
 
 **Cost.** One small allocation per request. A keyed creation still takes two requests: in two runs of a test build on a busy machine, the 8,000 calls took 4.1 s, against about 2 s without keys.
+
+**Open.** A read waits behind the burst, since a client's requests are ordered as they arrive. `read_passes_a_burst_of_keyed_creations_of_its_client` (sim) is the expected failure.

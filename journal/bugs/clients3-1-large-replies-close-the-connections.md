@@ -6,6 +6,6 @@
 
 **Cause.** No window of the client counts reply bytes. A replica closes a connection at 16 MiB of unsent bytes, and the client then submits every pending request again.
 
-**Open.** A fix would count the declared reply bytes in the client's window, and let a replica drop a reply that a poll can fetch.
+**Fix.** [The reply window](../reply-window.md) keeps at most 8 MiB of such replies open, and less on a slow link. That includes relayed replies of over 1 KiB.
 
-**Expected to fail:** `batch_of_large_reads_stays_within_the_send_queues_of_the_replicas` (sim), whose control with 200 reads passes. The simulator closes no connection, so the test shows only that the unsent bytes exceed that limit.
+**Test.** `batch_of_large_reads_stays_within_the_send_queues_of_the_replicas` (sim) was the expected failure. It now also requires all reads to succeed.

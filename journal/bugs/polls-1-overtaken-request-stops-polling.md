@@ -15,3 +15,5 @@ The tracker's tests drew their keys, sessions and reply secret from the operatin
 They now follow from `SELEX_SIM_SEED`, which is 1 by default, and from the simulated clock.
 
 **Cost.** While a client has no acceptances, each of its overtaken requests polls once a second, within the window of repeats.
+
+With 101 seeds, only `throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` failed, with 11 of them. It always had a fixed seed, and failed with 10 of 50 before this fix. That is [K18](K18-client-at-its-reply-quota.md).

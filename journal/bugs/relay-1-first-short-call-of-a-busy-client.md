@@ -21,6 +21,24 @@ These are the failed calls of 20 busy gateways per run, in the tester's script. 
 | 80 ms; 200 ms | 11, 9 | 0, 0 | 0, 0 |
 | 40 ms; 100 ms | Not run | 9 | 1 |
 
-**What remains.** The last row is still worse than in 0.5. A timeout under about 0.1 s plus one round trip has room neither for the slew of 5 s nor for the wait.
-It needs a round of queries every 1 to 3 s from every distant client, which is the load that was removed. Only the first such call in 60 s is affected, and the timeout is below the one that `guarantees.md` asks for.
-`first_call_of_a_busy_client_succeeds_with_a_timeout_of_100_ms` is the expected failure.
+## The call that waits
+
+The last row was still worse than in 0.5, for two reasons. The threshold let the slew take all time for ordering. And the wait for new reports came out of the three quarters of the timeout in which a call may be ordered,
+so the attempt expired on its way, although an answer would have arrived in time.
+
+**Fix.** A call is signed at once while the slew is within its margin or one round trip. One that has waited may use its margin, up to twice that wait. `limit_lifetime` still keeps its deadline within the timeout.
+A concurrent call of the same request therefore reports an unknown outcome instead of an expiry. No query is added.
+
+**Tests.** `first_call_of_a_busy_client_succeeds_with_a_timeout_of_100_ms` was the expected failure. `first_call_of_a_busy_client_succeeds_with_two_round_trips_and_30_ms` bounds the limit.
+On real processes with 40 ms and 100 ms, 3 of 20 first calls failed, against 6 before and none in release 0.5. That is one run each on a loaded machine, and the fix ran in a debug build. Two round trips leave 20 ms for the cluster there.
+
+**Cost.** If such a call expires, the proof comes after its timeout, so its outcome is unknown.
+
+**What remains.** A timeout under two round trips has room neither for the wait nor, unless it exceeds one round trip by 0.1 s, for the slew. By calculation, release 0.5 met about 1.3 round trips, with a query every 1 to 3 s from each distant client.
+Only the first such call in 60 s is affected. `first_call_of_a_busy_client_succeeds_with_less_than_two_round_trips` is the expected failure.
+
+| Option | Objection |
+|---|---|
+| The queries of 0.5, while replies are direct | It closes the gap for up to 32 clients, but gives a client with one call per second five times the queries |
+| A replica promises not to slew for 5 s | The midpoint rule lets other clocks move it, so block clocks would have to change |
+| Ask f + 1 replicas at a time, in turn | It halves the slew for the same packets. Not built: markers, round trips and activity all assume whole rounds |

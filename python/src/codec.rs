@@ -67,6 +67,14 @@ impl Codec {
             && Operation::decode(payload).is_ok_and(|operation| !operation.is_read())
     }
 
+    /// Returns a bound on the size of the reply to `payload`, or zero if it is unknown.
+    pub fn get_max_reply_bytes(&self, payload: &[u8]) -> u32 {
+        match self {
+            Self::Margin => Operation::decode(payload).map_or(0, |it| it.get_max_reply_bytes()),
+            Self::Program(_) => 0,
+        }
+    }
+
     pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, CodecError> {
         match self {
             Self::Margin => Ok(parse_operation(json)?.encode().into()),

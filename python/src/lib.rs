@@ -93,7 +93,9 @@ impl Connection {
             let options = RequestOptions { idempotency_key, ..Default::default() };
             let prepared = match codec.is_write(&payload) {
                 true => identity.prepare_write(payload.clone(), options, std::time::Instant::now()),
-                false => identity.prepare_request_with(payload.clone(), options),
+                false => identity
+                    .prepare_request_with(payload.clone(), options)
+                    .with_max_reply_bytes(codec.get_max_reply_bytes(&payload)),
             };
             Ok(Request { prepared, payload, codec: codec.clone() })
         })?

@@ -192,8 +192,7 @@ impl Client {
                 false => Rejection::Invalid(cause).into(),
             });
         }
-        let order_by = context.started_at + get_ordering_timeout(context.timeout);
-        let send_guard = request.get_sends().start_send(order_by);
+        let send_guard = request.get_sends().start_send(context.started_at, context.timeout);
         loop {
             request = self.select_request(request)?;
             // A sample from after `now` would make the deadline late.

@@ -1,7 +1,8 @@
 //! The cluster's time, from which deadlines and session identifiers derive.
 //!
-//! It is the median of what at least 2f + 1 replicas report, so it lies between the times of two
-//! correct ones. A report counts from its arrival, so a delay only makes deadlines earlier. Between
+//! It is the median of the 2f + 1 latest times that replicas report, so it lies between those of two
+//! correct ones. A report counts from its arrival, so a delay only makes deadlines earlier. Like the
+//! link's round trip, which lengthens attempts, that delay is the one of the nearest f + 1 replicas. Between
 //! reports it advances with the monotonic clock. The client's wall clock is never read.
 //!
 //! Under overload, a report may wait in queues for longer than a call's timeout, and every attempt
@@ -19,7 +20,7 @@ use selex_types::timing::{GRACE_PERIOD, IDLE_TIMEOUT, POLL_INTERVAL, REFRESH_INT
 use selex_types::{BLOCK_CLOCK_SLEW_DIVISOR, MAX_BLOCK_TIME_LEAD, Quorums, ReplicaId, Timestamp};
 
 use crate::delays::MIN_POLL_DELAY;
-use crate::waiter::{get_answer_margin, get_ordering_timeout};
+use crate::waiter::get_answer_margin;
 
 /// How often a client requests the cluster's time.
 pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -80,12 +81,11 @@ impl TimeSample {
     }
 
     /// Returns whether a call with `timeout` should wait for new reports. [`Self::limit_lifetime`] makes
-    /// any age safe. But the possible slew beyond the margin shortens an attempt, which is accepted while it
-    /// costs less than the wait of one round trip, and leaves the attempt time to reach the replicas.
+    /// any age safe, but the possible slew shortens an attempt. That is accepted while the margin covers it,
+    /// or while it costs less than the wait of one round trip.
     pub fn is_too_old(self, timeout: Duration, now: Instant) -> bool {
-        let slack = get_ordering_timeout(timeout).saturating_sub(self.round_trip);
-        let extra_age = slack.min(self.round_trip) * BLOCK_CLOCK_SLEW_DIVISOR;
-        let max_age = (get_max_report_age(timeout) + extra_age).max(POLL_INTERVAL);
+        let max_slew = get_answer_margin(timeout).max(self.round_trip);
+        let max_age = (max_slew * BLOCK_CLOCK_SLEW_DIVISOR).max(POLL_INTERVAL);
         is_short_timeout(timeout) && now.saturating_duration_since(self.refreshed_at) > max_age
     }
 }
@@ -228,7 +228,8 @@ impl ClusterClock {
         self.median = samples.get(self.quorums.strong() - 1).map(|oldest| {
             let latest = samples[0].received_at;
             let compute_median = |get_value: fn(TimeSample, Instant) -> Timestamp| {
-                select_median(samples.iter().map(|&sample| get_value(sample, latest)))
+                let mut times = Vec::from_iter(samples.iter().map(|&it| get_value(it, latest)));
+                *times.select_nth_unstable(samples.len() - self.quorums.weak()).1
             };
             TimeSample {
                 time: compute_median(TimeSample::get_time),
@@ -303,9 +304,9 @@ mod tests {
     }
 
     #[test]
-    fn short_call_waits_only_if_the_slew_exceeds_the_round_trip_or_the_slack() {
+    fn short_call_waits_only_if_the_slew_exceeds_both_its_margin_and_the_round_trip() {
         const TIMEOUT: Duration = Duration::from_millis(200);
-        for (round_trip_ms, max_age_ms) in [(0, 2500), (20, 3500), (140, 3000), (900, 2500)] {
+        for (round_trip_ms, max_age_ms) in [(0, 2500), (20, 2500), (80, 4000), (140, 7000)] {
             let (start, round_trip) = (Instant::now(), Duration::from_millis(round_trip_ms));
             let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
             clock.record_time(ReplicaId(0), Timestamp(0), Timestamp(0), round_trip, start);

@@ -42,6 +42,8 @@ pub(crate) struct Pending<S> {
     pub link_offset: u64,
     /// The replies that replicas retained for its client when it was last sent.
     pub retained_count: u64,
+    /// The bytes that it holds of the downlink's window.
+    pub window_bytes: u64,
     /// The flows in which the request, and its last repeat, are still open.
     pub flow: Option<FlowId>,
     pub repeat_flow: Option<FlowId>,
@@ -133,6 +135,7 @@ impl<S: ResultSender> Pending<S> {
             submitted_at: now,
             link_offset: 0,
             retained_count: 0,
+            window_bytes: 0,
             answers: Vec::new(),
             first_answer_at: None,
             unverified: ReplicaSet::EMPTY,
@@ -274,6 +277,12 @@ impl<S: ResultSender> Pending<S> {
             .map(|(_, senders)| senders.difference(excluded).len())
             .max()
             .unwrap_or(0)
+    }
+
+    /// Returns the senders of the most frequent answer.
+    pub fn get_plurality(&self) -> ReplicaSet {
+        let groups = self.answers.iter().map(|&(_, senders)| senders);
+        groups.max_by_key(|senders| senders.len()).unwrap_or_default()
     }
 
     /// Makes `answer` the one answer of each of `senders`, and returns all replicas that have sent it.

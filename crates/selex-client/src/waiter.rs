@@ -7,6 +7,7 @@ use selex_types::timing::GRACE_PERIOD;
 pub(crate) use selex_types::timing::MAX_TIMEOUT;
 use tokio::sync::oneshot;
 
+use crate::clock::is_short_timeout;
 use crate::identity::{CallGuard, SHORT_ATTEMPT_LIFETIME};
 use crate::{Accepted, CallError};
 
@@ -86,6 +87,8 @@ pub struct Waiter<S> {
     queued_at: Instant,
     is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub(crate) guard: Option<CallGuard>,
+    /// Whether it uses its margin. An attempt that was signed before that wait is too short.
+    pub(crate) is_extended: bool,
 }
 
 impl<S> Waiter<S> {
@@ -106,6 +109,7 @@ impl<S> Waiter<S> {
             queued_at: now,
             is_cancelled: None,
             guard: None,
+            is_extended: false,
         }
     }
 
@@ -137,6 +141,16 @@ impl<S> Waiter<S> {
 
     pub(crate) fn get_start_time(&self) -> Instant {
         self.ends_at - self.timeout.min(MAX_TIMEOUT)
+    }
+
+    /// Lets a short call that has waited until `now` for the cluster's time use its margin. Its attempt needs
+    /// as long again to reach the replicas, and gets twice that.
+    pub(crate) fn extend_ordering_time(&mut self, now: Instant) {
+        let wait = now.saturating_duration_since(self.get_start_time());
+        if is_short_timeout(self.timeout) && now + wait < self.ends_at {
+            self.order_by = self.order_by.map(|time| time.max(now + 2 * wait).min(self.ends_at));
+            self.is_extended = true;
+        }
     }
 
     /// Returns whether a call has waited for the driver for over an eighth of its timeout.

@@ -39,6 +39,12 @@ pub trait Api: 'static {
         false
     }
 
+    /// Returns the `max_reply_bytes` of a read's plan, or zero. A gateway paces reads that declare over 1 KiB,
+    /// so that their replies do not fill its link.
+    fn get_max_reply_bytes(_operation: &Self::Operation) -> u32 {
+        0
+    }
+
     /// The inverse of [`Self::encode_operation`].
     fn decode_operation(payload: &[u8]) -> Result<Self::Operation, String>;
 

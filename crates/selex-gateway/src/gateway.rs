@@ -122,7 +122,9 @@ impl Gateway {
         let identity = self.key.get_identity();
         let request = match A::is_write(&operation) {
             true => identity.prepare_write(payload.clone(), options, Instant::now()),
-            false => identity.prepare_request_with(payload.clone(), options),
+            false => identity
+                .prepare_request_with(payload.clone(), options)
+                .with_max_reply_bytes(A::get_max_reply_bytes(&operation)),
         };
         let result = self.client.send_request_with(&request, context).await;
         Ok(JsonResponse::from_result::<A>(&operation, &payload, result))

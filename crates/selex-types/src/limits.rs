@@ -22,6 +22,8 @@ pub const MAX_SHARED_OBJECT_BYTES: usize = 24 << 20;
 pub const MAX_PAGE_COUNT: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES;
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 10;
 pub const MAX_REPLY_BYTES: usize = 64 << 10;
+/// A replica closes a client's connection that has more unsent bytes.
+pub const MAX_UNSENT_CLIENT_BYTES: usize = 16 << 20;
 pub const MAX_ACCESS_COUNT: usize = 32;
 /// Companions of one object. A power of two.
 pub const MAX_COMPANION_COUNT: u8 = 16;

@@ -60,6 +60,10 @@ impl Api for Margin {
         !operation.is_read()
     }
 
+    fn get_max_reply_bytes(operation: &Operation) -> u32 {
+        operation.get_max_reply_bytes()
+    }
+
     fn encode_operation(operation: &Operation) -> Bytes {
         operation.encode()
     }

@@ -405,6 +405,11 @@ impl Operation {
         }
     }
 
+    /// Returns a bound on the size of its encoded reply.
+    pub fn get_max_reply_bytes(&self) -> u32 {
+        crate::Reply::get_max_bytes(self, selex_service::Revision::CURRENT)
+    }
+
     /// Returns whether the operation never changes anything.
     pub fn is_read(&self) -> bool {
         matches!(

@@ -1,6 +1,6 @@
 //! A numbered request, and its latest signed attempt.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,7 @@ struct Prepared {
     was_sent: AtomicBool,
     /// Whether it also stands for a later call with its idempotency key.
     is_reused: AtomicBool,
+    max_reply_bytes: AtomicU32,
     first_called_at: OnceLock<Instant>,
     /// The cluster's time at the first attempt.
     first_signed_at: OnceLock<Timestamp>,
@@ -119,6 +120,19 @@ impl PreparedRequest {
         Self(Arc::new(Prepared { attempt, was_sent: true.into(), ..Prepared::default() }))
     }
 
+    /// Declares a bound on the size of a read's reply, as its plan does. The client then sends only as many
+    /// large reads at once as its link can answer without delaying other calls.
+    pub fn with_max_reply_bytes(self, max_reply_bytes: u32) -> Self {
+        if matches!(self.get_command(), Some(Command::Service(_))) {
+            self.0.max_reply_bytes.store(max_reply_bytes, Ordering::Relaxed);
+        }
+        self
+    }
+
+    pub(crate) fn get_max_reply_bytes(&self) -> u32 {
+        self.0.max_reply_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns the latest signed attempt. There is none before the request is first sent.
     pub fn get_attempt(&self) -> Option<Request> {
         match decode(&self.get_current().get_encoded_attempt()?.frame) {
@@ -154,6 +168,16 @@ impl PreparedRequest {
 
     /// Does what [`Self::sign_attempt`] does, without the identity's limit on `lifetime`.
     pub(crate) fn extend_attempt(&self, time: Timestamp, lifetime: Duration) {
+        self.extend_attempt_beyond(MIN_RETRY_DELAY.max(lifetime / 2), time, lifetime);
+    }
+
+    /// Signs such an attempt if it outlasts the latest one by over `tolerance`.
+    pub(crate) fn extend_attempt_beyond(
+        &self,
+        tolerance: Duration,
+        time: Timestamp,
+        lifetime: Duration,
+    ) {
         let Some(contents) = &self.0.contents else { return };
         let mut latest = self.0.attempt.lock();
         // Block time lags, so even an attempt without a lifetime could be ordered.
@@ -164,7 +188,6 @@ impl PreparedRequest {
             return self.0.is_key_expired.store(true, Ordering::Relaxed);
         }
         self.0.first_signed_at.get_or_init(|| time);
-        let tolerance = MIN_RETRY_DELAY.max(lifetime / 2);
         if latest.as_ref().is_none_or(|attempt| attempt.deadline + tolerance < time + lifetime) {
             *latest = Some(contents.sign_attempt(time + lifetime, time));
         }
@@ -433,7 +456,7 @@ impl PreparedRequest {
                 }
                 let contents = successor.0.contents.as_ref().expect("it was just numbered");
                 session.transfer_calls(*number, &contents.session, contents.number);
-                successor
+                successor.with_max_reply_bytes(self.get_max_reply_bytes())
             });
         }
     }

@@ -1,11 +1,13 @@
 //! Detects concurrent calls of one request. One call's proof that the request was not ordered does
 //! not cover the attempts that another call signs afterwards.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::clock::is_short_timeout;
 use crate::delays::MIN_RETRY_DELAY;
+use crate::waiter::get_ordering_timeout;
 
 /// The calls that send one request, or its successors.
 #[derive(Default)]
@@ -15,16 +17,21 @@ pub(crate) struct Sends(Mutex<State>);
 struct State {
     started_count: u64,
     ended_count: u64,
-    /// The latest `order_by` since the last time at which no send was in progress.
-    latest_order_by: Option<Instant>,
+    /// The latest time at which an attempt may expire, since the last time at which no send was in progress.
+    latest_expiry: Option<Instant>,
+    /// Whether several sends have started since then.
+    has_overlap: bool,
 }
 
 impl Sends {
-    /// Counts a send whose attempts expire by `order_by` as in progress while the guard exists.
-    pub fn start_send(&self, order_by: Instant) -> SendGuard<'_> {
+    /// Counts a send as in progress while the guard exists. A short one may
+    /// [use its margin](crate::Waiter::extend_ordering_time), and so sign attempts until its `timeout`.
+    pub fn start_send(&self, started_at: Instant, timeout: Duration) -> SendGuard<'_> {
+        let order_by = started_at + get_ordering_timeout(timeout);
+        let expiry = if is_short_timeout(timeout) { started_at + timeout } else { order_by };
         let state = &mut *self.0.lock();
-        let others = state.latest_order_by.filter(|_| state.started_count > state.ended_count);
-        state.latest_order_by = others.max(Some(order_by));
+        state.has_overlap = state.started_count > state.ended_count;
+        state.latest_expiry = state.latest_expiry.filter(|_| state.has_overlap).max(Some(expiry));
         state.started_count += 1;
         SendGuard { sends: self, order_by }
     }
@@ -47,12 +54,31 @@ pub(crate) struct SendGuard<'a> {
 impl SendGuard<'_> {
     /// Returns whether a concurrent send has time for a further attempt when this one has none.
     pub fn has_longer_send(&self) -> bool {
-        self.sends.0.lock().latest_order_by > Some(self.order_by + MIN_RETRY_DELAY)
+        let state = self.sends.0.lock();
+        state.has_overlap && state.latest_expiry > Some(self.order_by + MIN_RETRY_DELAY)
     }
 }
 
 impl Drop for SendGuard<'_> {
     fn drop(&mut self) {
         self.sends.0.lock().ended_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_send_may_outlast_a_concurrent_one_with_the_same_timeout() {
+        for (timeout_ms, expected) in [(400, true), (2000, false)] {
+            let (sends, now) = (Sends::default(), Instant::now());
+            let start_send = || sends.start_send(now, Duration::from_millis(timeout_ms));
+            let first = start_send();
+            assert!(!first.has_longer_send());
+            let second = start_send();
+            assert_eq!([first, second].each_ref().map(SendGuard::has_longer_send), [expected; 2]);
+            assert!(!start_send().has_longer_send());
+        }
     }
 }

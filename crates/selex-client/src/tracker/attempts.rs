@@ -68,8 +68,9 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         self.clock.record_time(replica, time, block_clock, wait, now);
         if self.clock.get_median().is_some() {
-            for (request, waiter) in std::mem::take(&mut self.unsigned).into_values() {
+            for (request, mut waiter) in std::mem::take(&mut self.unsigned).into_values() {
                 if !waiter.sender.is_closed() {
+                    waiter.extend_ordering_time(now);
                     self.submit_request(request, waiter, now);
                 }
             }

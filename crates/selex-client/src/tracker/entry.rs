@@ -262,6 +262,7 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn send_first_submission(&mut self, pending: &mut Pending<S>, now: Instant) {
         pending.link_offset = self.link.get_offset();
         self.credits.record_submission(pending);
+        self.downlink.open_request(pending, now);
         let entry = self.entries.get_entry().filter(|_| !pending.request.was_sent());
         self.send_to_entry(pending, entry, now);
     }
@@ -321,7 +322,9 @@ impl<S: ResultSender> Tracker<S> {
         if let Some(entry) = self.entries.get_entry().filter(is_overdue) {
             self.entries.replace_entry(ReplicaSet::single(entry));
         }
-        for (digest, round_trip) in self.link.complete_markers(self.entries.get_entry(), now) {
+        let (entry, is_downlink_loaded) =
+            (self.entries.get_entry(), self.downlink.may_delay_echoes());
+        for (digest, round_trip) in self.link.complete_markers(entry, is_downlink_loaded, now) {
             if let Some(pending) = self.pending.get_mut(&digest) {
                 pending.round_trip = round_trip;
             }

@@ -122,9 +122,20 @@ impl Link {
         self.created_at + Duration::from_nanos(marker.min(self.last_marker))
     }
 
+    pub fn get_last_marker_time(&self) -> Instant {
+        self.get_sending_time(self.last_marker)
+    }
+
+    /// Returns when the latest marker left that all but f of the `connected` replicas have echoed.
+    pub fn get_drain_time(&self, connected: ReplicaSet) -> Instant {
+        let mut echoes = Vec::from_iter(connected.iter().map(|it| self.echoes[it.index()]));
+        echoes.sort_unstable();
+        self.get_sending_time(echoes.get(self.quorums.max_faults()).copied().unwrap_or(u64::MAX))
+    }
+
     /// Sends a marker once the last one is `interval` old.
     pub fn request_marker(&mut self, interval: Duration) {
-        let due_at = self.get_sending_time(self.last_marker) + interval;
+        let due_at = self.get_last_marker_time() + interval;
         self.marker_due_at = Some(self.marker_due_at.map_or(due_at, |time| time.min(due_at)));
     }
 
@@ -136,7 +147,7 @@ impl Link {
 
     /// Returns when to call [`Self::push_marker`]. A full window's earlier markers may be lost.
     pub fn get_marker_time(&self) -> Option<Instant> {
-        let get_repeat_time = || self.get_sending_time(self.last_marker) + MIN_SILENCE_DELAY;
+        let get_repeat_time = || self.get_last_marker_time() + MIN_SILENCE_DELAY;
         self.marker_due_at.or_else(|| self.is_full().then(get_repeat_time))
     }
 
@@ -168,6 +179,7 @@ impl Link {
     pub fn complete_markers(
         &mut self,
         entry: Option<ReplicaId>,
+        is_downlink_loaded: bool,
         now: Instant,
     ) -> impl Iterator<Item = (Digest, Duration)> {
         let answered = self.find_answered_marker(entry);
@@ -175,7 +187,7 @@ impl Link {
         let latest = self.markers.drain(..marker_count).next_back();
         if let Some(sent) = latest {
             self.acknowledge_bytes(sent.offset);
-            self.record_sample(sent, now);
+            self.record_sample(sent, is_downlink_loaded, now);
         }
         let attempt_count = self.timed_attempts.partition_point(|&(marker, ..)| marker < answered);
         self.timed_attempts
@@ -183,18 +195,22 @@ impl Link {
             .map(move |(_, sent_at, digest)| (digest, now - sent_at))
     }
 
-    fn record_sample(&mut self, SentMarker { marker, queued_bytes, .. }: SentMarker, now: Instant) {
+    fn record_sample(&mut self, sent: SentMarker, is_downlink_loaded: bool, now: Instant) {
+        let SentMarker { marker, queued_bytes, .. } = sent;
         let sent_at = self.get_sending_time(marker);
         let (sample, previous) = (now - sent_at, self.round_trip.get_tentative_estimate());
         // Only a delay that persists behind few bytes is not this client's queue.
-        if self.window.is_minimal() || queued_bytes <= MIN_WINDOW_BYTES {
+        if !is_downlink_loaded && (self.window.is_minimal() || queued_bytes <= MIN_WINDOW_BYTES) {
             self.round_trip.record_sample(sent_at, sample);
         } else if sample <= 2 * previous {
             self.round_trip.record_sample(sent_at, sample.min(previous));
         }
         let round_trip = self.round_trip.get_tentative_estimate();
         // Only a further sample can raise the estimate.
-        if sample > self.round_trip.get_timeout(MIN_SILENCE_DELAY / 2) && self.markers.is_empty() {
+        if sample > self.round_trip.get_timeout(MIN_SILENCE_DELAY / 2)
+            && self.markers.is_empty()
+            && !is_downlink_loaded
+        {
             self.request_marker(Duration::ZERO);
         }
         // The window is what the link delivers in its round trip and the target delay. While the bytes

@@ -3,6 +3,7 @@
 //! | Event | Response |
 //! |---|---|
 //! | a new request | submit to the entry replica, once the link's window and the identity's congestion window allow it |
+//! | the same with a large reply | wait for the window of the [downlink] too, and do not poll during its backlog |
 //! | a refusal from the entry replica | change the entry replica, and submit to the new one: at once, or with backoff after f + 1 [refusals] |
 //! | the same for the key or the reply quota, or `NotForwarded` | submit to all others at once, and change the entry replica |
 //! | no answer for twice the typical latency | probe one other replica, for the newest such request |
@@ -12,6 +13,7 @@
 //! | a relayed reply | count its answer for the relay, and for each valid authenticator |
 //! | too few matching answers | after as long again as the first answer took, poll as many replicas as are missing, then f more, then all |
 //! | a wrong answer or authenticator | name its replica as [distrusted](replies), and change the entry replica if it cost a poll |
+//! | a timeout | change the entry replica, and suspect the replicas whose answers or authenticators differ |
 //! | no answer for several typical latencies | poll, with backoff, unless the request is probably queued |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window, or pause it |
@@ -28,6 +30,7 @@
 
 mod abandoned;
 mod attempts;
+mod downlink;
 mod entry;
 mod flows;
 mod link;
@@ -51,6 +54,7 @@ use selex_types::{
 };
 
 use self::abandoned::AbandonedRequests;
+use self::downlink::Downlink;
 use self::entry::EntrySelector;
 pub(crate) use self::entry::Forwarding;
 pub(crate) use self::flows::FlowId;
@@ -106,6 +110,7 @@ pub struct Tracker<S> {
     connection_error: String,
     statistics: Statistics,
     link: Link,
+    downlink: Downlink<S>,
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -137,6 +142,7 @@ impl<S: ResultSender> Tracker<S> {
             connection_error: String::new(),
             statistics: Statistics::default(),
             link: Link::new(quorums, now),
+            downlink: Downlink::new(now),
         }
     }
 
@@ -185,9 +191,15 @@ impl<S: ResultSender> Tracker<S> {
             self.can_send_queued().then_some(self.link.created_at),
             self.flows.get_next_timeout(),
             self.abandoned.get_release_time(),
-            self.link.get_marker_time(),
+            self.downlink.get_next_timeout(),
+            self.get_marker_time(),
         ];
         timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
+    }
+
+    fn get_marker_time(&self) -> Option<Instant> {
+        let downlink_time = self.downlink.get_marker_time(self.link.get_last_marker_time());
+        self.link.get_marker_time().into_iter().chain(downlink_time).min()
     }
 
     /// Returns each encoded [`selex_types::ClientMessage`] to send, with its connected recipients.
@@ -205,6 +217,12 @@ impl<S: ResultSender> Tracker<S> {
         if self.needs_time_report(&request, &waiter, now) {
             return self.hold_call(request, waiter);
         }
+        if let Some(order_by) = waiter.order_by.filter(|&time| time > now)
+            && self.downlink.must_defer(&request)
+        {
+            request.record_call(now);
+            return self.downlink.push_call(request, waiter, order_by);
+        }
         let time = self.get_signing_time(waiter.timeout, now);
         let proof_delay = self.get_expiry_proof_delay();
         // Such a request only awaits the proof of its expiry, and its successor needs the window.
@@ -220,10 +238,11 @@ impl<S: ResultSender> Tracker<S> {
         {
             let age = now.saturating_duration_since(waiter.get_start_time());
             let lifetime = scale_lifetime(request.get_max_lifetime(), delay, age);
-            request.extend_attempt(
-                time,
-                self.limit_lifetime(lifetime.min(remaining), time, waiter.ends_at),
-            );
+            let lifetime = self.limit_lifetime(lifetime.min(remaining), time, waiter.ends_at);
+            match waiter.is_extended && !request.was_sent() {
+                true => request.extend_attempt_beyond(Duration::ZERO, time, lifetime),
+                false => request.extend_attempt(time, lifetime),
+            }
         }
         let Some(attempt) = request.get_encoded_attempt() else {
             return self.defer_request(request, waiter, now);
@@ -364,6 +383,9 @@ impl<S: ResultSender> Tracker<S> {
             return self.handle_refusal(replica, digest, Refusal::NotReady, now);
         }
         let Some(pending) = self.pending.get_mut(&digest) else { return };
+        if !pending.get_answered().contains(replica) {
+            self.downlink.record_answer(pending, now);
+        }
         let senders = pending.record_answer(senders, answer_digest);
         if senders.len() >= self.quorums.weak() {
             let result = pending.convert_answer(answer, self.quorums, now);
@@ -391,7 +413,9 @@ impl<S: ResultSender> Tracker<S> {
         result: CallResult,
         now: Instant,
     ) {
-        let Some(pending) = self.remove_request(digest) else { return };
+        let Some(mut pending) = self.remove_request(digest) else { return };
+        let reply_bytes = result.as_ref().map_or(0, |accepted| accepted.reply.len());
+        self.end_large_request(&mut pending, Some(reply_bytes), now);
         self.credits.end_request(pending.attempt.id, digest);
         self.credits.record_acceptance(&pending);
         let wrong_senders = pending.get_answered().difference(senders);
@@ -462,6 +486,8 @@ impl<S: ResultSender> Tracker<S> {
                 self.abandoned.retain_request(&pending, now);
             }
             self.credits.end_request(pending.attempt.id, digest);
+            self.end_large_request(&mut pending, None, now);
+            self.judge_timeout(&pending, now);
             pending
                 .flow
                 .into_iter()

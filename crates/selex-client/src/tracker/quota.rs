@@ -162,6 +162,7 @@ impl<S: ResultSender> Tracker<S> {
                 .or_insert(Window::new(u64::MAX, 1))
                 .shrink_to(leave_margin(pending.retained_count));
             pending.repeat_flow.take().inspect(|&flow| this.flows.close_request(flow));
+            this.downlink.close_request(pending);
             pending.request.record_quota_refusal(now);
             exhausted_id = (!was_exhausted && pending.request.must_move()).then_some(id);
             if !this.credits.try_defer_request(pending)

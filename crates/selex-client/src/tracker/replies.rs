@@ -117,6 +117,28 @@ impl<S: ResultSender> Tracker<S> {
                 self.record_useless_probe(now - accepted.submitted_at, now);
             }
         }
+        self.announce_distrust(now);
+    }
+
+    /// Does the same for a request that has ended without an outcome. On a distant link, a call may have
+    /// no time for the poll that would show which replica has failed.
+    pub(super) fn judge_timeout(&mut self, pending: &Pending<S>, now: Instant) {
+        if now < pending.expires_at.min(pending.last_timeout_at) {
+            return;
+        }
+        let max_faults = self.quorums.max_faults();
+        let suspects =
+            pending.get_answered().union(pending.unverified).difference(pending.get_plurality());
+        if (1..=max_faults).contains(&suspects.len()) {
+            self.distrust.record_failures(ReplicaSet::EMPTY, suspects, max_faults, now);
+            self.announce_distrust(now);
+        }
+        if let Some(forwarding) = pending.forwarding {
+            self.entries.replace_entry(forwarding.entries);
+        }
+    }
+
+    fn announce_distrust(&mut self, now: Instant) {
         if Some(now) >= self.distrust.next_announcement_at
             && self.entries.set_distrusted(
                 self.distrust.list_replicas(),

@@ -55,7 +55,7 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Returns whether [`Self::drain_queues`] can send a message.
     pub(super) fn can_send_queued(&self) -> bool {
-        self.flows.has_ready_flow() && !self.is_link_blocked()
+        (self.flows.has_ready_flow() || self.downlink.has_ready_call()) && !self.is_link_blocked()
     }
 
     /// Ends a batch of the queued calls whose time has run out, and sends a batch of messages.
@@ -72,6 +72,7 @@ impl<S: ResultSender> Tracker<S> {
             if !self.can_send_queued() {
                 break;
             }
+            self.resume_deferred_call(now);
             match self.flows.pop_message(now) {
                 Some(Queued::Call(_, waiter)) if waiter.order_by <= Some(now) => {
                     refuse_call(waiter)
@@ -139,7 +140,6 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Pauses the flow of such calls like a refusal once they have timed out, without extending its limit.
-    /// Their entry replica may have dropped them, so it changes.
     pub(super) fn pause_after_timeout(&mut self, pending: &mut Pending<S>, now: Instant) {
         if pending.last_timeout_at <= now
             && self.has_only_limited_calls(pending, now)
@@ -147,9 +147,6 @@ impl<S: ResultSender> Tracker<S> {
         {
             let (digest, quorum_size) = (pending.attempt.digest, self.quorums.weak());
             self.flows.record_overload(flow, ReplicaSet::EMPTY, quorum_size, digest, now);
-            if let Some(forwarding) = pending.forwarding {
-                self.entries.replace_entry(forwarding.entries);
-            }
         }
     }
 }

@@ -657,6 +657,7 @@ fn last_deadline_allows_for_the_slew_since_an_old_report() {
 }
 
 mod backlog;
+mod downlink;
 mod entry;
 mod relayed_replies;
 mod reply_quota;

@@ -16,7 +16,7 @@ impl<S: ResultSender> Tracker<S> {
         if !self.pending.is_empty() {
             self.clock.record_activity(now);
         }
-        let is_marker_due = self.link.get_marker_time().is_some_and(|time| time <= now);
+        let is_marker_due = self.get_marker_time().is_some_and(|time| time <= now);
         let is_refresh_due = self.clock.start_refresh(is_marker_due, now);
         if is_refresh_due || is_marker_due {
             self.link.push_marker(self.connected, now);
@@ -25,9 +25,11 @@ impl<S: ResultSender> Tracker<S> {
             self.entries.send_subscriptions(self.connected, &mut self.link);
             self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
             self.flows.remove_calls(|waiter| waiter.sender.is_closed());
+            self.downlink.remove_calls(|waiter| waiter.sender.is_closed());
         }
         self.abandoned.release_expired(now);
         self.end_unsigned_calls(now);
+        self.end_deferred_calls(now);
         for _ in 0..BATCH_SIZE {
             let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
                 break;
@@ -69,6 +71,7 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
+        self.check_large_reply(pending, now);
         let is_limited = self.has_only_limited_calls(pending, now);
         match &mut pending.forwarding {
             Some(forwarding) if is_limited => forwarding.check_at = None,
@@ -101,6 +104,7 @@ impl<S: ResultSender> Tracker<S> {
         if pending.get_expiry_poll_time(self.quorums) <= now
             && (pending.expiry_polled_at.replace(now).is_none() || !self.link.is_full())
             && !is_limited
+            && !self.downlink.is_costly_to_poll(&pending.request, self.connected.len())
         {
             self.link.push_frame(self.connected, pending.attempt.encode_poll(), now);
         }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use selex_protocol::coordinator::ConnectionId;
 use selex_service::Service;
 use selex_transport::{Connection, ConnectionKey, ConnectionSet, Endpoint, Limits, TransportError};
-use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
+use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, MAX_UNSENT_CLIENT_BYTES};
 use selex_types::timing::{REFRESH_INTERVAL, REPEAT_INTERVAL};
 use selex_types::{
     Answer, ClientMessage, Digest, PublicKey, Query, RateLimit, RateLimiter, ServerMessage, decode,
@@ -28,7 +28,7 @@ use selex_types::{
 use super::events::{ClientBatch, EventSender};
 use crate::coalescing::count_socket_operations;
 
-pub(super) const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, 16 << 20);
+pub(super) const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, MAX_UNSENT_CLIENT_BYTES);
 /// The bounds on messages that are read but not yet handled. The shards divide the second.
 const CONNECTION_BUDGET_BYTES: usize = 1 << 20;
 const TOTAL_BUDGET_BYTES: usize = 8 << 20;

@@ -221,14 +221,17 @@ impl Cluster {
             self.open_session(client, create_client_key(client));
         }
         let (identity, now) = (&self.clients.identities[&client], self.get_instant());
-        let is_write = |payload: &[u8]| {
-            DigestService.plan(payload).is_ok_and(|plan| plan.iter_writes().next().is_some())
+        let plan = match &command {
+            Command::Service(payload) => DigestService.plan(payload).ok(),
+            _ => None,
         };
-        match command {
-            Command::Service(payload) if is_write(&payload) => {
+        match (command, plan) {
+            (Command::Service(payload), Some(plan)) if plan.iter_writes().next().is_some() => {
                 identity.prepare_write(payload, options, now)
             }
-            command => identity.prepare_command(command, options, now),
+            (command, plan) => identity
+                .prepare_command(command, options, now)
+                .with_max_reply_bytes(plan.map_or(0, |plan| plan.max_reply_bytes)),
         }
     }
 

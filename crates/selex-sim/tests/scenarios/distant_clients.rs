@@ -12,7 +12,7 @@ fn start_distant_cluster(max_faults: usize, round_trip_ms: u32) -> Cluster {
     cluster
 }
 
-fn send_reads(
+pub(crate) fn send_reads(
     cluster: &mut Cluster,
     call_count: usize,
     interval: Duration,
@@ -28,7 +28,7 @@ fn send_reads(
     (0..40).map(ObjectId).cycle().take(call_count).map(send_read).collect()
 }
 
-fn count_failures(cluster: &mut Cluster, handles: &[RequestHandle]) -> usize {
+pub(crate) fn count_failures(cluster: &mut Cluster, handles: &[RequestHandle]) -> usize {
     handles.iter().filter(|&&handle| cluster.wait_for_answer(handle).get_error().is_some()).count()
 }
 
@@ -72,6 +72,33 @@ fn steady_calls_succeed_if_the_round_trip_is_near_the_lifetime_of_an_attempt() {
         let mut cluster = start_distant_cluster(1, round_trip_ms);
         let handles = send_reads(&mut cluster, 250, 100 * MILLISECOND, 10 * SECOND);
         assert_eq!(count_failures(&mut cluster, &handles), 0, "{round_trip_ms} ms");
+    }
+}
+
+/// See journal/bugs/clients5-1-unequal-links-expire-every-attempt.md.
+#[test]
+fn calls_succeed_if_only_a_weak_quorum_is_near() {
+    for seed in 0..4 {
+        let near = ReplicaSet::all(2);
+        let sites = vec![(ReplicaSet::all(4).difference(near), 1100 * MILLISECOND)];
+        let mut cluster = Cluster::start(Options { seed, sites, ..Options::new(1) });
+        cluster.shorten_attempts(CLIENT);
+        cluster.run_for(10 * SECOND);
+        let handles = send_reads(&mut cluster, 20, 500 * MILLISECOND, 30 * SECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0, "seed {seed}");
+    }
+}
+
+/// Shows the open bug in journal/bugs/clients5-3-relay-in-another-site.md.
+#[test]
+#[should_panic(expected = "is in another site")]
+fn client_prefers_the_replica_of_its_own_site() {
+    for replica in ReplicaSet::all(4).iter() {
+        let sites = vec![(ReplicaSet::all(4).without(replica), 100 * MILLISECOND)];
+        let mut cluster = Cluster::start(Options { sites, ..Options::new(1) });
+        send_reads(&mut cluster, 20, 500 * MILLISECOND, 10 * SECOND);
+        let entry = cluster.get_entry_replica().unwrap();
+        assert_eq!(entry, replica, "the entry replica is in another site");
     }
 }
 
@@ -140,11 +167,23 @@ fn first_call_with_a_timeout_of_50_ms_succeeds() {
     }
 }
 
-/// Shows the limit in journal/bugs/relay-1-first-short-call-of-a-busy-client.md.
 #[test]
-#[should_panic(expected = "the first call failed")]
 fn first_call_of_a_busy_client_succeeds_with_a_timeout_of_100_ms() {
     assert_first_short_call_of_busy_client_succeeds(40, 100);
+}
+
+#[test]
+fn first_call_of_a_busy_client_succeeds_with_two_round_trips_and_30_ms() {
+    for round_trip_ms in [10, 20, 40, 60, 80, 120] {
+        assert_first_short_call_of_busy_client_succeeds(round_trip_ms, 2 * round_trip_ms + 30);
+    }
+}
+
+/// Shows the open bug in journal/bugs/relay-1-first-short-call-of-a-busy-client.md.
+#[test]
+#[should_panic(expected = "the first call failed")]
+fn first_call_of_a_busy_client_succeeds_with_less_than_two_round_trips() {
+    assert_first_short_call_of_busy_client_succeeds(80, 145);
 }
 
 /// Bounds the limit above within the supported range, also if the link has only just become distant.

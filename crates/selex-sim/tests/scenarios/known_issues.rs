@@ -1,7 +1,7 @@
 //! Open bugs. Each test asserts the correct behavior, and expects that assertion to fail.
 
-use selex_sim::{AgreementKind, Damage, Hardware, Operation, RequestHandle};
-use selex_types::{AccessMode, Block, BlockPayload, Failure};
+use selex_sim::{AgreementKind, Damage, Hardware, Operation};
+use selex_types::{AccessMode, AdminCommand, Block, BlockPayload, Failure};
 
 use crate::aborts::{hang_request_without, start_cluster_after_checkpoint};
 use crate::slow_ordering::{
@@ -240,64 +240,24 @@ fn keyed_shared_writes_block_no_request_while_a_bucket_has_no_holder() {
     crate::bucket_outages::assert_request_passes_shared_writes(true);
 }
 
-/// Returns a cluster whose clients have a downlink of `bytes_per_second`.
-fn start_cluster_with_downlink(max_faults: usize, bytes_per_second: u64) -> Cluster {
-    let mut cluster = start_cluster(max_faults);
+/// See journal/bugs/clients2-4-keyed-creations-stall-their-client.md.
+#[test]
+#[should_panic(expected = "the read took")]
+fn read_passes_a_burst_of_keyed_creations_of_its_client() {
+    let mut cluster = start_cluster(1);
+    let (client, object_quota) = (CLIENT, Some(10_000));
+    let update = AdminCommand::UpdateClient { client, roles: None, weight: None, object_quota };
+    let handle = cluster.submit_admin(ADMINISTRATOR, update);
+    cluster.wait_for_answer(handle);
     cluster.shorten_attempts(CLIENT);
-    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
-    cluster.set_client_downlink_speed(bytes_per_second);
-    cluster
-}
-
-/// Sends `read_count` reads with replies of 64 KiB at once, with the default timeout.
-fn send_large_reads(cluster: &mut Cluster, read_count: u64) -> Vec<RequestHandle> {
-    let send_read = |index| {
-        let read = Operation::read(ObjectId(index % 40));
-        let read = Operation { cost_us: 100, max_reply_bytes: 64 << 10, ..read };
-        let request = cluster.prepare_operation(CLIENT, read, Default::default());
-        cluster.send_request(&request, 10 * SECOND)
-    };
-    (0..read_count).map(send_read).collect()
-}
-
-/// See journal/bugs/clients3-1-large-replies-close-the-connections.md.
-#[test]
-#[should_panic(expected = "unsent bytes per replica for 1000 reads")]
-fn batch_of_large_reads_stays_within_the_send_queues_of_the_replicas() {
-    const BYTES_PER_SECOND: u64 = 50_000_000;
-    // A replica closes a client's connection beyond this.
-    const MAX_UNSENT_BYTES: u64 = 16 << 20;
-    for read_count in [200, 1000] {
-        let mut cluster = start_cluster_with_downlink(1, BYTES_PER_SECOND);
-        let handles = send_large_reads(&mut cluster, read_count);
-        while handles.iter().any(|&handle| cluster.get_submission(handle).result.is_none()) {
-            cluster.run_for(10 * MILLISECOND);
-            let delay_ms = cluster.get_client_downlink_delay().as_millis() as u64;
-            let byte_count = delay_ms * BYTES_PER_SECOND / 1000 / 4;
-            assert!(
-                byte_count <= MAX_UNSENT_BYTES,
-                "{byte_count} unsent bytes per replica for {read_count} reads"
-            );
-        }
+    for number in 1000..9000 {
+        let creation = Operation::new(AccessMode::Create, [ObjectId(number)]);
+        let creation = Operation { max_reply_bytes: 512, ..creation };
+        cluster.submit_with_key(CLIENT, creation, &number.to_string());
     }
-}
-
-/// See journal/bugs/clients2-10-polls-multiply-large-replies.md.
-#[test]
-#[should_panic(expected = "the call after batches of 20 reads")]
-fn call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink() {
-    for batch_size in [1, 20] {
-        let mut cluster = start_cluster_with_downlink(3, 1_250_000);
-        for _ in 0..20 / batch_size {
-            for handle in send_large_reads(&mut cluster, batch_size) {
-                cluster.wait_for_answer(handle);
-            }
-        }
-        let handle = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    for _ in 0..3 {
+        let handle = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
         let latency = cluster.wait_for_answer(handle).get_latency().unwrap();
-        assert!(
-            latency < 3 * SECOND,
-            "the call after batches of {batch_size} reads took {latency:?}"
-        );
+        assert!(latency < SECOND / 4, "the read took {latency:?}");
     }
 }

@@ -22,6 +22,7 @@ mod hot_object;
 mod idempotency;
 mod key_expiry;
 mod known_issues;
+mod large_replies;
 mod late_certificates;
 mod long_links;
 mod loss_votes;

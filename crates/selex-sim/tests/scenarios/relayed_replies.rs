@@ -7,6 +7,7 @@ use selex_sim::{Direction, MessageKind};
 use selex_types::{PeerMessage, Receipt, ServerMessage};
 
 use crate::client_messages::{FIRM_RATE, count_messages, create_firm_load};
+use crate::distant_clients::{count_failures, send_reads};
 use crate::*;
 
 #[derive(Debug)]
@@ -166,6 +167,47 @@ fn client_does_not_return_to_a_relay_that_drops_replies() {
         assert_ne!(entry, faulty);
         restart_replicas(&mut cluster, ReplicaSet::single(entry), DataLoss::UnsyncedWrites);
         cluster.run_for(3 * SECOND);
+    }
+}
+
+/// See journal/bugs/clients5-2-timed-out-calls-keep-their-relay.md.
+#[test]
+fn calls_without_time_for_a_poll_stop_timing_out_after_a_fault() {
+    for (is_entry, is_lying) in [(true, false), (true, true), (false, true)] {
+        let mut cluster = start_used_cluster(false);
+        cluster.set_client_link_delay(300 * MILLISECOND);
+        let count_timeouts = |cluster: &mut Cluster| {
+            let handles = send_reads(cluster, 100, 100 * MILLISECOND, 600 * MILLISECOND);
+            count_failures(cluster, &handles)
+        };
+        count_timeouts(&mut cluster);
+        let entry = cluster.get_entry_replica().unwrap();
+        let faulty = ReplicaId((entry.0 + u8::from(!is_entry)) % 10);
+        match is_lying {
+            true => cluster.add_behavior(faulty, Faults { wrong_reply: true, ..Faults::default() }),
+            false => cluster.add_behavior(faulty, Fault::NoReply),
+        }
+        let [_, later_count] = [(); 2].map(|()| count_timeouts(&mut cluster));
+        assert_eq!(later_count, 0, "is_entry: {is_entry}, is_lying: {is_lying}");
+    }
+}
+
+/// Shows the open bug in journal/bugs/clients5-4-hedging-replacement-does-not-reply.md.
+#[test]
+#[should_panic(expected = "polls per request")]
+fn distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+        cluster.run_for(SECOND);
+        for replica in [0, 1].map(ReplicaId) {
+            cluster.add_behavior(replica, Faults { wrong_reply: true, ..Faults::default() });
+        }
+        let (recipients, delay) = (cluster.get_replicas(), Some(30 * MILLISECOND));
+        let late_receipts = Withhold { traffic: Traffic::Receipts, recipients, delay };
+        cluster.add_behavior(ReplicaId(2), late_receipts);
+        measure_firm(&mut cluster, 10 * SECOND);
+        let count = measure_firm(&mut cluster, 20 * SECOND).polls_per_request;
+        assert!(count < 0.02, "{count} polls per request with seed {seed}");
     }
 }
 

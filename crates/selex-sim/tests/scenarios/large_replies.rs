@@ -1,0 +1,118 @@
+//! Reads whose replies are large for the client's link.
+
+use selex_sim::{Operation, RequestHandle};
+
+use crate::distant_clients::count_failures;
+use crate::slow_ordering::delay_log_writes;
+use crate::*;
+
+/// Returns a cluster whose clients have a downlink of `bytes_per_second`.
+fn start_cluster_with_downlink(max_faults: usize, bytes_per_second: u64) -> Cluster {
+    let mut cluster = start_cluster(max_faults);
+    cluster.shorten_attempts(CLIENT);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.set_client_downlink_speed(bytes_per_second);
+    cluster
+}
+
+/// Sends `read_count` reads with replies of 64 KiB at once, with the default timeout.
+fn send_large_reads(cluster: &mut Cluster, read_count: u64) -> Vec<RequestHandle> {
+    send_reads(cluster, read_count, 64 << 10)
+}
+
+fn send_reads(cluster: &mut Cluster, read_count: u64, max_reply_bytes: u32) -> Vec<RequestHandle> {
+    let send_read = |index| {
+        let read = Operation::read(ObjectId(index % 40));
+        let read = Operation { cost_us: 100, max_reply_bytes, ..read };
+        let request = cluster.prepare_operation(CLIENT, read, Default::default());
+        cluster.send_request(&request, 10 * SECOND)
+    };
+    (0..read_count).map(send_read).collect()
+}
+
+/// See journal/bugs/clients3-1-large-replies-close-the-connections.md.
+#[test]
+fn batch_of_large_reads_stays_within_the_send_queues_of_the_replicas() {
+    const BYTES_PER_SECOND: u64 = 50_000_000;
+    // A replica closes a client's connection beyond this.
+    const MAX_UNSENT_BYTES: u64 = 16 << 20;
+    for read_count in [200, 1000] {
+        let mut cluster = start_cluster_with_downlink(1, BYTES_PER_SECOND);
+        let handles = send_large_reads(&mut cluster, read_count);
+        while handles.iter().any(|&handle| cluster.get_submission(handle).result.is_none()) {
+            cluster.run_for(10 * MILLISECOND);
+            let delay_ms = cluster.get_client_downlink_delay().as_millis() as u64;
+            let byte_count = delay_ms * BYTES_PER_SECOND / 1000 / 4;
+            assert!(
+                byte_count <= MAX_UNSENT_BYTES,
+                "{byte_count} unsent bytes per replica for {read_count} reads"
+            );
+        }
+        assert_eq!(count_failures(&mut cluster, &handles), 0);
+    }
+}
+
+/// See journal/bugs/clients2-10-polls-multiply-large-replies.md.
+#[test]
+fn call_after_a_batch_of_large_reads_is_answered_at_once_on_a_slow_downlink() {
+    for batch_size in [1, 20] {
+        let mut cluster = start_cluster_with_downlink(3, 1_250_000);
+        for _ in 0..20 / batch_size {
+            for handle in send_large_reads(&mut cluster, batch_size) {
+                cluster.wait_for_answer(handle);
+            }
+        }
+        let handle = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        let latency = cluster.wait_for_answer(handle).get_latency().unwrap();
+        assert!(
+            latency < 3 * SECOND,
+            "the call after batches of {batch_size} reads took {latency:?}"
+        );
+    }
+}
+
+#[test]
+fn write_passes_a_batch_of_large_reads_that_the_downlink_cannot_carry_in_time() {
+    for (bytes_per_second, max_latency) in [(1_250_000, 2 * SECOND), (12_500_000, SECOND)] {
+        let mut cluster = start_cluster_with_downlink(3, bytes_per_second);
+        let handles = send_large_reads(&mut cluster, 1000);
+        for _ in 0..12 {
+            let handle = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+            cluster.run_for(SECOND);
+            let latency = cluster.wait_for_answer(handle).get_latency().unwrap();
+            assert!(latency < max_latency, "{latency:?} with {bytes_per_second} bytes/s");
+        }
+        // The link carries four copies of each reply for 9.5 s.
+        let possible_count = (bytes_per_second * 19 / 2 / (4 * (64 << 10))) as usize;
+        let accepted_count = handles.len() - count_failures(&mut cluster, &handles);
+        assert!(accepted_count >= possible_count * 3 / 4, "{accepted_count} of {possible_count}");
+    }
+}
+
+#[test]
+fn batch_of_large_reads_succeeds_at_the_longest_supported_delays() {
+    for (round_trip_ms, log_write_ms, reply_bytes, read_count) in
+        [(300, 0, 64 << 10, 1000), (300, 200, 64 << 10, 300), (300, 200, 4 << 10, 1000)]
+    {
+        let mut cluster = start_cluster_with_downlink(3, u64::MAX);
+        cluster.set_client_link_delay(round_trip_ms * MILLISECOND);
+        delay_log_writes(&mut cluster, log_write_ms * MILLISECOND);
+        cluster.run_for(15 * SECOND);
+        let handles = send_reads(&mut cluster, read_count, reply_bytes);
+        assert_eq!(
+            count_failures(&mut cluster, &handles),
+            0,
+            "{log_write_ms} ms, {reply_bytes} bytes"
+        );
+    }
+}
+
+#[test]
+fn batch_of_large_reads_outlasts_paused_replicas() {
+    let mut cluster = start_cluster_with_downlink(3, 12_500_000);
+    let handles = send_large_reads(&mut cluster, 200);
+    cluster.run_for(SECOND);
+    let entry = cluster.get_entry_replica().unwrap();
+    (0..3).for_each(|offset| cluster.pause_replica(ReplicaId((entry.0 + offset) % 10)));
+    assert_eq!(count_failures(&mut cluster, &handles), 0);
+}

@@ -1,0 +1,13 @@
+# clients5-4: the replacement of a distrusted replica does not reply if it has hedged
+
+**Found by** a model tester of the clients, before any release had relayed replies.
+
+**Symptom.** Two of ten replicas send wrong authenticators, and a third causes hedges. 10 to 18% of the calls kept needing a poll.
+
+**Cause, by reading.** Substitutes and replacements come from one ranking. A replacement that has started a hedge counts as an executor, and leaves its reply to the relay.
+A distrusted replica that hedges can also displace a correct executor among the relay's first f + 1 receipts.
+
+**Failed attempt.** A replacement always replied directly. In the simulator, four seeds had 0.028 to 0.049 polls per request before, and 0.012 to 0.044 after. In the tester's script, 14% of the calls still polled.
+So it was not kept. The relay probably has to forward later authenticators too.
+
+**Expected to fail:** `distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges` (sim).

@@ -12,6 +12,6 @@ A record for a retry that another request's timeout has ended was the other opti
 
 **Test.** `simultaneous_endless_loops_are_aborted_while_a_replica_is_down` (sim). With twelve seeds, four loops were aborted after 65 to 66 s, where none was in 300 s.
 With real processes, on 32 cores with a load average of about 150, they took 355 s. A watchdog that ended the process at the first timeout had not finished after 600 s. That is one run each.
-Under a load of calls, at a load average of about 100, two of four were aborted after 166 s, and the others not within 200 s. No record was lost, but several attempts got under 10 s of CPU time, which is no evidence.
+Under a load of calls, at a load average of about 100, two of four were aborted after 166 s, and the last after about 300 s, with the fourth replica back from about 200 s on. No record was lost, but several attempts got under 10 s of CPU time, which is no evidence.
 
 **Cost.** A request that has timed out keeps its thread until the running retries end.

@@ -1,12 +1,20 @@
 # scale-2, scale-3: a slow rejoin in an overload, and a second demotion without a new fault
 
-**Found by** a model tester, in the runs of [the time profile](../time-profile-of-release-0.5.md). Those runs were not traced or repeated, so they may have had further causes.
+**Found by** a model tester, in the runs of [the time profile](../time-profile-of-release-0.5.md). Both are fixed for the causes below. Those runs were not traced or repeated, so they may have had further causes.
 
 ## scale-2
 
 **Symptom.** A replica that restarted in an overload at 40,000 requests/s installed ten checkpoints in a row, and rejoined after 34 s. Without the overload it took three and 9 s.
 
-**Open.**
+**Cause.** After an install, a replica lacks the receipts between that checkpoint and its start. At a high rate, its queries are slower than the peers discard those. So it installed every
+checkpoint until one covered its start, and the stable one is about 10 s old in an overload. Each install applies all later blocks again.
+
+**Fix.** A replica that has installed a checkpoint skips those below the height that its peers had then applied. It still installs one whose blocks it lacks, any one at half of its limit on stored requests, and the latest
+after 10 s without a newer one. A first timeout of 3 s left four installs, since late checkpoints become stable only about every 4 s.
+
+**Tests.** `old_stable_checkpoints_cause_no_further_installs` delays checkpoint votes by 10 s. It has BEFORE installs without the fix, and allows two. `replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable` covers the timeout.
+
+**Cost.** If checkpoints start to need such a replica's vote while it waits, they stop for up to 10 s. The rejoin still takes the age of the stable checkpoint.
 
 ## scale-3
 

@@ -32,6 +32,8 @@ pub struct Conditions {
     pub log_write_delay: Duration,
     /// The time that a chunk of checkpoint tables takes, as on a throttled link.
     pub chunk_delay: Duration,
+    /// Added to each checkpoint vote, so that checkpoints become stable as late as in an overload.
+    pub checkpoint_vote_delay: Duration,
     /// Checkpoint votes and certificates to these replicas are lost.
     pub misses_checkpoints: ReplicaSet,
 }
@@ -46,6 +48,7 @@ impl Default for Conditions {
             max_disk_delay: Duration::from_millis(4),
             log_write_delay: Duration::ZERO,
             chunk_delay: Duration::ZERO,
+            checkpoint_vote_delay: Duration::ZERO,
             misses_checkpoints: ReplicaSet::EMPTY,
         }
     }
@@ -95,6 +98,8 @@ impl Cluster {
         }
         if matches!(message, PeerMessage::SyncResponse(SyncResponse::Chunk { .. })) {
             delay += self.conditions.chunk_delay;
+        } else if matches!(message, PeerMessage::CheckpointVote(_)) {
+            delay += self.conditions.checkpoint_vote_delay;
         }
         let sender = self.nodes[node].replica;
         self.send_peer_event(node, recipient, get_encoded_length(&message), delay, || {

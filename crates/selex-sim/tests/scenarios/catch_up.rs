@@ -209,6 +209,53 @@ fn slow_sync_retains_the_outcomes_that_were_certified_meanwhile() {
     assert!(after.stable_checkpoint_count > before.stable_checkpoint_count + 5);
 }
 
+const CHECKPOINT_VOTE_DELAY: Duration = Duration::from_secs(10);
+
+/// Restarts [`LAGGARD`] while checkpoints become stable after [`CHECKPOINT_VOTE_DELAY`].
+fn restart_laggard_with_late_checkpoints() -> Cluster {
+    let mut cluster = start_cluster(1);
+    cluster.add_behavior(LAGGARD, NoReceiptQueries);
+    cluster.set_conditions(Conditions {
+        checkpoint_vote_delay: CHECKPOINT_VOTE_DELAY,
+        ..Conditions::default()
+    });
+    // At a high rate, a replica cannot execute the requests whose receipts it has missed either.
+    for worker in cluster.get_workers(LAGGARD) {
+        cluster.destroy_worker(LAGGARD, worker);
+    }
+    cluster.crash_replica(LAGGARD, DataLoss::None);
+    cluster.run_workload(20 * SECOND, 50);
+    cluster.resume_replica(LAGGARD);
+    cluster
+}
+
+/// See journal/bugs/scale-2-scale-3-restart-and-second-demotion.md.
+#[test]
+fn old_stable_checkpoints_cause_no_further_installs() {
+    let mut cluster = restart_laggard_with_late_checkpoints();
+    cluster.run_workload(2 * CHECKPOINT_VOTE_DELAY + 6 * SECOND, 50);
+    let counters = cluster.get_status(LAGGARD).counters;
+    let (install_count, built_count) =
+        (counters.state_sync_count, counters.stable_checkpoint_count);
+    assert!(
+        install_count <= 2 && built_count > 0,
+        "{install_count} checkpoints are installed, and {built_count} built"
+    );
+}
+
+#[test]
+fn replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable() {
+    let mut cluster = restart_laggard_with_late_checkpoints();
+    cluster.run_workload(4 * SECOND, 50);
+    cluster.set_conditions(Conditions {
+        checkpoint_vote_delay: 100 * SECOND,
+        ..Conditions::default()
+    });
+    cluster.run_workload(24 * SECOND, 50);
+    let [own, peer] = [LAGGARD, ReplicaId(1)].map(|it| cluster.get_status(it).stable_height);
+    assert_eq!(own, peer);
+}
+
 /// Records when each manifest is sent.
 #[derive(Debug)]
 struct ManifestRecorder(Rc<RefCell<Vec<Timestamp>>>);

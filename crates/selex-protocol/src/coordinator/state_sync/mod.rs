@@ -6,6 +6,9 @@
 //!
 //! A faulty peer can have certificates that no other peer has. So each peer's checkpoint is a
 //! candidate, and a peer whose transfer has failed waits until the others have had their turn.
+//!
+//! An install applies all later blocks again, and the replica still lacks the receipts that it has missed
+//! for those. So after one install it waits for a checkpoint that covers them, as long as checkpoints advance.
 
 mod transfer;
 
@@ -27,6 +30,8 @@ pub(super) use transfer::Target;
 use transfer::Transfer;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
+/// From this share of its limit on stored requests, a replica installs any checkpoint.
+const MAX_WAITING_BACKLOG: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct StateSync {
@@ -45,6 +50,11 @@ pub(super) struct StateSync {
     offered_roots: BTreeMap<ReplicaId, (u64, Digest)>,
     /// The height of the last checkpoint whose transfer completed.
     transferred_height: Height,
+    /// The peers' applied height when this replica first found itself behind. It may have missed the receipts
+    /// up to there. A stable checkpoint of its own resets it.
+    missed_height: Option<Height>,
+    /// When the highest candidate arrived.
+    highest_candidate_at: LocalTime,
     fetched: Option<PreparedCheckpoint>,
 }
 
@@ -52,6 +62,7 @@ impl StateSync {
     /// Abandons whatever a new stable checkpoint at `height` makes unnecessary.
     pub fn handle_progress(&mut self, height: Height) {
         self.waiting_since = None;
+        self.missed_height.take_if(|_| height != self.transferred_height);
         self.transfer.take_if(|transfer| transfer.target.height() <= height);
         self.candidates.clear();
         self.first_candidate_at = None;
@@ -61,6 +72,9 @@ impl StateSync {
     /// Makes `target`, which `peer` has offered, a candidate for the next transfer.
     pub fn set_candidate(&mut self, peer: ReplicaId, target: Target, now: LocalTime) {
         self.first_candidate_at.get_or_insert(now);
+        if self.candidates.values().all(|known| known.height() < target.height()) {
+            self.highest_candidate_at = now;
+        }
         self.candidates.insert(peer, target);
     }
 
@@ -84,7 +98,9 @@ impl StateSync {
         let ahead: ReplicaSet = (context.get_peer_ids().iter())
             .filter(|&peer| context.peers.get_heartbeat(peer).stable_height > stable_height)
             .collect();
-
+        if ahead.len() >= context.quorums.weak() {
+            self.missed_height.get_or_insert(context.peers.get_quorum_height());
+        }
         if ahead.is_empty() {
             self.waiting_since = None;
         } else if context.now >= *self.waiting_since.get_or_insert(context.now) + REQUEST_INTERVAL {
@@ -170,8 +186,17 @@ impl StateSync {
         let is_overdue = self.first_candidate_at.is_some_and(|time| context.now > time + timeout);
         let known = if is_overdue { &*context.state.base } else { local };
         let current_height = self.transfer.as_ref().map(|transfer| transfer.target.height());
+        // The next checkpoint may need this replica's vote.
+        let may_wait = self.transferred_height == context.state.base.position().height
+            && context.now < self.highest_candidate_at + STALL_TIMEOUT
+            && context.checkpoint_backlog < MAX_WAITING_BACKLOG;
+        let is_premature = |height| {
+            may_wait && Some(height) < self.missed_height && height <= context.state.position.height
+        };
         let others = self.candidates.iter().filter(|(_, target)| {
-            Some(target.height()) != current_height && target.height() > known.position().height
+            Some(target.height()) != current_height
+                && target.height() > known.position().height
+                && !is_premature(target.height())
         });
         let (&peer, target) = others.min_by_key(|(peer, target)| {
             (self.transfer_counts.get(peer), Reverse(target.height()))

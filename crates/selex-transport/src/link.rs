@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
@@ -114,6 +115,11 @@ impl Link {
     /// Returns the bytes that were read since the last call, including those of incomplete frames.
     pub fn take_received_bytes(&mut self) -> u64 {
         self.receiver.as_mut().map_or(0, FrameReceiver::take_received_bytes)
+    }
+
+    /// See [`FrameReceiver::take_conversion_time`].
+    pub(crate) fn take_conversion_time(&mut self) -> Duration {
+        self.receiver.as_mut().map_or(Duration::ZERO, FrameReceiver::take_conversion_time)
     }
 
     /// Returns the next event, or `None` once the senders are gone. Cancel-safe.

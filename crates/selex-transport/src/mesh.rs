@@ -7,16 +7,25 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{AbortHandle, Abortable, SelectAll};
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use selex_types::{Member, Membership, ReplicaId, ReplicaSet};
+use selex_types::{Member, Membership, RateLimiter, ReplicaId, ReplicaSet};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{Connection, Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
+
+/// Converting a frame from an earlier wire version decodes it before the caller's limits apply, in the task
+/// that reads all links. So one peer's conversions get that task's time divided by this.
+const CONVERSION_TIME_DIVISOR: u32 = 10;
+const CONVERSION_BURST: Duration = Duration::from_millis(500);
+/// A longer conversion has included a pause of this process.
+const MAX_CONVERSION_TIME: Duration = Duration::from_millis(200);
 
 /// The sending half of the mesh. Clones share the links, which close with the last clone.
 #[derive(Clone)]
@@ -98,6 +107,8 @@ impl Mesh {
             is_connected: is_connected.clone(),
             has_logged_failure: false,
             has_received_frame: false,
+            conversions: RateLimiter::new(CONVERSION_BURST),
+            pause: None,
         };
         let (stream, handle) = futures::stream::abortable(stream);
         // Without a receiver, the link closes here.
@@ -195,6 +206,22 @@ struct PeerStream {
     is_connected: Arc<AtomicBool>,
     has_logged_failure: bool,
     has_received_frame: bool,
+    /// It outlives the connections, so a new one gets no new burst.
+    conversions: RateLimiter<Instant>,
+    /// The link is not read until `conversions` has capacity.
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl PeerStream {
+    fn charge_conversion(&mut self) {
+        let duration = self.link.take_conversion_time().min(MAX_CONVERSION_TIME);
+        if !duration.is_zero() {
+            let now = Instant::now();
+            self.conversions.charge_cost(now, duration * CONVERSION_TIME_DIVISOR);
+            self.pause = (!self.conversions.has_capacity(now))
+                .then(|| Box::pin(sleep_until(self.conversions.get_ready_time(now))));
+        }
+    }
 }
 
 impl Stream for PeerStream {
@@ -202,10 +229,15 @@ impl Stream for PeerStream {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let peer = self.replica;
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(context));
+            self.pause = None;
+        }
         while let Some(event) = ready!(self.link.poll_next_unpin(context)) {
             let is_connected = matches!(event, LinkEvent::Connected);
             match event {
                 LinkEvent::Frame(bytes) => {
+                    self.charge_conversion();
                     let is_first = !std::mem::replace(&mut self.has_received_frame, true);
                     return Poll::Ready(Some(PeerFrame { sender: peer, bytes, is_first }));
                 }

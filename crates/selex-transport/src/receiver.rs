@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ struct Input {
     idle_timer: Interval,
     liveness: Arc<Liveness>,
     received_bytes: u64,
+    conversion_time: Duration,
 }
 
 impl FrameReceiver {
@@ -49,12 +51,18 @@ impl FrameReceiver {
             idle_timer,
             liveness,
             received_bytes: 0,
+            conversion_time: Duration::ZERO,
         }))
     }
 
     /// Returns the bytes that were read since the last call.
     pub(crate) fn take_received_bytes(&mut self) -> u64 {
         self.0.as_mut().map_or(0, |input| std::mem::take(&mut input.received_bytes))
+    }
+
+    /// Returns the time spent on converting frames from an earlier wire version since the last call.
+    pub(crate) fn take_conversion_time(&mut self) -> Duration {
+        self.0.as_mut().map_or(Duration::ZERO, |input| std::mem::take(&mut input.conversion_time))
     }
 
     /// Returns the next frame. Cancel-safe.
@@ -93,7 +101,10 @@ impl Input {
             let consumed_bytes = available.len() - unread.len();
             Pin::new(&mut *stream).consume(consumed_bytes);
             self.received_bytes += consumed_bytes as u64;
-            if let Some(frame) = frame.and_then(|frame| self.converter.convert_inbound(frame)) {
+            let started_at = (frame.is_some() && !self.converter.is_identity()).then(Instant::now);
+            let frame = frame.and_then(|frame| self.converter.convert_inbound(frame));
+            self.conversion_time += started_at.map_or(Duration::ZERO, |time| time.elapsed());
+            if let Some(frame) = frame {
                 return Poll::Ready(Ok(frame));
             }
             // Tokio's budget counts socket reads, each of which can hold thousands of records that

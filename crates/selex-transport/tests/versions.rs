@@ -2,12 +2,12 @@
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_transport::Priority::{Bulk, Immediate};
 use selex_transport::*;
-use selex_types::{ClusterId, PublicKey, SecretKey, VersionRange};
+use selex_types::{ClusterId, Member, Membership, PublicKey, ReplicaId, SecretKey, VersionRange};
 
 const CLUSTER: ClusterId = ClusterId([1; 16]);
 const LIMITS: Limits = Limits::new(4 << 20, 16 << 20);
@@ -119,4 +119,46 @@ async fn disjoint_versions_are_refused_with_the_side_to_upgrade() {
     };
     let expected = "the dialer has wire version 8-9 and the listener 6-7; upgrade the listener";
     assert!(error.to_string().ends_with(expected), "{error}");
+}
+
+/// See journal/bugs/wire-1-conversion-before-the-rate-limit.md.
+#[tokio::test]
+async fn conversions_for_one_peer_take_a_bounded_share_of_the_mesh_across_connections() {
+    const CONVERSION_TIME: Duration = Duration::from_millis(20);
+    const FRAME_COUNT: u32 = 10;
+    const SLOW_CONVERSION: Conversion = Conversion {
+        downgrade: |_, frame| Some(frame),
+        upgrade: |_, frame| {
+            std::thread::sleep(CONVERSION_TIME);
+            Some(frame)
+        },
+    };
+    let keys = [(); 4].map(|()| SecretKey::generate());
+    let endpoint = Endpoint::new(CLUSTER, Some(&keys[0]))
+        .with_protocols(|_| WireProtocol::new(VersionRange { min: 6, max: 7 }, &[SLOW_CONVERSION]));
+    let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+    let address = listener.local_address().to_string();
+    let create_member = |key: &SecretKey| Member {
+        key: key.public_key(),
+        peer_address: address.clone(),
+        client_address: address.clone(),
+    };
+    let members = keys.iter().map(create_member).collect();
+    let membership = Membership { epoch: 0, first_height: Default::default(), members };
+    let (mesh, mut receiver) = Mesh::new(&endpoint, ReplicaId(0), &membership, LIMITS);
+    let (peer, started_at) = (create_endpoint::<6, 6>(Some(&keys[1])), Instant::now());
+    for _ in 0..FRAME_COUNT {
+        let (connection, ()) =
+            tokio::join!(peer.connect(&address, keys[0].public_key(), Purpose::Peer), async {
+                mesh.adopt_connection(listener.accept().await)
+            });
+        let (sender, _peer_receiver) = connection.unwrap().split(LIMITS);
+        sender.send(vec![1].into(), Immediate).unwrap();
+        assert_eq!(receiver.receive().await, (ReplicaId(1), vec![1].into()));
+    }
+    let (elapsed, min_elapsed) = (started_at.elapsed(), 5 * FRAME_COUNT * CONVERSION_TIME);
+    assert!(
+        elapsed >= min_elapsed,
+        "the frames took {elapsed:?}; expected {min_elapsed:?} or more"
+    );
 }

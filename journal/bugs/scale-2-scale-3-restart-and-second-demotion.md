@@ -9,12 +9,13 @@
 **Cause.** After an install, a replica lacks the receipts between that checkpoint and its start. At a high rate, its queries are slower than the peers discard those. So it installed every
 checkpoint until one covered its start, and the stable one is about 10 s old in an overload. Each install applies all later blocks again.
 
-**Fix.** A replica that has installed a checkpoint skips those below the height that its peers had then applied. It still installs one whose blocks it lacks, any one at half of its limit on stored requests, and the latest
+**Fix.** A replica that has installed a checkpoint skips those below the height that its peers had applied when it first found them ahead. It still installs one whose blocks it lacks, any one at half of its limit on stored requests, and the latest
 after 10 s without a newer one. A first timeout of 3 s left four installs, since late checkpoints become stable only about every 4 s.
+Taking that height at the start of the transfer skipped a checkpoint that was sufficient, and the rejoin took 3.7 s longer.
 
-**Tests.** `old_stable_checkpoints_cause_no_further_installs` delays checkpoint votes by 10 s. It has BEFORE installs without the fix, and allows two. `replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable` covers the timeout.
+**Tests.** `old_stable_checkpoints_cause_no_further_installs` delays checkpoint votes by 10 s. It has four installs before the replica builds a checkpoint without the fix, and allows two. Without the delay there is one, so an overload still adds one. `replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable` covers the timeout.
 
-**Cost.** If checkpoints start to need such a replica's vote while it waits, they stop for up to 10 s. The rejoin still takes the age of the stable checkpoint.
+**Cost.** If checkpoints start to need such a replica's vote while it waits, they stop for up to 10 s. The rejoin still takes the age of the stable checkpoint. The simulator does not charge for an install, so it shows no gain in time.
 
 ## scale-3
 

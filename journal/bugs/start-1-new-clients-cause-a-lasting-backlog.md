@@ -1,6 +1,6 @@
 # start-1: thousands of new clients at the full rate cause a lasting backlog
 
-**Found by** [the run on 100 workers](../connected-firms-on-many-machines.md#100-workers), twice in two tries, without a fault. Release 0.5 was not tried on those machines. The trigger is fixed, and the slow drain is open.
+**Found by** [the run on 100 workers](../connected-firms-on-many-machines.md#100-workers), twice in two tries, without a fault. Release 0.5 was not tried on those machines. One trigger is fixed, and the slow drain is open.
 
 **Symptom.** 3,000 newly connected firms send 40,000 requests/s from their first second. The cluster accepts 17,000 to 18,000/s for 5 s. In the following 20 s it accepted 40,900/s, at a p99 of 9 s, and demoted two correct replicas as silent.
 With 8 s at lower rates first, the p99 was 0.8 s. No reply was wrong or missing.
@@ -15,6 +15,17 @@ A build with counters showed it on one machine, with four replicas, 3,000 connec
 **Fix.** Each connected client adds an initial window of 1 KiB, up to the number of registered clients. These windows close with the least limit, when acknowledgements wait in a link's queue. For blocks they also decay while none becomes final.
 For batches they do not: a first version did so, and still declined 0.001 to 0.06 requests per ordered one, on a machine so starved that the first blocks took a second.
 
+Builds with counters alternated eight times, with four replicas, 3,000 connected firms and 30,000 requests/s for 2 s from idle. The load average was over 50 on 32 cores, so **the waits show no gain beyond the noise.**
+Cells have the median and the range at one replica, per ordered request. 7,556 replies were checked for each build, without a violation. The run on many machines was not repeated.
+
+| | Before | After |
+|---|---|---|
+| `NotForwarded` | 0.12 (0.003 to 0.20) | 0 |
+| Submissions, of which an equal share is 0.25 | 0.57 (0.31 to 0.95) | 0.37 (0.35 to 0.48) |
+| Polls | 0.14 (0.02 to 0.20) | 0.19 (0.08 to 0.33) |
+| The ordering thread's CPU time, µs | 10.4 (5.9 to 14.2) | 9.7 (5.3 to 15.7) |
+| p99, ms | 1,538 (238 to 3,252) | 1,324 (422 to 3,974) |
+
 | Option | Verdict |
 |---|---|
 | Keep the limit of an idle cluster, as in RFC 7661 | A cluster that has just started has none |
@@ -22,7 +33,8 @@ For batches they do not: a first version did so, and still declined 0.001 to 0.0
 | Hold a request at its entry replica | Its client probes after 50 ms, and repeats it at other replicas |
 | Acknowledge batches at once, instead of every 250 ms | It needs further messages and another window |
 
-The other guesses are real but smaller. A client without a latency sample polls more, subscribes its key with 20 messages, and its first requests take the pool. None of them was changed.
+The other guesses are real too, and none of them was changed. A client without a latency sample probes and polls early, which is now most of the excess when the first blocks are late.
+It also subscribes its key with 20 messages, and its first requests take the pool.
 
 **Tests.** `idle_replica_forwards_and_proposes_the_first_request_of_each_connected_client` fails without the fix. `initial_windows_close_to_blocks_in_a_stall_and_to_batches_after_queues` covers its bounds.
 

@@ -233,14 +233,15 @@ fn restart_laggard_with_late_checkpoints() -> Cluster {
 #[test]
 fn old_stable_checkpoints_cause_no_further_installs() {
     let mut cluster = restart_laggard_with_late_checkpoints();
-    cluster.run_workload(2 * CHECKPOINT_VOTE_DELAY + 6 * SECOND, 50);
-    let counters = cluster.get_status(LAGGARD).counters;
-    let (install_count, built_count) =
-        (counters.state_sync_count, counters.stable_checkpoint_count);
-    assert!(
-        install_count <= 2 && built_count > 0,
-        "{install_count} checkpoints are installed, and {built_count} built"
-    );
+    cluster.run_until(2 * CHECKPOINT_VOTE_DELAY, |cluster| {
+        cluster.run_workload(100 * MILLISECOND, 50);
+        let counters = cluster.get_status(LAGGARD).counters;
+        (counters.stable_checkpoint_count > 0)
+            .then_some(())
+            .ok_or("the replica has built no stable checkpoint".into())
+    });
+    let install_count = cluster.get_status(LAGGARD).counters.state_sync_count;
+    assert!(install_count <= 2, "{install_count} checkpoints were installed");
 }
 
 #[test]

@@ -40,3 +40,10 @@ CPU time thus varies by a factor of 1.65 without a trend, which is as much as th
 
 Memory did not grow, so the observation is no longer listed. Fetched bytes and hashing rise with the state, and hashing stayed under 2% of the samples.
 The longest time without a restart of a replica was about 35 minutes, and no run has reached the end of a retention period.
+
+## On 7589a74f
+
+The whole hour ran at 1,000 requests/s with relayed replies, its data in memory, and five cores that compilers also used, at load averages of 50 to 225. **It is no measurement of this bug.**
+For 33 minutes, the largest replica had 491 to 658 MB, and the cluster 2.0 to 3.0 cores. At the highest load averages, the execution threads then got too little CPU time, and the run became an overload as in [K18](K18-client-at-its-reply-quota.md).
+It accepted 305 to 639/s for its last 24 minutes, and 572,460 calls were still open 300 s later. Only 8,267 replies could be checked, without a violation.
+With that backlog, a replica had up to 2.7 GB, and a request cost 266 KB of disk writes instead of 24 KB. The likely cause, not traced, is that each checkpoint has the replies which their clients cannot yet acknowledge.

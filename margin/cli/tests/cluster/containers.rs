@@ -129,3 +129,15 @@ fn data_that_root_writes_stays_usable_by_the_service_user() {
     drop(cluster);
     assert_service_owner(&workspace.get_path("cluster"));
 }
+
+/// The expected failure of owner-1. `should_panic` would fail where the test is skipped.
+#[test]
+fn killed_root_process_leaves_a_file_that_the_service_user_does_not_own() {
+    let Some(workspace) = create_service_workspace() else { return };
+    let (library, directory) =
+        (crate::clocks::build_library(&workspace, "kill_at_chown"), workspace.get_path("cluster"));
+    assert_service_owner(&directory);
+    let mut command = workspace.create_command("add-worker --replica 0");
+    assert_eq!(command.env("LD_PRELOAD", library).output().unwrap().status.code(), None);
+    assert!(std::panic::catch_unwind(|| assert_service_owner(&directory)).is_err());
+}

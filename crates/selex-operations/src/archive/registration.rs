@@ -70,6 +70,10 @@ impl Registration {
         self.min_attach_sequence.is_some_and(|sequence| archiver.sequence() >= sequence)
     }
 
+    pub fn get_mode(&self) -> AttachMode {
+        self.mode
+    }
+
     pub fn get_id(&self) -> ArchiverId {
         self.identity.id
     }

@@ -121,13 +121,14 @@ fn archive_that_needs_a_deleted_dataset_fails_and_is_not_attached() {
 }
 
 /// Runs the archiver of `archive` under `host_name`, as in a container or on another host.
-fn archive_on_host(workspace: &Workspace, host_name: &str, until_sequence: u64) {
+/// Returns whether it has succeeded.
+fn archive_on_host(workspace: &Workspace, host_name: &str, until_sequence: u64) -> bool {
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--uts", "sh", "-c"]).current_dir(workspace.get_path(""));
     command.arg(format!(
         "hostname {host_name} && {PROGRAM} archive --cluster cluster --output archive --until-sequence {until_sequence}"
     ));
-    assert!(command.status().unwrap().success());
+    command.status().unwrap().success()
 }
 
 /// Exchanges the files of two directories. The first keeps its path and its inode, as a block-level copy does.
@@ -144,26 +145,38 @@ fn exchange_files(workspace: &Workspace, names: [&str; 2]) {
 
 #[test]
 fn block_level_clone_on_another_host_gets_its_own_position() {
+    check_block_level_clone(false);
+}
+
+#[test]
+fn one_off_run_of_a_block_level_clone_fails_since_it_attaches_none() {
+    check_block_level_clone(true);
+}
+
+fn check_block_level_clone(has_one_off_run: bool) {
     if !crate::containers::can_start_containers() {
         return;
     }
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
-    archive_on_host(&workspace, "first", 0);
+    assert!(archive_on_host(&workspace, "first", 0));
     let id = wait_for_archivers(&workspace, 1)[0]["id"].take();
     let mut copy = Command::new("cp");
     copy.arg("-a").args(["archive", "clone"].map(|name| workspace.get_path(name)));
     assert!(copy.status().unwrap().success());
     let sequence = make_deposit(&workspace);
-    archive_on_host(&workspace, "restarted", sequence);
+    assert!(archive_on_host(&workspace, "restarted", sequence));
     workspace.wait_for_status("the position", |status| {
         status["archivers"][0]["archived_sequence"].as_u64() >= Some(sequence)
     });
     assert_eq!(wait_for_archivers(&workspace, 1)[0]["id"], id);
 
     exchange_files(&workspace, ["archive", "clone"]);
-    make_deposit(&workspace);
-    archive_on_host(&workspace, "second", 0);
+    let sequence = make_deposit(&workspace);
+    if has_one_off_run {
+        assert!(!archive_on_host(&workspace, "second", sequence));
+    }
+    assert!(archive_on_host(&workspace, "second", 0));
     let archivers = wait_for_archivers(&workspace, 2);
     assert_eq!(archivers[0]["id"], id);
     assert!(archivers[0]["location"].as_str().unwrap().starts_with("restarted:"));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_client::{Accepted, CallError, Identity, Rejection};
-use selex_operations::{Archiver, Registration};
+use selex_operations::{Archiver, AttachMode, Registration};
 use selex_types::timing::STALL_TIMEOUT;
 use selex_types::{AdminCommand, ArchiveAcknowledgement, ArchiverId, Sequence};
 use tokio::task::JoinHandle;
@@ -126,6 +126,11 @@ impl Acknowledger {
                 let cause = failure.to_string();
                 if cause.ends_with(ArchiveAcknowledgement::SHARED_IDENTIFIER) {
                     self.registration.separate_identity(archiver)?;
+                    anyhow::ensure!(
+                        self.registration.get_mode() != AttachMode::Once,
+                        "{cause}, so this archive is no longer attached; attach it with \
+                         `archive --until-sequence 0`"
+                    );
                     eprintln!(
                         "warning: {cause}, so this archive is the new archiver {}; if it replaces that \
                          one, run `archive --detach {}`",

@@ -174,8 +174,13 @@ fn code_0_that_only_some_instruments_have_is_refused_unless_a_type_or_a_strike_e
         import_files(&[("prices.csv", prices.as_bytes()), ("positions.csv", positions.as_bytes())])
     };
     let (none, codes, fillers) = (["note", "", ""], ["put_call", "", "0"], ["put_call", "0", "0"]);
-    for files in [[codes, none], [none, codes], [fillers, codes], [["put_call", "N/A", "0"], none]]
-    {
+    for files in [
+        [codes, none],
+        [none, codes],
+        [fillers, codes],
+        [["put_call", "N/A", "0"], none],
+        [["put_call", "", "00"], none],
+    ] {
         assert_error(import_codes(files), "1 has a put_call of 0, unlike 0");
     }
     let strikes = ["strike,put_call", ",", "0,0"];

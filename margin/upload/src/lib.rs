@@ -17,7 +17,7 @@ use selex_margin::{MARKET_OBJECT, MarketData, RISK_ARRAYS_DATASET, RiskArrays, T
 use selex_margin_csv::ConvertedArrays;
 use selex_operations::{CheckpointReader, OperationError, RemoteCluster};
 use selex_types::limits::MAX_DATASET_BYTES;
-use selex_types::{Digest, Sequence};
+use selex_types::{Digest, Revision, Sequence};
 
 /// More than the header of converted arrays.
 const PREFIX_BYTES: u64 = 4_096;
@@ -129,12 +129,12 @@ fn read_prefix(path: &Path, byte_count: u64) -> std::io::Result<Vec<u8>> {
     std::fs::File::open(path)?.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
 }
 
-/// Returns the market data of a stable checkpoint that covers `min_sequence`, and whether risk arrays
+/// Returns the market data and the revision of a stable checkpoint that covers `min_sequence`, and whether risk arrays
 /// may have been active. The state does not keep the name of a former version.
 async fn read_checkpoint(
     cluster: &RemoteCluster,
     min_sequence: Sequence,
-) -> Result<(MarketData, bool)> {
+) -> Result<((MarketData, Revision), bool)> {
     let describe_error = |error| {
         convert_error(error, "the market data", "confirm the upload, which accepts older data")
     };
@@ -145,10 +145,11 @@ async fn read_checkpoint(
         .map_err(describe_error)?
         .pop()
         .ok_or_else(|| refuse_file("the cluster is not one of the margin service"))?;
-    let datasets = &reader.checkpoint().snapshot.control().rules.datasets;
+    let rules = &reader.checkpoint().snapshot.control().rules;
+    let datasets = &rules.datasets;
     let has_had_dataset = !datasets.former_versions.is_empty()
         || datasets.entries.iter().any(|it| it.name == RISK_ARRAYS_DATASET && it.active.is_some());
-    Ok((MarketData::decode(&object).map_err(refuse_file)?, has_had_dataset))
+    Ok(((MarketData::decode(&object).map_err(refuse_file)?, rules.revision), has_had_dataset))
 }
 
 fn convert_error(error: OperationError, subject: &str, alternative: &str) -> DatasetCallError {

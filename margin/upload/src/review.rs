@@ -7,7 +7,7 @@ use selex_margin::{
     ArrayFinding, Currency, MarketData, RISK_ARRAYS_LOGIC_VERSION, RiskArrays, TailSetting,
     compare_arrays,
 };
-use selex_types::{Digest, LogicVersion};
+use selex_types::{Digest, LogicVersion, Revision};
 
 /// Further findings of a kind are only counted.
 const MAX_LISTED_FINDING_COUNT: usize = 20;
@@ -27,17 +27,17 @@ pub(crate) fn find_kept_count(bytes: &[u8], digest: Digest) -> Option<u32> {
 /// Returns the warnings, or the cause of a refusal. `market` is absent if `arrays` are already active.
 pub(crate) fn check_findings(
     arrays: &RiskArrays,
-    market: Option<&MarketData>,
+    market: Option<&(MarketData, Revision)>,
     logic_version: LogicVersion,
     is_confirmed: bool,
 ) -> Result<Vec<String>, String> {
-    let mut findings = Vec::new();
-    if let Some(market) = market {
+    let (mut doubts, mut others) = (Vec::new(), Vec::new());
+    if let Some((market, revision)) = market {
         let code = market.currency.as_ref().map(Currency::encode_code);
         arrays.check_currency(code).map_err(|error| error.to_string())?;
-        findings = compare_arrays(Some(arrays), market);
+        let findings = compare_arrays(Some(arrays), market).into_iter();
+        (doubts, others) = findings.partition(|finding| finding.is_doubtful(*revision));
     }
-    let (doubts, others) = findings.into_iter().partition(ArrayFinding::is_doubtful);
     let mut lines = format_findings(doubts);
     if logic_version.0 < RISK_ARRAYS_LOGIC_VERSION {
         lines.push(format!(

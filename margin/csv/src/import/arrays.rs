@@ -7,7 +7,7 @@ use selex_margin::{
     Currency, Decimal, FindingKind, MarketData, Name, Portfolio, RISK_ARRAYS_LOGIC_VERSION,
     RiskArrayEncoder, RiskArrays, TailSetting, compare_arrays,
 };
-use selex_types::Digest;
+use selex_types::{Digest, Revision};
 
 use super::market::{MoneyUnit, assume_currency, parse_amount};
 use super::source::Source;
@@ -190,7 +190,7 @@ pub(super) fn report_findings(
     let is_exported = source.is_export() && !source.has_new_arrays;
     for finding in compare_arrays(arrays, market) {
         let label = finding.get_label();
-        if is_exported || !finding.is_doubtful() {
+        if is_exported || !finding.is_doubtful(Revision::NEWEST) {
             source.add_warning(RISK_ARRAYS.file_name, label, finding);
         } else if finding.kind == FindingKind::MissingOption {
             source.errors.add_file_error(&path, label, finding);

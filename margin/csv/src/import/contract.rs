@@ -84,7 +84,7 @@ impl<'a> StatedTerms<'a> {
         is_same_currency.map(|()| Self {
             is_option,
             has_only_zero_code: (is_option.is_none() && !strike_cell.has_column())
-                .then(|| put_call.bytes() == b"0"),
+                .then(|| put_call.bytes().starts_with(b"0")),
             strike: strike.map(|strike| (strike_cell, strike)),
             texts: [linear_type, right, (underlying, get_stated_text(underlying))],
             identifiers: [isin, exchange],

@@ -2,8 +2,11 @@
 
 use std::fmt;
 
+use selex_service::Revision;
+
 use super::plausibility::{Extremes, ListedArray, check_arrays};
 use super::{RiskArrays, trim_symbol};
+use crate::revision::MarginRevision;
 use crate::{Decimal, MarketData, Name};
 
 /// Something about one instrument's array that the clearing house must know.
@@ -52,13 +55,14 @@ impl ArrayFinding {
         Self { instrument, kind, is_outlier: false }
     }
 
-    /// Returns whether the arrays need the clearing house's confirmation. Otherwise it is a warning.
-    pub fn is_doubtful(&self) -> bool {
-        !self.is_outlier
-            && !matches!(
-                self.kind,
-                FindingKind::MissingLinear | FindingKind::Worthless | FindingKind::Expired
-            )
+    /// Returns whether the arrays need the clearing house's confirmation while `revision` is activated.
+    /// Otherwise it is a warning.
+    pub fn is_doubtful(&self, revision: Revision) -> bool {
+        match self.kind {
+            FindingKind::MissingLinear | FindingKind::Worthless => false,
+            FindingKind::Expired => !revision.keeps_names_with_arrays(),
+            _ => !self.is_outlier,
+        }
     }
 
     /// Returns a label that the findings of one kind share.
@@ -106,7 +110,8 @@ impl fmt::Display for ArrayFinding {
             ),
             FindingKind::Expired => write!(
                 formatter,
-                "{name} has expired; omit its row, or no settlement removes it and frees its name"
+                "{name} has expired; omit its row, which prevents its removal, or before revision 5 \
+                 applies to a later listing of that name"
             ),
             FindingKind::NoLoss => {
                 write!(formatter, "{name} loses in no scenario, so a long position needs no margin")

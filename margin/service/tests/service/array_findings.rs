@@ -1,6 +1,7 @@
 //! The comparison of risk arrays with the market data.
 
 use selex_margin::*;
+use selex_service::Revision;
 
 /// An instrument's kind, price and multiplier, and its array's largest loss and gain.
 type Row = (Kind, i128, i128, i32, i32);
@@ -20,7 +21,11 @@ const CALL: Row = (Call, 14_000, 50, 425_000, 1_280_000);
 
 /// Returns the labels of the findings that need confirmation.
 fn list_doubts(rows: &[Row]) -> Vec<&'static str> {
-    list_findings(rows).iter().filter(|it| it.is_doubtful()).map(ArrayFinding::get_label).collect()
+    list_findings(rows)
+        .iter()
+        .filter(|it| it.is_doubtful(Revision::NEWEST))
+        .map(ArrayFinding::get_label)
+        .collect()
 }
 
 fn list_findings(rows: &[Row]) -> Vec<ArrayFinding> {
@@ -108,11 +113,14 @@ fn unusual_array_needs_confirmation_unless_it_is_an_outlier_of_its_chain() {
 }
 
 #[test]
-fn array_of_an_expired_instrument_gets_a_warning() {
+fn array_of_an_expired_instrument_is_doubtful_only_before_revision_5() {
     for row in [(ExpiredFuture, 600_000, 50, 0, 0), (ExpiredCall, 0, 50, 9, 90)] {
         let findings = list_findings(&[FUTURE, row]);
         assert_eq!(Vec::from_iter(findings.iter().map(|it| it.kind)), [FindingKind::Expired]);
-        assert!(!findings[0].is_doubtful());
+        assert_eq!(
+            [Revision::R4, Revision::R5].map(|it| findings[0].is_doubtful(it)),
+            [true, false]
+        );
     }
 }
 

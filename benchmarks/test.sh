@@ -61,7 +61,8 @@ python3 - "$directory/data/runs/second/report.json" <<'END'
 import json, sys
 report = json.load(open(sys.argv[1]))
 assert report["connected_client_count"] > 200, "the firms share connections"
-assert report["wrong_answer_count"] > 0, "the remote replica did not lie"
+# A relayed reply has no wrong answer, so only the peers are sure to see one.
+assert report["counters"]["wrong_receipt_count"] > 0, "the remote replica did not lie"
 assert report["phases"][0]["cpu_us_per_request"]["workers"] > 0, "no remote metrics were read"
 END
 check_replies second

@@ -9,7 +9,7 @@ One machine shows the packets per request, but neither 3,000 connected firms at 
 3. **The full size** (200 workers): is every request accepted with three faulty replicas, and where does the time go?
 4. **Twenty saturated workers with requests of 2 ms:** do their threads idle because too few tasks are queued for them?
 
-The third has not been run. All machines are shared virtual ones, with a round trip of 2 ms when idle. [benchmarks/README.md](../benchmarks/README.md) has the procedure.
+All machines are shared virtual ones, with a round trip of 2 ms when idle. [benchmarks/README.md](../benchmarks/README.md) has the procedure.
 
 ## 100 workers
 
@@ -84,9 +84,75 @@ A 256th of the portfolios was checked: 6,543 replies, no violation. Other depths
 | p50 at 10,000/s, in the first 3 s, ms | 118; 102; 85 | 73; 87; 64 |
 | p99 | 333; 334; 317 | **151; 168; 150** |
 
-The median rate rose by 19%. The 100 workers lacked 11% with three faulty replicas, but **have not run with this change.** It gains less for requests of 4 ms, whose workers had 0.3 cores idle.
+The median rate rose by 19%. The 100 workers lacked 11% with three faulty replicas, and did not run again; [the full size](#the-full-size) has this change. It gains less for requests of 4 ms, whose workers had 0.3 cores idle.
+
+## The full size
+
+**Every request was accepted, also with three faulty replicas, and the p99 was 153 to 226 ms.** `c1915b93` ran `full_scale` with seed 110927: 2 million portfolios (400 GB), and executions of 4.3 ms.
+It had 10 coordinators and 200 workers of 8 cores, and 25 load generators, all AMD EPYC with AVX-512. Roles were assigned in the machines' order. The measurement took 259 core-hours.
+
+Three runs followed each other on one state. "Faulty" means that replica 2 is killed, and 5 and 8 lie, from the start of the phase.
+
+1. Own connections for 3,000 firms: 4 s each at 8,000 and 24,000/s, and then 40,000/s for 8 s, 22 s, and 30 s faulty. The caches were empty at first. The table omits the 8 s, which had a p50 of 87 ms, a p99 of 219 ms and a longest wait of 389 ms.
+2. A step from idle to 40,000/s for 18 s, with new connections and sessions.
+3. Shared connections: the same ramp, then 15 s, and 20 s faulty.
+
+Of 4,774,272 requests, none was unanswered. A 512th of the portfolios was checked over all runs: 9,130 replies and 3,908 final objects, with no violation.
+
+**Each column is one phase of one run.** These hosts withheld 0.4 to 0.8 cores of the median coordinator, against 1.5 to 1.9 in the run on 100 workers. No older build ran on them, so the gain over that run is not the code's alone.
+
+**The limit** is about 8 ms, for six one-way delays and two syncs, with the execution overlapping them. So the p50 is 7 to 10 times the limit. The workers allow 1,600 cores / (4 × 4.3 ms) = 93,000/s, or 65,000/s with three faulty. No higher rate was offered.
+
+| | Own connections | Own, faulty | Shared | Shared, faulty |
+|---|---|---|---|---|
+| Accepted; offered per second | 40,018; 39,992 | 39,974; 39,984 | 39,859; 39,949 | 40,047; 40,012 |
+| p50; p99, ms | 70; 166 | 79; 153 | 81; 170 | 59; 226 |
+| The worst second's p99; the longest wait, ms | 227; 323 | 188; **517**† | 232; 302 | 371; **516** |
+| p99 until the first reply, ms | relayed | relayed | 128 | 138 |
+| A client's packets per request, out; in | 1.76; 1.61 | 1.84; 1.70 | 1.12; 1.85 | 0.99; 1.53 |
+| Executions; hedges; KB fetched per request | 4.29; 0.26; 136 | 4.19; 0.23; 141 | 4.45; 0.46; 130 | 4.18; 0.19; 131 |
+| **Mean ms in each stage:** the median; the 90th percentile; the worst coordinator | | | | |
+| Pool | 8; 10; 11 | 8; 9; 9 | 11; 18; 18 | 7; 8; 8 |
+| Agreement | 25; 27; 32 | 23; 24; 26 | 27; 32; 48 | 19; 21; 21 |
+| To a worker and back | 10; 12; 13 | 10; 13; 13 | 10; 18; 18 | 10; 10; 11 |
+| Inputs | 3.6; 3.8; 3.9 | 4.8; 4.9; 5.3 | 3.5; 4.1; 4.4 | 4.1; 4.3; 4.4 |
+| Queue | 4.0; 4.4; 5.0 | 8.8; 9.5; 10 | 5.1; 6.1; 6.6 | 8.4; 9.0; 9.0 |
+| Execution | 4.2; 4.4; 4.5 | 4.2; 4.4; 4.5 | 4.3; 4.4; 4.5 | 4.3; 4.3; 4.5 |
+| From its own outcome to f + 1 receipts | 16; 22; 22 | 18; 21; 25 | 22; 24; 27 | 16; 17; 20 |
+| **The median coordinator** | | | | |
+| Cores in selex; outside it; idle; stolen | 2.5; 1.4; 2.8; 0.5 | 2.4; 1.5; 3.3; 0.7 | 2.5; 1.3; 3.0; 0.8 | 2.5; 1.3; 3.8; 0.4 |
+| Cores of the ordering thread | 0.33 | 0.33 | 0.35 | 0.34 |
+| Packets per second, in; out | 22,200; 21,500 | 24,100; 23,100 | 19,300; 23,500 | 20,300; 24,500 |
+| MB/s in; out; disk busy | 20; 21; 11% | 20; 27; 11% | 20; 27; 12% | 19; 29; 10% |
+| **The median worker** | | | | |
+| Cores executing; otherwise in selex; outside it; idle; stolen | 3.7; 0.6; 0.5; 3.1; 0.1 | 5.2; 0.7; 0.6; 1.4; 0.1 | 4.1; 0.4; 0.5; 2.8; 0.1 | 5.1; 0.4; 0.6; 1.7; 0.1 |
+| MB/s in; out; disk busy | 28; 27; 3% | 40; 41; 5% | 27; 29; 4% | 38; 38; 5% |
+| **Stolen cores** of the worst coordinator; worker | 1.5; 3.8 | 0.9; 2.9 | 2.5; 3.3 | 1.2; 3.0 |
+
+† That request was sent in the last second before the faults, and is counted with them. The longest wait of a later one was 409 ms.
+
+Loading the state: half of the workers had finished after 53 s, 90% after 70 s, and the last after 104 s. That one lost 1.3 cores, against a median of 0.05, and stored 16 GB, against 14.
+For the coordinators, it was 67, 76 and 93 s, and the last lost no time. No process started before all had loaded, and the cluster was then healthy within 5 s.
+
+- **Machines mostly waited, above all for agreement and for the other executors' receipts.** On the busiest coordinator, signature checks took 1.0 core, agreement 0.51, and no other kind of thread over 0.44.
+- **The last requests were mostly those that met a slower machine.** In a typical second, the worst coordinator lost 1.5 to 2.6 of its 8 cores. A second's p99 correlated with that loss at 0.65, 0.41, −0.16 and 0.78 in the four columns.
+  The longest wait with shared connections, 18 s after the faults began, fell in a second in which a coordinator lost 4.4 cores.
+  In the third column, a replica was suspected, and the one with the worst coordinator executed a fifth of its share, so requests mostly avoided it.
+- **The faults cost one wait of half a second.** The liars were demoted within 0.3 s, and the killed replica after 2 s. It rejoined 2.0 and 2.6 s after its start, and all three were restored within 8 s. No correct replica was demoted.
+- **The step from idle caused no backlog.** In its first 5 s, 39,458 of 39,938/s were accepted, with a p99 of 402 ms, a longest wait of 623 ms, and 2.46 and 2.11 packets per request. From the third second on, a typical second had a p99 of 140 ms.
+  One had 353 ms, without unusual stolen time; it followed the machines' samples of their counters, which may be the cause. The three coordinators with the slowest agreement at the start were no client's entry replica for the remaining 13 s.
+  Nothing here tested how a backlog drains ([start-1](bugs/start-1-new-clients-cause-a-lasting-backlog.md)).
+
+| Own over shared connections | Target | Release 0.5, on 100 workers | Now |
+|---|---|---|---|
+| p99 without faults | 1.25 | 7 | 0.98, or 1.29 for the first 8 s at the full rate |
+| p99; longest wait with three faulty | 1.25 | 97; 42 | 0.68; 1.0 |
 
 ## What stands in the way
 
-- **Of accepting everything with three faulty replicas:** the workers' CPU time, and then the ordering thread once requests wait in the pool.
-- **Of a p99 of 50 ms:** on these machines, agreement alone had a p50 of 41 to 80 ms at 40,000/s, and a p99 of 90 to 183 ms. Its own thread used a third of a core, while the hosts withheld a fifth of the median coordinator's time and half of the worst one's. Dedicated machines would show what remains.
+- **Of a p99 of 50 ms:** probably the time of a message between these machines. At a fifth of the rate, on nearly idle machines, the p50 was already 38 ms and the p99 82 ms.
+  At 40,000/s, agreement alone had a p50 of 19 to 29 ms and a p99 of 46 to 64 ms, while a sync took 0.6 ms and a step of its thread 0.1 ms. The way to a worker and back took 10 ms, against an idle round trip of 2 ms.
+  The network is a tunnel in user space, which shares a coordinator's cores, and the hosts withhold those at times. Dedicated machines would show what remains.
+- **Of a longest wait under 500 ms with faults:** 17 ms, once at their onset and once on a slow machine.
+- **Of a higher rate with three faulty replicas:** the workers' CPU time. The median one had 1.4 cores idle and the busiest 0.6, so by calculation about 48,000/s saturate them.
+- **Of 40,000/s on busier hosts:** the ordering thread once requests wait in the pool, as on 100 workers. No backlog formed here, so that remains open.

@@ -16,7 +16,7 @@ A build with counters showed it on one machine, with four replicas, 3,000 connec
 For batches they do not: a first version did so, and still declined 0.001 to 0.06 requests per ordered one, on a machine so starved that the first blocks took a second.
 
 Builds with counters alternated eight times, with four replicas, 3,000 connected firms and 30,000 requests/s for 2 s from idle. The load average was over 50 on 32 cores, so **the waits show no gain beyond the noise.**
-Cells have the median and the range at one replica, per ordered request. 7,556 replies were checked for each build, without a violation. The run on many machines was not repeated.
+Cells have the median and the range at one replica, per ordered request. 7,556 replies were checked for each build, without a violation. At [the full size](../connected-firms-on-many-machines.md#the-full-size), on less busy hosts than before, the step then caused no backlog.
 
 | | Before | After |
 |---|---|---|

@@ -138,7 +138,7 @@ For the coordinators, it was 67, 76 and 93 s, and the last lost no time. No proc
 - **The last requests were mostly those that met a slower machine.** In a typical second, the worst coordinator lost 1.5 to 2.6 of its 8 cores. A second's p99 correlated with that loss at 0.65, 0.41, −0.16 and 0.78 in the four columns.
   The longest wait with shared connections, 18 s after the faults began, fell in a second in which a coordinator lost 4.4 cores.
   In the third column, a replica was suspected, and the one with the worst coordinator executed a fifth of its share, so requests mostly avoided it.
-- **The faults cost one wait of half a second.** The liars were demoted within 0.3 s, and the killed replica after 2 s. It rejoined 2.0 and 2.6 s after its start, and all three were restored within 8 s. No correct replica was demoted.
+- **The faults cost one wait of half a second.** The liars were demoted within 0.4 s, and the killed replica after 2 s. It rejoined 2.0 and 2.6 s after its start, and all three were restored within 8.1 s. No correct replica was demoted.
 - **The step from idle caused no backlog.** In its first 5 s, 39,458 of 39,938/s were accepted, with a p99 of 402 ms, a longest wait of 623 ms, and 2.46 and 2.11 packets per request. From the third second on, a typical second had a p99 of 140 ms.
   One had 353 ms, without unusual stolen time; it followed the machines' samples of their counters, which may be the cause. The three coordinators with the slowest agreement at the start were no client's entry replica for the remaining 13 s.
   Nothing here tested how a backlog drains ([start-1](bugs/start-1-new-clients-cause-a-lasting-backlog.md)).
@@ -154,5 +154,5 @@ For the coordinators, it was 67, 76 and 93 s, and the last lost no time. No proc
   At 40,000/s, agreement alone had a p50 of 19 to 29 ms and a p99 of 46 to 64 ms, while a sync took 0.6 ms and a step of its thread 0.1 ms. The way to a worker and back took 10 ms, against an idle round trip of 2 ms.
   The network is a tunnel in user space, which shares a coordinator's cores, and the hosts withhold those at times. Dedicated machines would show what remains.
 - **Of a longest wait under 500 ms with faults:** 17 ms, once at their onset and once on a slow machine.
-- **Of a higher rate with three faulty replicas:** the workers' CPU time. The median one had 1.4 cores idle and the busiest 0.6, so by calculation about 48,000/s saturate them.
+- **Of a higher rate with three faulty replicas:** the workers' CPU time. The median one had 1.4 cores idle and the busiest 0.6, so by calculation 43,000/s saturate the busiest and 48,000/s the median one.
 - **Of 40,000/s on busier hosts:** the ordering thread once requests wait in the pool, as on 100 workers. No backlog formed here, so that remains open.

@@ -8,6 +8,6 @@
 
 **Fix.** An active version reserves its space as soon as its file is found incomplete, without a source. Transfers of staged and former versions, uploads included, wait for that.
 
-**Test.** `active_version_gets_the_disk_space_before_a_staged_or_former_one`.
+**Test.** `active_version_gets_the_disk_space_before_a_staged_or_former_one`. The tester's script reports the bug absent.
 
 **Cost.** After a worker's start, those transfers wait until the active versions have been verified. A staged file that is already on the disk is not deleted for an active one.

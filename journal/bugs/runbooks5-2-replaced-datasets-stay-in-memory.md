@@ -8,6 +8,6 @@
 
 **Fix.** The allocator returns the pages of a block over 64 MiB to the operating system when it is freed or moved. A mapping for datasets alone would have left those other buffers.
 
-**Test.** `large_block_leaves_memory_when_it_is_moved_or_freed`.
+**Test.** `large_block_leaves_memory_when_it_is_moved_or_freed`. In the tester's script, the workers now have 1.2 to 1.3 GiB after five replacements.
 
 **Cost.** The next such block faults its pages in again, and resizing one always copies it.

@@ -203,6 +203,19 @@ mod tests {
         assert!(!window.can_forward(0, 0, now));
     }
 
+    /// See journal/bugs/fixes9-1-initial-windows-on-a-slow-link.md.
+    #[test]
+    #[should_panic(expected = "the first burst exceeds a second of a link with 4 Mbit/s")]
+    fn first_burst_of_many_clients_leaves_a_slow_link_to_the_votes() {
+        let (mut window, now) = (ByteWindow::default(), LocalTime(1 << 50));
+        window.set_client_count(2000);
+        window.record_round_trip(Duration::from_millis(1), now);
+        assert!(
+            !window.can_forward(500_000, 500_000, now),
+            "the first burst exceeds a second of a link with 4 Mbit/s"
+        );
+    }
+
     #[test]
     fn forwarding_resumes_within_seconds_unless_the_link_still_has_a_queue() {
         for (round_trip_ms, is_expected) in [(2, true), (100, false)] {

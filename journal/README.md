@@ -164,6 +164,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [generic-tools](generic-tools.md) | Commands, gateway and benchmark for any service |
 | [checking-risk-arrays](checking-risk-arrays.md) | Facts against which an import and an upload check risk arrays |
 | [disclosure](disclosure.md) | What a key may learn from proofs and repeats |
+| [fuzzing](fuzzing.md) | Fuzzing the changed decoders under a cap on memory |
 
 ## Testing and measuring
 

@@ -195,4 +195,27 @@ A model reviewer that did not write the change read it, and found it as strict: 
 `growing_queue_causes_few_polls` was changed to allow 60 polls, since one of 80 runs had 47; the code before its fix had 77. The same reviewer found that **weaker**, and still random.
 The tracker's tests [now have a seed](bugs/polls-1-overtaken-request-stops-polling.md), and the limit is 45 again. 200 seeds have 25 to 39 polls.
 
-Two scenarios forced an abort while a replica was down: `hang_while_a_replica_is_down…` and `aborted_request_stays_aborted…`. Under revision 5 they now also order that replica's exclusion, as the command does since K41's fix. No second reviewer has checked that.
+Two scenarios forced an abort while a replica was down: `hang_while_a_replica_is_down…` and `aborted_request_stays_aborted…`. Under revision 5 they now also order that replica's exclusion, as the command does since K41's fix.
+
+## Changes after 7589a74f
+
+A model reviewer that wrote none of these changes read the diff of each existing test and of the simulator. It ran no mutant.
+
+| Test | Verdict |
+|---|---|
+| `hang_while_a_replica_is_down…`, `aborted_request_stays_aborted…` | Justified by K41's rule. The first is stricter: it keeps the old case under revision 4, and requires that the forced abort alone ends nothing |
+| The simulator's proofs of reply addresses | **A weaker fault model,** which is justified for their order and their duplicates, since a connection has neither. But a proof is now never lost either, so no random run needs the client to repeat one |
+| The simulator's count of client messages | As strict. It omits only a twin's, and no scenario that counts them has one |
+| The simulator's watchdogs | They follow the changed rule, with the real `list_timeouts`. The two scenarios of simultaneous hangs have the same limits and seeds |
+| The random runs | Stricter. They also compare the [work per request](cost-after-recovery.md), though not the replies |
+| The simulator's clients declare `max_reply_bytes` | Justified, as the gateway and Python do so. The two scenarios of large reads keep their limits, and one also forbids failures. They no longer cover a Rust client that declares nothing |
+| `lost_outcome_keeps_its_digests…` | Stricter. It passes with three more cases, and revision 4 keeps the expected failure |
+| The test of a pending index node in `prediction.rs` | Replaced for the changed rule. The new one executes early only with a cached node and known writers |
+| The tracker's tests | As strict, and the limit on polls is 45 again. They now see one jitter per seed |
+| `array_of_an_expired_instrument…` | Justified. From revision 5 on such a name cannot be listed again, and before it every such row needs confirmation |
+| Three tests of removals, which now upload arrays without the expired row | Justified by that rule, with the same assertions. `name_is_listed_again…` covers the row that stays |
+| `former_version_that_an_archiver_needs…` | As strict. The archiver attaches first, since a later position is now refused |
+| `firm_closes_a_part…`, `archive_that_is_resumed…`, `new_worker_executes_no_keyed…`, `first_call_of_a_busy_client…100_ms`, `block_level_clone_on_another_host…` | Stricter or as strict. The first four lost `should_panic` |
+| `wrong_receipt_count` in benchmarks/test.sh | Justified. The assertion shows that the fault was injected, and every reply is still checked. It no longer shows that a client got a wrong answer |
+
+That review ends at cba89b72. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which nobody else has checked.

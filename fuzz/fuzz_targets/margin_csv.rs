@@ -5,12 +5,15 @@
 #[path = "../../margin/csv/tests/common/mod.rs"]
 mod common;
 
-const FILE_NAMES: [&str; 6] = [
+const FILE_NAMES: [&str; 9] = [
     "positions.csv",
     "portfolios.csv",
     "prices.csv",
     "clients.csv",
     "scenarios.csv",
+    "risk_arrays.csv",
+    "closed_lots.csv",
+    "retained_trades.csv",
     "manifest.toml",
 ];
 

@@ -8,10 +8,16 @@ use crate::wire::{Message, decode_frame, encode_frame};
 
 const SEGMENT: SegmentId = SegmentId { owner: Digest::ZERO, sequence: 1, salt: 2 };
 
-/// Panics unless `bytes` are rejected, or are the only encoding of their frame.
+/// Panics unless `bytes` are rejected, or are the only encoding of their frame. A compressed proposal may
+/// have overlong varints, since its digest covers only the expanded block.
 pub fn check_wire_frame(bytes: &[u8]) {
     let Ok((header, messages)) = decode_frame(bytes) else { return };
-    assert_eq!(encode_frame(header, &messages), bytes);
+    let encoded = encode_frame(header, &messages);
+    if messages.iter().any(|message| matches!(message, Message::CompressedProposal(_))) {
+        assert_eq!(decode_frame(&encoded).unwrap(), (header, messages.clone()));
+    } else {
+        assert_eq!(encoded, bytes);
+    }
     for message in messages {
         if let Message::Engine { bytes, .. } = message {
             Statement::decode(&bytes);

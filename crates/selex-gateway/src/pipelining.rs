@@ -10,6 +10,8 @@ pub(crate) struct InputOffsets {
     headers_end: Option<u64>,
     /// The line feeds since the last other byte of those headers, once they have started.
     line_feed_count: Option<u8>,
+    /// Whether a request has started before the previous response. The start of each later one is unknown.
+    has_pipelined: bool,
 }
 
 impl InputOffsets {
@@ -34,13 +36,13 @@ impl InputOffsets {
     /// Ends a request whose body has `body_bytes`, or is chunked. Returns whether a further one may have started.
     pub fn end_request(&mut self, body_bytes: Option<u64>) -> bool {
         self.line_feed_count = None;
-        match (self.headers_end.take(), body_bytes) {
+        self.has_pipelined |= match (self.headers_end.take(), body_bytes) {
             (Some(end), Some(body_bytes)) => self.content_end > end.saturating_add(body_bytes),
             // A chunked body ends with an empty line.
             (Some(_), None) => self.end - self.content_end < b"\r\n\r\n".len() as u64,
-            // The request was pipelined itself, so its end is unknown.
             (None, _) => true,
-        }
+        };
+        self.has_pipelined
     }
 }
 
@@ -64,6 +66,17 @@ mod tests {
                 });
                 assert_eq!(results, [false, false, false, true], "{request:?}, {read_bytes}");
             }
+        }
+    }
+
+    #[test]
+    fn empty_line_in_the_body_of_a_pipelined_request_does_not_hide_the_next_request() {
+        let (headers, body) =
+            ("PUT / HTTP/1.1\r\nContent-Length: 24\r\n\r\n", "a".repeat(20) + "\r\n\r\n");
+        let mut offsets = InputOffsets::default();
+        for input in [[headers, &body, headers].concat(), body + "GET / HT"] {
+            offsets.record_input(input.as_bytes());
+            assert!(offsets.end_request(Some(24)), "{input:?}");
         }
     }
 }

@@ -8,6 +8,10 @@
 A distrusted replica that hedges can also displace a correct executor among the relay's first f + 1 receipts.
 
 **Failed attempt.** A replacement always replied directly. In the simulator, four seeds had 0.028 to 0.049 polls per request before, and 0.012 to 0.044 after. In the tester's script, 14% of the calls still polled.
-So it was not kept. The relay probably has to forward later authenticators too.
+It left out the second cause.
 
-**Expected to fail:** `distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges` (sim).
+**Fix.** While the client distrusts any replica, a substitute also replies directly. The other replicas select replacements for the request's actual certifiers too, since the relay forwards only their authenticators.
+
+**Test.** `distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges` (sim). In one run of the tester's script, 7 of 600 calls still took over two round trips.
+
+**Cost.** Further reply messages for a hedged request, only to a client that distrusts a replica. A poll is still needed if the relay and a replacement see different certifiers.

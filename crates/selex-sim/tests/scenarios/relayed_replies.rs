@@ -192,9 +192,8 @@ fn calls_without_time_for_a_poll_stop_timing_out_after_a_fault() {
     }
 }
 
-/// Shows the open bug in journal/bugs/clients5-4-hedging-replacement-does-not-reply.md.
+/// See journal/bugs/clients5-4-hedging-replacement-does-not-reply.md.
 #[test]
-#[should_panic(expected = "polls per request")]
 fn distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges() {
     for seed in 1..=8 {
         let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });

@@ -42,22 +42,35 @@ impl StoredRequest {
         }
     }
 
+    fn list_certifiers(&self) -> ReplicaSet {
+        self.tally.get_senders().difference(self.tally.find_wrong_senders())
+    }
+
     /// Returns the replicas that reply in place of the `distrusted` executors. A `relay` adds its own answer.
+    /// It forwards only the certifiers' authenticators, which after a hedge are not all executors'.
     fn find_replacements(
         &self,
         context: &Context,
         distrusted: ReplicaSet,
         relay: Option<ReplicaId>,
     ) -> ReplicaSet {
-        if self.executors.intersection(distrusted).is_empty() {
-            return ReplicaSet::EMPTY;
+        let select_replacements = |senders: ReplicaSet| {
+            if senders.intersection(distrusted).is_empty() {
+                return ReplicaSet::EMPTY;
+            }
+            let repliers = senders.union(relay.into_iter().collect());
+            let missing_count =
+                context.quorums.weak().saturating_sub(repliers.difference(distrusted).len());
+            let excluded = repliers.union(self.executors).union(distrusted);
+            let candidates =
+                context.quorums.all().difference(excluded.union(context.suspicion.faulty));
+            context.select_substitutes(self.assignment.primary_bucket, candidates, missing_count)
+        };
+        let replacements = select_replacements(self.executors);
+        match !distrusted.is_empty() && self.tally.is_certified() {
+            true => replacements.union(select_replacements(self.list_certifiers())),
+            false => replacements,
         }
-        let repliers = self.executors.union(relay.into_iter().collect());
-        let missing_count =
-            context.quorums.weak().saturating_sub(repliers.difference(distrusted).len());
-        let excluded = repliers.union(distrusted).union(context.suspicion.faulty);
-        let candidates = context.quorums.all().difference(excluded);
-        context.select_substitutes(self.assignment.primary_bucket, candidates, missing_count)
     }
 }
 
@@ -98,10 +111,8 @@ impl RequestTracker {
         sequence: Sequence,
     ) {
         let (stored, own) = (&mut self.log[sequence], context.config.replica);
-        // The substitute of a missing executor replies in its place.
-        let is_executor = stored.executors.is_empty()
-            || stored.executors.contains(own)
-            || stored.execution != Execution::NotStarted;
+        let is_executor = stored.executors.is_empty() || stored.executors.contains(own);
+        let is_substitute = !is_executor && stored.execution != Execution::NotStarted;
         let mut subscribers = std::mem::take(&mut stored.subscribers);
         subscribers.0.retain(|subscriber| {
             let target = self.reply_targets.get(&subscriber.connection);
@@ -116,7 +127,10 @@ impl RequestTracker {
             };
             let replacements = stored.find_replacements(context, distrusted, relay);
             stored.waiting_peers = stored.waiting_peers.union(replacements);
-            let is_direct = if is_executor { relay.is_none() } else { replacements.contains(own) };
+            // A substitute replies for a missing executor. Its peers may also count it as a replacement.
+            let is_direct = replacements.contains(own)
+                || (is_executor || is_substitute) && relay.is_none()
+                || is_substitute && !distrusted.is_empty() && relay != Some(own);
             if (is_direct || subscriber.has_polled)
                 && let Some(answer) = stored.create_answer()
             {
@@ -157,7 +171,7 @@ impl RequestTracker {
         let connection = subscribers.remove(index).connection;
         let is_expected = context.relays_replies || !stored.authenticators.is_empty();
         let Some(outcome) = stored.tally.get_trusted().filter(|_| is_expected) else { return };
-        let certifiers = stored.tally.get_senders().difference(stored.tally.find_wrong_senders());
+        let certifiers = stored.list_certifiers();
         let mut authenticators = std::mem::take(&mut stored.authenticators);
         authenticators.retain(|&(sender, _)| certifiers.contains(sender));
         let (request_digest, result) = (stored.descriptor.summary.digest, outcome.share_result());

@@ -22,11 +22,12 @@ The tracker cannot plan a request, so the gateway and the Python client declare 
 | Rule | Reason |
 |---|---|
 | A marker every 100 ms while over 64 KiB are open, and for at most 3 s without a reply | Other clients send no further packet |
-| A backlog is a marker that over f replicas have not echoed within 200 ms and two round trips | Faulty replicas cannot delay polls |
+| A backlog is a marker that over f replicas have not echoed within 200 ms, the link's round trip and their own | Faulty replicas cannot delay polls. With the link's alone, [distant replicas looked like a backlog](bugs/fixes10-3-unequal-links-look-like-a-backlog.md) |
 | The window starts at 256 KiB, grows fourfold per latency, and halves during a backlog | 512 KiB delayed a write by 2.5 s at 10 Mbit/s |
-| After a backlog it grows by a quarter | Fourfold growth overshot again: 2.1 s |
+| After a backlog of large replies it grows by a quarter | Fourfold growth overshot again: 2.1 s |
 | It stays below 8 MiB, scaled by the ratio of declared to actual bytes | Half of a connection's limit |
 | A large read sends no polls for its expiry, only the usual ones | Those ask all replicas every 40 ms. At the end of a batch, they queued 9 s of replies at 10 Mbit/s |
+| A queued call exceeds the window at its sending deadline, or is refused if replies have filled the link | [A full queue served only calls that expired](bugs/fixes10-1-paced-reads-never-recover.md), and [short calls cannot wait](bugs/fixes10-2-small-burst-of-reads-fails.md) |
 | A read that is overdue without a backlog leaves the window | Reads of a hanging object must not hold back others |
 
 ## Real processes

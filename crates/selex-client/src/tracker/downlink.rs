@@ -3,6 +3,7 @@
 //! A reply that waits in a replica's send queue delays all later ones, and looks like silence. So calls that
 //! declare a large reply wait in the client instead, and none polls while the downlink has a *backlog*.
 //! The echo of a [marker](super::link) waits behind the replies, so it tells a slow link from a slow cluster.
+//! A call that has no time to wait exceeds the window, unless replies have filled the link.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -32,8 +33,10 @@ pub(super) struct Downlink<S> {
     /// In declared bytes, for one copy of each reply.
     window: Window,
     open_bytes: u64,
-    /// Whether the present burst has had a backlog.
+    /// Whether the present burst has had a backlog that its replies can explain.
     has_filled_link: bool,
+    /// The size of the latest accepted reply that was declared as large.
+    latest_reply_bytes: Option<u64>,
     /// The calls that wait for the window, by the time at which sending is useless, and by arrival.
     queue: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
     arrival_count: u64,
@@ -49,6 +52,7 @@ impl<S> Downlink<S> {
             window: INITIAL_WINDOW,
             open_bytes: 0,
             has_filled_link: false,
+            latest_reply_bytes: None,
             queue: BTreeMap::new(),
             arrival_count: 0,
             loaded_at: now,
@@ -65,10 +69,14 @@ impl<S> Downlink<S> {
         self.is_loaded() && !self.window.is_minimal()
     }
 
-    pub fn must_defer(&self, request: &PreparedRequest) -> bool {
-        self.window.is_full(self.open_bytes)
-            && get_large_reply_bytes(request).is_some()
-            && !request.was_sent()
+    /// Returns whether the replies are too small to cause a backlog, whatever was declared.
+    fn has_small_replies(&self) -> bool {
+        self.latest_reply_bytes.is_some_and(|count| count <= MAX_KEYED_REPLY_BYTES as u64)
+    }
+
+    /// Returns [`MAX_WINDOW_BYTES`] in declared bytes, for requests that declare `declared_bytes`.
+    fn get_max_window(&self, declared_bytes: u64) -> u64 {
+        MAX_WINDOW_BYTES * declared_bytes / self.latest_reply_bytes.unwrap_or(declared_bytes).max(1)
     }
 
     pub fn push_call(&mut self, request: PreparedRequest, waiter: Waiter<S>, order_by: Instant) {
@@ -78,11 +86,6 @@ impl<S> Downlink<S> {
 
     pub fn has_ready_call(&self) -> bool {
         !self.queue.is_empty() && !self.window.is_full(self.open_bytes)
-    }
-
-    /// Returns when the first queued call ends.
-    pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.queue.keys().next().map(|&(order_by, _)| order_by)
     }
 
     /// Removes the queued calls whose waiters satisfy `is_gone`.
@@ -127,19 +130,51 @@ impl<S> Downlink<S> {
 }
 
 impl<S: ResultSender> Tracker<S> {
-    /// Returns whether large replies are arriving, and a marker's echo has waited behind them for over
-    /// [`POLL_INTERVAL`]. The f slowest replicas do not count, so they cannot delay polls.
+    /// Returns whether large replies are arriving, and the echoes of over f replicas have waited behind
+    /// them. So faulty replicas cannot delay polls.
     fn has_reply_backlog(&self, now: Instant) -> bool {
         let Downlink { loaded_at, progress_at, .. } = self.downlink;
         self.downlink.is_loaded() && now < progress_at + PROGRESS_TIMEOUT && {
-            let drained_at = self.link.get_drain_time(self.connected).max(loaded_at);
-            now > drained_at + self.link.round_trip.get_timeout(2 * POLL_INTERVAL)
+            let is_late = |&replica: &_| now > self.link.get_echo_deadline(replica, loaded_at);
+            self.connected.iter().filter(is_late).count() > self.quorums.max_faults()
         }
     }
 
+    /// Returns the latest sending time at which a call is likely to be ordered by `order_by`. If calls waited
+    /// longer, a full queue would give each free byte of the window to one that expires on its way.
+    fn get_sending_deadline(&self, order_by: Instant) -> Instant {
+        let round_trip = self.link.round_trip.get_tentative_estimate();
+        order_by - (2 * round_trip + self.clock.get_ordering_delay() + POLL_INTERVAL)
+    }
+
+    /// Returns whether `request` is sent at its sending deadline even if the window is full.
+    fn may_exceed_window(&self, request: &PreparedRequest, now: Instant) -> bool {
+        let downlink = &self.downlink;
+        !downlink.has_filled_link
+            && downlink.open_bytes < downlink.get_max_window(request.get_max_reply_bytes().into())
+            && (downlink.has_small_replies() || !self.has_reply_backlog(now))
+    }
+
+    pub(super) fn must_defer(
+        &self,
+        request: &PreparedRequest,
+        order_by: Instant,
+        now: Instant,
+    ) -> bool {
+        self.downlink.window.is_full(self.downlink.open_bytes)
+            && get_large_reply_bytes(request).is_some()
+            && !request.was_sent()
+            && (now < self.get_sending_deadline(order_by) || !self.may_exceed_window(request, now))
+    }
+
+    /// Returns the sending deadline of the first queued call.
+    pub(super) fn get_deferral_timeout(&self) -> Option<Instant> {
+        self.downlink.queue.keys().next().map(|&(order_by, _)| self.get_sending_deadline(order_by))
+    }
+
     /// Closes a request that has ended, with an accepted reply of `reply_bytes` or without one. The window
-    /// halves per latency during a backlog. While calls wait for it, it grows fourfold per latency until the
-    /// first backlog, and then by a quarter.
+    /// halves per latency during a backlog. While it is full, it grows fourfold per latency until replies
+    /// have filled the link, and then by a quarter.
     pub(super) fn end_large_request(
         &mut self,
         pending: &mut Pending<S>,
@@ -148,19 +183,21 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         let Some(declared_bytes) = get_large_reply_bytes(&pending.request) else { return };
         let (has_backlog, downlink) = (self.has_reply_backlog(now), &mut self.downlink);
+        downlink.latest_reply_bytes =
+            reply_bytes.map(|count| count as u64).or(downlink.latest_reply_bytes);
+        downlink.has_filled_link |= has_backlog && !downlink.has_small_replies();
+        let max_window = downlink.get_max_window(declared_bytes);
         let window = &mut downlink.window;
+        let is_limiting = window.is_full(downlink.open_bytes) || !downlink.queue.is_empty();
         if has_backlog {
             window.shrink_to(window.get_limit().saturating_sub(declared_bytes / 2));
-            downlink.has_filled_link = true;
-        } else if reply_bytes.is_some() && !downlink.queue.is_empty() {
+        } else if reply_bytes.is_some() && is_limiting {
             window.grow_by(match downlink.has_filled_link {
                 true => declared_bytes / 4,
                 false => 3 * declared_bytes,
             });
         }
-        window.shrink_to(
-            MAX_WINDOW_BYTES * declared_bytes / reply_bytes.unwrap_or_default().max(1) as u64,
-        );
+        window.shrink_to(max_window);
         downlink.close_request(pending);
         // An earlier window says nothing about the next burst.
         if downlink.open_bytes == 0 && downlink.queue.is_empty() {
@@ -187,12 +224,16 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Ends a batch of the queued calls whose time has run out.
+    /// Resumes or refuses a batch of the queued calls whose sending deadline has passed.
     pub(super) fn end_deferred_calls(&mut self, now: Instant) {
         for _ in 0..BATCH_SIZE {
-            match self.downlink.queue.first_entry().filter(|entry| entry.key().0 <= now) {
-                Some(entry) => refuse_call(entry.remove().1),
-                None => break,
+            if self.get_deferral_timeout().is_none_or(|time| time > now) {
+                break;
+            }
+            let (_, (request, waiter)) = self.downlink.queue.pop_first().expect("a call is due");
+            match self.may_exceed_window(&request, now) {
+                true => self.resume_call(request, waiter, now),
+                false => refuse_call(waiter),
             }
         }
     }
@@ -202,8 +243,12 @@ impl<S: ResultSender> Tracker<S> {
         if self.downlink.has_ready_call()
             && let Some((_, (request, waiter))) = self.downlink.queue.pop_first()
         {
-            let flow = request.get_flow(waiter.timeout).expect("only a call of a flow is deferred");
-            self.flows.push_message(flow, Queued::Call(request, waiter), now);
+            self.resume_call(request, waiter, now);
         }
+    }
+
+    fn resume_call(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
+        let flow = request.get_flow(waiter.timeout).expect("only a call of a flow is deferred");
+        self.flows.push_message(flow, Queued::Call(request, waiter), now);
     }
 }

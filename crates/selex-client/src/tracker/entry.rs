@@ -45,6 +45,8 @@ pub(super) struct EntrySelector {
     heard_at: Vec<Option<Instant>>,
     /// Each replica's shortest round trip on its present connection.
     round_trips: Vec<Option<Duration>>,
+    /// The same for only those echoes that it cannot have invented.
+    verified_round_trips: Vec<Option<Duration>>,
 }
 
 /// The state of a request that some replicas have only through an entry replica, if at all.
@@ -84,6 +86,7 @@ impl EntrySelector {
             failed_relays: Vec::new(),
             heard_at: vec![None; quorums.replica_count],
             round_trips: vec![None; quorums.replica_count],
+            verified_round_trips: vec![None; quorums.replica_count],
         }
     }
 
@@ -149,6 +152,7 @@ impl EntrySelector {
         self.replace_entry(ReplicaSet::single(replica));
         self.subscribed.remove(replica);
         self.round_trips[replica.index()] = None;
+        self.verified_round_trips[replica.index()] = None;
     }
 
     /// Changes the address, since a former member could claim it at its successor.
@@ -197,10 +201,27 @@ impl EntrySelector {
             .drain(..self.failed_relays.len().saturating_sub(self.quorums.max_faults()));
     }
 
-    fn record_round_trip(&mut self, replica: ReplicaId, sample: Duration) {
-        let round_trip = &mut self.round_trips[replica.index()];
-        *round_trip = Some(round_trip.map_or(sample, |shortest| shortest.min(sample)));
+    fn record_round_trip(&mut self, replica: ReplicaId, sample: Duration, is_verified: bool) {
+        let record_sample = |round_trip: &mut Option<Duration>| {
+            *round_trip = Some(round_trip.map_or(sample, |shortest| shortest.min(sample)));
+        };
+        record_sample(&mut self.round_trips[replica.index()]);
+        if is_verified {
+            record_sample(&mut self.verified_round_trips[replica.index()]);
+        }
         self.replace_distant_entry(replica);
+    }
+
+    /// Asks the `connected` replicas for direct replies while the entry replica is in another site than the
+    /// nearest one. A relayed reply would then cross sites twice.
+    fn update_reply_route(&mut self, connected: ReplicaSet, link: &mut Link) {
+        let round_trip = self.get_entry().and_then(|entry| self.round_trips[entry.index()]);
+        let nearest = self.verified_round_trips.iter().flatten().min();
+        let Some((round_trip, &nearest)) = round_trip.zip(nearest) else { return };
+        let is_relayed = round_trip <= nearest + 2 * MIN_POLL_DELAY;
+        if std::mem::replace(&mut self.options.is_relayed, is_relayed) != is_relayed {
+            link.push_without_marker(connected, self.encode_subscription(None, Vec::new()));
+        }
     }
 
     /// Replaces the entry replica if it is `replica` and distant, unless all near ones have failed.
@@ -316,14 +337,16 @@ impl<S: ResultSender> Tracker<S> {
     /// A marker needs the entry replica's echo. One that withholds it is replaced, because a full
     /// window sends no request whose fallback would do that.
     pub(super) fn handle_echo(&mut self, replica: ReplicaId, marker: u64, now: Instant) {
-        self.link.record_echo(replica, marker);
-        self.entries.record_round_trip(replica, now - self.link.get_sending_time(marker));
+        let is_downlink_loaded = self.downlink.may_delay_echoes();
+        self.link.record_echo(replica, marker, is_downlink_loaded, now);
+        let sample = now - self.link.get_sending_time(marker);
+        self.entries.record_round_trip(replica, sample, self.link.is_last_marker(marker));
         let is_overdue = |&entry: &ReplicaId| self.link.is_entry_overdue(entry, now);
         if let Some(entry) = self.entries.get_entry().filter(is_overdue) {
             self.entries.replace_entry(ReplicaSet::single(entry));
         }
-        let (entry, is_downlink_loaded) =
-            (self.entries.get_entry(), self.downlink.may_delay_echoes());
+        self.entries.update_reply_route(self.connected, &mut self.link);
+        let entry = self.entries.get_entry();
         for (digest, round_trip) in self.link.complete_markers(entry, is_downlink_loaded, now) {
             if let Some(pending) = self.pending.get_mut(&digest) {
                 pending.round_trip = round_trip;

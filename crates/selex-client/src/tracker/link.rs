@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use selex_types::timing::POLL_INTERVAL;
 use selex_types::{
     ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, RoundTripEstimator, Window, encode,
 };
@@ -41,6 +42,8 @@ pub(super) struct Link {
     marker_due_at: Option<Instant>,
     /// The highest marker that each replica has echoed.
     echoes: Vec<u64>,
+    /// Each replica's round trip without the replies on the downlink.
+    echo_round_trips: Vec<RoundTripEstimator<Instant>>,
     /// The unanswered markers, oldest first.
     markers: VecDeque<SentMarker>,
     /// The attempts whose transfer is measured, each with the last marker before it and its sending time.
@@ -68,6 +71,7 @@ impl Link {
             last_marker: 0,
             marker_due_at: None,
             echoes: vec![0; quorums.replica_count],
+            echo_round_trips: vec![RoundTripEstimator::default(); quorums.replica_count],
             markers: VecDeque::new(),
             timed_attempts: VecDeque::new(),
         }
@@ -122,15 +126,21 @@ impl Link {
         self.created_at + Duration::from_nanos(marker.min(self.last_marker))
     }
 
+    /// A replica cannot guess a marker's nanoseconds, so it has received the last one if this returns true.
+    pub fn is_last_marker(&self, marker: u64) -> bool {
+        marker == self.last_marker
+    }
+
     pub fn get_last_marker_time(&self) -> Instant {
         self.get_sending_time(self.last_marker)
     }
 
-    /// Returns when the latest marker left that all but f of the `connected` replicas have echoed.
-    pub fn get_drain_time(&self, connected: ReplicaSet) -> Instant {
-        let mut echoes = Vec::from_iter(connected.iter().map(|it| self.echoes[it.index()]));
-        echoes.sort_unstable();
-        self.get_sending_time(echoes.get(self.quorums.max_faults()).copied().unwrap_or(u64::MAX))
+    /// Returns when the next echo of `replica` is overdue, if markers have left regularly since `marked_since`.
+    pub fn get_echo_deadline(&self, replica: ReplicaId, marked_since: Instant) -> Instant {
+        let round_trip = self.echo_round_trips[replica.index()].get_estimate();
+        self.get_sending_time(self.echoes[replica.index()]).max(marked_since)
+            + self.round_trip.get_timeout(2 * POLL_INTERVAL)
+            + round_trip.saturating_sub(self.round_trip.get_estimate())
     }
 
     /// Sends a marker once the last one is `interval` old.
@@ -169,7 +179,19 @@ impl Link {
         })
     }
 
-    pub fn record_echo(&mut self, replica: ReplicaId, marker: u64) {
+    pub fn record_echo(
+        &mut self,
+        replica: ReplicaId,
+        marker: u64,
+        is_downlink_loaded: bool,
+        now: Instant,
+    ) {
+        let sent_at = self.get_sending_time(marker);
+        let round_trip = &mut self.echo_round_trips[replica.index()];
+        match is_downlink_loaded {
+            true => round_trip.record_upper_bound(now - sent_at),
+            false => round_trip.record_sample(sent_at, now - sent_at),
+        }
         let echo = &mut self.echoes[replica.index()];
         *echo = marker.min(self.last_marker).max(*echo);
     }

@@ -191,7 +191,7 @@ impl<S: ResultSender> Tracker<S> {
             self.can_send_queued().then_some(self.link.created_at),
             self.flows.get_next_timeout(),
             self.abandoned.get_release_time(),
-            self.downlink.get_next_timeout(),
+            self.get_deferral_timeout(),
             self.get_marker_time(),
         ];
         timeouts.into_iter().flatten().fold(self.clock.get_refresh_time(), Instant::min)
@@ -218,7 +218,7 @@ impl<S: ResultSender> Tracker<S> {
             return self.hold_call(request, waiter);
         }
         if let Some(order_by) = waiter.order_by.filter(|&time| time > now)
-            && self.downlink.must_defer(&request)
+            && self.must_defer(&request, order_by, now)
         {
             request.record_call(now);
             return self.downlink.push_call(request, waiter, order_by);

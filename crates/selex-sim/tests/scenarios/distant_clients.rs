@@ -89,16 +89,22 @@ fn calls_succeed_if_only_a_weak_quorum_is_near() {
     }
 }
 
-/// Shows the open bug in journal/bugs/clients5-3-relay-in-another-site.md.
+/// See journal/bugs/clients5-3-relay-in-another-site.md.
 #[test]
-#[should_panic(expected = "is in another site")]
-fn client_prefers_the_replica_of_its_own_site() {
-    for replica in ReplicaSet::all(4).iter() {
-        let sites = vec![(ReplicaSet::all(4).without(replica), 100 * MILLISECOND)];
-        let mut cluster = Cluster::start(Options { sites, ..Options::new(1) });
-        send_reads(&mut cluster, 20, 500 * MILLISECOND, 10 * SECOND);
-        let entry = cluster.get_entry_replica().unwrap();
-        assert_eq!(entry, replica, "the entry replica is in another site");
+fn relaying_adds_no_delay_between_sites() {
+    for local in ReplicaSet::all(4).iter() {
+        let create_site = |replica| {
+            (ReplicaSet::single(replica), u32::from(replica != local) * 100 * MILLISECOND)
+        };
+        let [relayed, direct] = [false, true].map(|has_direct_replies| {
+            let sites = ReplicaSet::all(4).iter().map(create_site).collect();
+            let mut cluster =
+                Cluster::start(Options { sites, has_direct_replies, ..Options::new(1) });
+            let handles = send_reads(&mut cluster, 220, 170 * MILLISECOND, 10 * SECOND);
+            let get_latency = |&handle| cluster.wait_for_answer(handle).get_latency().unwrap();
+            handles[20..].iter().map(get_latency).sum::<Duration>() / 200
+        });
+        assert!(relayed < direct + 15 * MILLISECOND, "{relayed:?}, {direct:?} beside {local}");
     }
 }
 

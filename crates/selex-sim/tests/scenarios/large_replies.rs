@@ -1,6 +1,6 @@
 //! Reads whose replies are large for the client's link.
 
-use selex_sim::{Operation, RequestHandle};
+use selex_sim::{Ending, Operation, RequestHandle};
 
 use crate::distant_clients::count_failures;
 use crate::slow_ordering::delay_log_writes;
@@ -21,11 +21,30 @@ fn send_large_reads(cluster: &mut Cluster, read_count: u64) -> Vec<RequestHandle
 }
 
 fn send_reads(cluster: &mut Cluster, read_count: u64, max_reply_bytes: u32) -> Vec<RequestHandle> {
+    let reply = (max_reply_bytes, Ending::Reply);
+    send_paced_reads(cluster, read_count, reply, Duration::ZERO, 10 * SECOND)
+}
+
+/// The declared bytes and the ending of a read that returns one byte.
+const OVERDECLARED_REPLY: (u32, Ending) = (12 << 10, Ending::ReplyWithRevision);
+const LARGE_REPLY: (u32, Ending) = (12 << 10, Ending::Reply);
+
+fn send_paced_reads(
+    cluster: &mut Cluster,
+    read_count: u64,
+    (max_reply_bytes, ending): (u32, Ending),
+    interval: Duration,
+    timeout: Duration,
+) -> Vec<RequestHandle> {
     let send_read = |index| {
         let read = Operation::read(ObjectId(index % 40));
-        let read = Operation { cost_us: 100, max_reply_bytes, ..read };
+        let read = Operation { cost_us: 100, max_reply_bytes, ending, ..read };
         let request = cluster.prepare_operation(CLIENT, read, Default::default());
-        cluster.send_request(&request, 10 * SECOND)
+        let handle = cluster.send_request(&request, timeout);
+        if !interval.is_zero() {
+            cluster.run_for(interval);
+        }
+        handle
     };
     (0..read_count).map(send_read).collect()
 }
@@ -115,4 +134,51 @@ fn batch_of_large_reads_outlasts_paused_replicas() {
     let entry = cluster.get_entry_replica().unwrap();
     (0..3).for_each(|offset| cluster.pause_replica(ReplicaId((entry.0 + offset) % 10)));
     assert_eq!(count_failures(&mut cluster, &handles), 0);
+}
+
+/// See journal/bugs/fixes10-1-paced-reads-never-recover.md.
+#[test]
+fn steady_reads_recover_after_a_stall_and_after_a_rise_of_the_round_trip() {
+    for reply in [OVERDECLARED_REPLY, LARGE_REPLY] {
+        for delays_ms in [[100, 1500, 100], [0, 300, 300]] {
+            let mut cluster = start_cluster_with_downlink(1, u64::MAX);
+            for (delay_ms, read_count) in delays_ms.into_iter().zip([400, 20, 600]) {
+                cluster.set_client_link_delay(delay_ms * MILLISECOND);
+                send_paced_reads(&mut cluster, read_count, reply, 10 * MILLISECOND, SECOND);
+            }
+            let handles = send_paced_reads(&mut cluster, 400, reply, 10 * MILLISECOND, SECOND);
+            assert_eq!(count_failures(&mut cluster, &handles), 0, "{reply:?}, {delays_ms:?} ms");
+        }
+    }
+}
+
+/// See journal/bugs/fixes10-2-small-burst-of-reads-fails.md.
+#[test]
+fn burst_of_reads_succeeds_with_time_for_one_round_trip() {
+    for reply in [OVERDECLARED_REPLY, LARGE_REPLY] {
+        for (round_trip_ms, timeout) in [(300, 600 * MILLISECOND), (100, 250 * MILLISECOND)] {
+            let mut cluster = start_cluster_with_downlink(1, u64::MAX);
+            cluster.set_client_link_delay(round_trip_ms * MILLISECOND);
+            cluster.run_for(15 * SECOND);
+            send_paced_reads(&mut cluster, 10, reply, SECOND / 2, timeout);
+            let handles = send_paced_reads(&mut cluster, 60, reply, Duration::ZERO, timeout);
+            assert_eq!(count_failures(&mut cluster, &handles), 0, "{reply:?}, {round_trip_ms} ms");
+        }
+    }
+}
+
+/// See journal/bugs/fixes10-3-unequal-links-look-like-a-backlog.md.
+#[test]
+fn distant_replicas_do_not_slow_steady_reads() {
+    for reply in [OVERDECLARED_REPLY, LARGE_REPLY] {
+        let distant = ReplicaSet::all(4).difference(ReplicaSet::all(2));
+        let sites = vec![(distant, 300 * MILLISECOND)];
+        let mut cluster = Cluster::start(Options { sites, ..Options::new(1) });
+        cluster.shorten_attempts(CLIENT);
+        cluster.run_for(10 * SECOND);
+        for handle in send_paced_reads(&mut cluster, 2000, reply, 5 * MILLISECOND, 10 * SECOND) {
+            let latency = cluster.wait_for_answer(handle).get_latency();
+            assert!(latency.is_some_and(|it| it < 3 * SECOND), "{reply:?}: {latency:?}");
+        }
+    }
 }

@@ -217,5 +217,7 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | `former_version_that_an_archiver_needs…` | As strict. The archiver attaches first, since a later position is now refused |
 | `firm_closes_a_part…`, `archive_that_is_resumed…`, `new_worker_executes_no_keyed…`, `first_call_of_a_busy_client…100_ms`, `block_level_clone_on_another_host…` | Stricter or as strict. The first four lost `should_panic` |
 | `wrong_receipt_count` in benchmarks/test.sh | Justified. The assertion shows that the fault was injected, and every reply is still checked. It no longer shows that a client got a wrong answer |
+| `client_prefers_the_replica_of_its_own_site`, an expected failure | Replaced by `relaying_adds_no_delay_between_sites`, which is justified: it checks the latency that the bug caused. It has four sites instead of two, skips the first 20 calls, and allows a remote entry replica |
+| `distrusted_replicas_cost_no_polls…`, the helper of `large_replies.rs` | As strict. The first lost `should_panic` |
 
-That review ends at cba89b72. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which nobody else has checked.
+That review ends at 23d53031. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which nobody else has checked.

@@ -9,6 +9,6 @@
 **Fix.** At its [sending deadline](fixes10-1-paced-reads-never-recover.md), a call exceeds the window unless replies have filled the link. The limit of 8 MiB still applies, scaled by the latest reply's size.
 Only scaling the window by that size would leave out the first burst, and large replies on a fast link.
 
-**Test.** `burst_of_reads_succeeds_with_time_for_one_round_trip` (sim). With a debug build on a machine loaded to three times its cores, the tester's script passed three of four runs. In the other, two of six bursts had only 18 successes, for an unknown reason.
+**Test.** `burst_of_reads_succeeds_with_time_for_one_round_trip` (sim). With a debug build on a machine loaded to about three times its cores, the tester's script passed eight of nine runs. In the other, two of six bursts had only 18 successes, for an unknown reason.
 
 **Cost.** A burst of large reads with a short timeout can fill a slow link, as in release 0.5. A burst with a long timeout still takes up to four further round trips.

@@ -10,4 +10,4 @@
 
 **Test.** `request_that_stays_unfinished_after_a_restart_is_a_partial_outage` (sim) fails without the fix. The tester's script passes with real processes.
 
-**What remains.** The 10 s begin again at each start, and a hang restarts a coordinator with an embedded worker at each timeout.
+**What remained.** The 10 s began again at each start: [fixes9-2](fixes9-2-status-after-each-restart.md).

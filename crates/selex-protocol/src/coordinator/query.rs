@@ -163,7 +163,12 @@ impl TrackingHalf {
             archivers: rules.archivers.entries.clone(),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
-            progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),
+            progress: self.progress.get_progress(
+                &self.context,
+                self.tracker.get_log(),
+                &self.tracker.list_interrupted_requests(),
+                &scrub,
+            ),
             applied_height: applied.height,
             applied_sequence: applied.sequence,
             stable_height: stable.height,

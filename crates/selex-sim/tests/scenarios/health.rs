@@ -249,6 +249,17 @@ fn request_that_stays_unfinished_after_a_restart_is_a_partial_outage() {
 }
 
 #[test]
+fn request_that_keeps_ending_the_processes_is_overdue_soon_after_each_restart() {
+    let mut cluster = start_cluster(1);
+    let running = cluster.get_replicas().without(ReplicaId(3));
+    crate::aborts::hang_request_without(&mut cluster, ReplicaId(3));
+    cluster.run_for(3 * SECOND);
+    for replica in running.iter() {
+        assert!(cluster.get_status(replica).progress.has_overdue_request, "replica {replica}");
+    }
+}
+
+#[test]
 fn start_and_tolerated_worker_failure_are_no_partial_outage() {
     let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
     cluster.run_workload(SECOND, 50);

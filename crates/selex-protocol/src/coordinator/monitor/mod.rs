@@ -185,15 +185,18 @@ impl ProgressMonitor {
         &self,
         context: &Context,
         log: &RequestLog,
+        interrupted: &[Sequence],
         scrub: &ScrubStatus,
     ) -> Progress {
         let get_age_ms = |time| context.block_clock.duration_since(time).as_millis() as u64;
         let oldest = log.iter_open().find(|stored| !stored.tally.is_certified());
         let checkpoint = context.state.base.position();
         // A request that no client sent to this process is one that it executes again after a start. It
-        // is old even if that goes well, so it counts only once it has held the replay up.
-        let oldest_call =
-            iter_unfinished_calls(log).find(|stored| stored.request.received_at.is_some());
+        // is old even if that goes well, so it counts only once it has held the replay up, or if
+        // it has ended an earlier process.
+        let oldest_call = iter_unfinished_calls(log).find(|stored| {
+            stored.request.received_at.is_some() || interrupted.contains(&stored.sequence)
+        });
         let is_replay_blocked =
             self.first_call.is_some_and(|(_, time)| context.now > time + STALL_TIMEOUT);
         let late_reply_percent = self.late_replies.compute_percent();
@@ -321,7 +324,7 @@ mod tests {
                 outbox.stages.record_duration(stage, wait);
                 monitor.handle_tick(&context, &outbox, &log, 0, false);
             }
-            monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
+            monitor.get_progress(&context, &log, &[], &ScrubStatus::default()).is_overloaded
         };
         assert!(!is_overloaded_after(Stage::Client, 10 * OVERLOAD_WAIT));
         assert!(is_overloaded_after(Stage::Pool, 10 * OVERLOAD_WAIT));
@@ -344,7 +347,7 @@ mod tests {
             let mut is_overloaded_after = |elapsed, outbox: &Outbox| {
                 context.now = context.now + elapsed;
                 monitor.handle_tick(&context, outbox, &log, 0, true);
-                monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
+                monitor.get_progress(&context, &log, &[], &ScrubStatus::default()).is_overloaded
             };
             outbox.stages.record_duration(Stage::Pool, OVERLOAD_WAIT / 10);
             assert!(!is_overloaded_after(POLL_INTERVAL, &outbox));

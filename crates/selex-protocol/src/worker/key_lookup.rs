@@ -9,32 +9,33 @@ use selex_types::{ObjectId, ObjectVersion, Sequence, Task, TaskInput};
 
 use super::memory::Memory;
 
-/// Returns whether an earlier request may have used the key of `task`, or `None` while that is unknown.
+/// Returns whether an earlier request may have used the key of `task`, or else the version that is missing.
 /// `find_task` returns the unfinished request at a sequence number.
 pub fn is_key_used<'a>(
     memory: &Memory,
     task: &'a Task,
     find_task: impl Fn(Sequence) -> Option<&'a Task>,
-) -> Option<bool> {
+) -> Result<bool, ObjectVersion> {
     let objects = task.plan.accesses.iter().map(|access| access.object);
     for node in objects.filter(|object| object.is_key_index_node()) {
-        let mut reader = task;
-        while let TaskInput::Version { version, location } = find_input(reader, node)? {
+        let mut input = find_input(task, node).expect("the task reads the node");
+        while let TaskInput::Version { version, location } = input {
             let key = ObjectVersion { object: node, version: *version };
             let digest = location.as_ref().map(|location| location.digest);
             if let Some(object) = memory.peek_version(key, digest) {
                 if is_key_listed(&Context::from_task(task), node, object) {
-                    return Some(true);
+                    return Ok(true);
                 }
                 break;
             }
-            reader = find_task(*version)?;
-            if reader.idempotency_key == task.idempotency_key {
-                return Some(true);
+            let producer = find_task(*version).ok_or(key)?;
+            if producer.idempotency_key == task.idempotency_key {
+                return Ok(true);
             }
+            input = find_input(producer, node).ok_or(key)?;
         }
     }
-    Some(false)
+    Ok(false)
 }
 
 fn find_input(task: &Task, object: ObjectId) -> Option<&TaskInput> {

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use selex_service::EarlyExecution;
-use selex_types::{Digest, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskMode};
+use selex_types::{
+    Digest, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput, TaskMode,
+};
 
 use super::acquisition::ObjectFetcher;
 use super::key_lookup::is_key_used;
@@ -64,6 +66,11 @@ pub struct Predictor {
     versions: BTreeMap<ObjectVersion, Version>,
     readers: BTreeSet<(ObjectVersion, Sequence)>,
     held_bytes: u64,
+    /// The trusted nodes of the key index that foreign requests read, until their acquisition starts.
+    /// Each has the request at whose stable checkpoint it is dropped.
+    node_locations: BTreeMap<ObjectVersion, (Sequence, Location)>,
+    /// The nodes for which lookups of keys wait.
+    missing_nodes: BTreeSet<ObjectVersion>,
     /// The requests whose prediction, and whose early execution, may be able to start.
     prediction_queue: BTreeSet<Sequence>,
     execution_queue: BTreeSet<Sequence>,
@@ -99,6 +106,14 @@ impl Predictor {
 
     /// Adds a request that is executed elsewhere. It replaces another of a block that was not final.
     pub fn add_foreign_request(&mut self, context: &mut Context, task: Task) {
+        for (access, input) in task.plan.accesses.iter().zip(&task.inputs) {
+            if let TaskInput::Version { version, location: Some(location) } = input
+                && access.object.is_key_index_node()
+            {
+                let key = ObjectVersion { object: access.object, version: *version };
+                self.node_locations.insert(key, (task.sequence, location.clone()));
+            }
+        }
         match self.requests.get(&task.sequence) {
             Some(known) if known.is_own => {}
             Some(known) if known.is_active && is_same_request(&known.task, &task) => {
@@ -142,6 +157,7 @@ impl Predictor {
         while let Some((&oldest, _)) = self.requests.range(..=last).next() {
             self.remove_request(context, oldest);
         }
+        self.node_locations.retain(|_, (sequence, _)| *sequence > last);
         let versions = &self.versions;
         self.depth_limits.retain_objects(|object| {
             let first = ObjectVersion { object, version: Sequence(0) };
@@ -164,6 +180,9 @@ impl Predictor {
         key: ObjectVersion,
         location: &Location,
     ) -> Option<Object> {
+        if key.object.is_key_index_node() && !self.requests.is_empty() {
+            self.node_locations.entry(key).or_insert((key.version, location.clone()));
+        }
         if self.requests.get(&key.version).is_some_and(|producer| !producer.is_own) {
             self.remove_request(context, key.version);
         }
@@ -203,6 +222,13 @@ impl Predictor {
 
     /// Starts a job for the predictions whose inputs are known or are predicted by that job.
     pub fn start_predictions(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
+        for key in std::mem::take(&mut self.missing_nodes) {
+            if let Some((_, Location { digest, producers })) = self.node_locations.remove(&key)
+                && !context.lost.contains(&key)
+            {
+                fetcher.acquire_version(context, key, digest, &producers, false);
+            }
+        }
         let (mut steps, mut deferred) = (Vec::<Step>::new(), Vec::new());
         while !self.is_predicting
             && steps.len() < MAX_BATCH_LENGTH
@@ -268,7 +294,8 @@ impl Predictor {
             let find_task = |sequence| self.requests.get(&sequence).map(|request| &*request.task);
             if self.is_within_depth_limit(&step.task)
                 && (has_idle_thread || self.iter_predicted(&step.task).all(is_reliable))
-                && let Some(is_key_used) = is_key_used(&context.memory, &step.task, find_task)
+                && let Ok(is_key_used) = is_key_used(&context.memory, &step.task, find_task)
+                    .inspect_err(|&key| _ = self.missing_nodes.insert(key))
             {
                 let request = self.requests.get_mut(&sequence).expect("the request has a step");
                 if is_key_used {

@@ -88,6 +88,23 @@ fn new_chain_beside_another_client_reaches_its_rate_within_a_second() {
 }
 
 #[test]
+fn repeats_in_a_spread_chain_are_not_executed_early() {
+    let mut cluster = start_predicting_cluster(Predictor::AssumingSuccess, 1, 3);
+    let mut count_early_executions = || {
+        for index in 0..400 {
+            let write = Operation { cost_us: 4000, ..Operation::write(OBJECT) };
+            cluster.submit_with_key(CLIENT, write, &index.to_string());
+            cluster.run_for(MILLISECOND / 2);
+        }
+        cluster.wait_for_all_answers();
+        cluster.sum_statuses(|status| status.worker_counters.early_execution_count)
+    };
+    let first_count = count_early_executions();
+    assert!(first_count > 400, "{first_count} early executions");
+    assert_eq!(count_early_executions(), first_count);
+}
+
+#[test]
 fn chain_without_predictions_stays_on_its_maintainers() {
     let mut cluster = start_predicting_cluster(Predictor::Absent, 1, 3);
     let report = measure_chain(&mut cluster, 400, 0);

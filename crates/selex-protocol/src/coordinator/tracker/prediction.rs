@@ -55,7 +55,8 @@ impl RequestTracker {
             let task = producer.create_task(TaskMode::Execute);
             let mut task = task.expect("a request with outputs is for the service");
             for (access, input) in task.plan.accesses.iter().zip(&mut task.inputs) {
-                if access.object.is_key_table() {
+                // The worker's lookups of keys follow the versions of the key index.
+                if access.object.is_key_table() && !access.object.is_key_index_node() {
                     *input = TaskInput::Absent;
                 }
             }

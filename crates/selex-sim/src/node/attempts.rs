@@ -120,6 +120,23 @@ impl Cluster {
         self.resume_replica(replica);
     }
 
+    /// Kills each replica's process as soon as an execution stalls in it, and restarts it, for `duration`.
+    /// That models a lack of memory with embedded workers. The task is blamed at the first kill.
+    pub fn run_with_kills(&mut self, duration: Duration) {
+        let end = self.now() + duration;
+        while self.now() < end {
+            self.run_for(Duration::from_millis(50));
+            for replica in self.get_replicas().iter() {
+                let attempts = &self.get_node(replica).attempts;
+                let Some(&key) = attempts.stalled.first() else { continue };
+                // One record each for the exclusive execution and the one before it.
+                (0..2).for_each(|_| self.record_timeout(replica, key, AttemptRecord::Ended));
+                self.crash_replica(replica, DataLoss::None);
+                self.resume_replica(replica);
+            }
+        }
+    }
+
     /// Makes the stalled executions of `replica` exceed their limit on CPU time instead.
     pub fn set_spinning(&mut self, replica: ReplicaId) {
         self.get_node_mut(replica).attempts.is_spinning = true;

@@ -51,6 +51,32 @@ fn stall_after_a_restart_and_a_clock_step_does_not_abort_an_accepted_request() {
 }
 
 #[test]
+fn kills_in_each_execution_do_not_abort_an_accepted_request() {
+    let mut cluster = start_cluster_after_checkpoint(10_000);
+    let replicas = cluster.get_replicas();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    set_stalling(&mut cluster, replicas, true);
+    restart_replicas(&mut cluster, replicas, DataLoss::None);
+    cluster.run_with_kills(120 * SECOND);
+    assert_eq!(cluster.get_stable_snapshot().position().sequence, Sequence(0));
+    set_stalling(&mut cluster, replicas, false);
+    restart_replicas(&mut cluster, replicas, DataLoss::None);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(cluster.get_stable_snapshot().position().sequence, Sequence(1));
+}
+
+#[test]
+fn request_that_gets_each_process_killed_after_its_listing_is_aborted() {
+    let mut cluster = start_cluster_after_checkpoint(1000);
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(2 * SECOND);
+    cluster.run_with_kills(30 * SECOND);
+    assert_aborted(&mut cluster, request);
+}
+
+#[test]
 fn old_timeouts_do_not_abort_the_accepted_result_of_a_removed_worker() {
     let mut cluster = start_cluster_after_checkpoint(1000);
     let replicas = cluster.get_replicas();

@@ -8,7 +8,7 @@ use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
 };
-use crate::stalls::expire_watchdogs;
+use crate::stalls::{expire_watchdogs, set_stalling};
 use crate::*;
 
 /// See journal/bugs/leads-5-new-request-after-start.md.
@@ -60,6 +60,20 @@ fn blocked_request_is_aborted_while_a_replica_is_down() {
     cluster.run_for(120 * SECOND);
     let submission = cluster.get_submission(request);
     assert!(submission.get_answer().is_some(), "the blocked request has no outcome");
+    assert_eq!(*submission.get_result(), Err(Failure::Aborted));
+}
+
+/// See journal/bugs/record10-1-memory-kill-needs-a-forced-abort.md.
+#[test]
+#[should_panic(expected = "the killing request has no outcome")]
+fn request_that_gets_each_process_killed_at_once_is_aborted() {
+    let mut cluster = start_cluster_after_checkpoint(1000);
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_with_kills(120 * SECOND);
+    let submission = cluster.get_submission(request);
+    assert!(submission.get_answer().is_some(), "the killing request has no outcome");
     assert_eq!(*submission.get_result(), Err(Failure::Aborted));
 }
 

@@ -126,7 +126,9 @@ pub(crate) fn get_page_bytes(page_count: usize) -> u64 {
 pub(crate) fn get_message_bytes(message: &FetchMessage) -> u64 {
     MESSAGE_OVERHEAD_BYTES
         + match message {
-            FetchMessage::Request { base, .. } => size_of_val(&base[..]) as u64,
+            FetchMessage::Request { base, .. } | FetchMessage::RequestWithDigest { base, .. } => {
+                size_of_val(&base[..]) as u64
+            }
             FetchMessage::Busy { .. } => 0,
             FetchMessage::Response { delta, .. } => {
                 let get_bytes = |page: &ChangedPage| match page {

@@ -389,6 +389,23 @@ pub enum FetchMessage {
     /// In place of a response: the requester has used up its share of `resource`. The sender may have
     /// the version. It is as long as the response without a delta that replaces it in wire version 6.
     Busy { fetch_id: u64, resource: FetchResource },
+    /// Like `Request`, which replaces it in wire version 6, but a copy with another digest counts as
+    /// absent. A correct worker has one if a loss has replaced the outcome that produced it.
+    RequestWithDigest {
+        fetch_id: u64,
+        key: ObjectVersion,
+        digest: Digest,
+        #[borsh(
+            deserialize_with = "crate::deserialize_list::<{ crate::limits::MAX_PAGE_COUNT }, _>"
+        )]
+        base: Vec<crate::BasePage>,
+    },
+}
+
+impl FetchMessage {
+    pub fn is_request(&self) -> bool {
+        matches!(self, Self::Request { .. } | Self::RequestWithDigest { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

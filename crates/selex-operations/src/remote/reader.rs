@@ -302,7 +302,7 @@ async fn track_workers(cluster: RemoteCluster, replica: ReplicaId, sender: watch
     let parse_response = |frame: &[u8]| match decode(frame).ok()? {
         FetchMessage::Response { fetch_id, delta } => Some((fetch_id, Ok(delta))),
         FetchMessage::Busy { fetch_id, resource } => Some((fetch_id, Err(resource))),
-        FetchMessage::Request { .. } => None,
+        FetchMessage::Request { .. } | FetchMessage::RequestWithDigest { .. } => None,
     };
     let dial_worker = |worker: &WorkerInfo| {
         let peer = (worker.address.as_str(), worker.key);

@@ -152,6 +152,11 @@ impl Memory {
     }
 
     /// Releases the outputs up to `sequence`, also those of later executions.
+    /// Returns whether a stable checkpoint is known to cover `version`.
+    pub fn is_stable(&self, version: Sequence) -> bool {
+        version <= self.stable_sequence
+    }
+
     pub fn set_stable_sequence(&mut self, sequence: Sequence) {
         if sequence > self.stable_sequence {
             self.stable_sequence = sequence;

@@ -272,7 +272,12 @@ impl Worker {
     fn handle_message(&mut self, sender: Peer, message: FetchMessage) {
         match (message, sender) {
             (FetchMessage::Request { fetch_id, key, base }, requester) => {
-                let request = serving::Request { requester, fetch_id, key, base };
+                let request = serving::Request { requester, fetch_id, key, digest: None, base };
+                self.server.handle_request(&mut self.context, request);
+            }
+            (FetchMessage::RequestWithDigest { fetch_id, key, digest, base }, requester) => {
+                let digest = Some(digest);
+                let request = serving::Request { requester, fetch_id, key, digest, base };
                 self.server.handle_request(&mut self.context, request);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {

@@ -56,7 +56,8 @@ impl PatchFetcher {
         let deadline = now + fetcher.sources_mut().get_ranking(true).get_timeout();
         let fetch_id = fetcher.allocate_fetch_id(now);
         let base_pages = BasePage::from_digests(&base);
-        let request = FetchMessage::Request { fetch_id, key, base: base_pages };
+        let digest = entry.digest;
+        let request = FetchMessage::RequestWithDigest { fetch_id, key, digest, base: base_pages };
         context.outbox.send(Peer::Worker(source), request);
         self.requests
             .insert(fetch_id, PatchRequest { entry, base, source, sent_at: now, deadline });

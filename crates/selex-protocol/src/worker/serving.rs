@@ -4,7 +4,7 @@
 //! repair or a backup cannot evict anything. The requester verifies what it gets.
 
 use selex_types::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
-use selex_types::{BasePage, FetchMessage, FetchResource, Object, ObjectVersion, Sequence};
+use selex_types::{BasePage, Digest, FetchMessage, FetchResource, Object, ObjectVersion, Sequence};
 
 use super::{Context, LoadId, LoadPurpose, Outbox, Peer};
 use crate::HashMap;
@@ -16,6 +16,8 @@ pub struct Request {
     pub requester: Peer,
     pub fetch_id: u64,
     pub key: ObjectVersion,
+    /// A copy with another digest counts as absent.
+    pub digest: Option<Digest>,
     pub base: Vec<BasePage>,
 }
 
@@ -35,7 +37,7 @@ pub struct Server {
 impl Server {
     pub fn handle_request(&mut self, context: &mut Context, request: Request) {
         let Context { memory, outbox, .. } = context;
-        if let Some(object) = memory.peek_version(request.key, None) {
+        if let Some(object) = memory.peek_version(request.key, request.digest) {
             return request.respond(outbox, Some(object));
         }
         if request.base.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
@@ -61,7 +63,10 @@ impl Server {
             if let Some(load_count @ 2..) = self.load_counts.remove(&request.requester) {
                 self.load_counts.insert(request.requester, load_count - 1);
             }
-            let exact = found.filter(|(version, _)| *version == request.key.version);
+            let exact = found.filter(|(version, object)| {
+                *version == request.key.version
+                    && request.digest.is_none_or(|digest| object.digest() == digest)
+            });
             request.respond(&mut context.outbox, exact.map(|(_, object)| object));
         }
     }

@@ -282,10 +282,9 @@ fn read_requests(
         (sender, receiver, quota, unanswered),
         async |(sender, mut receiver, quota, unanswered)| {
             sender.wait_for_capacity().await;
-            let is_request = |message: &_| matches!(message, FetchMessage::Request { .. });
             let event = match receiver.receive().await {
                 Ok(frame) => match decode_frame(&frame) {
-                    Ok(messages) if messages.iter().all(is_request) => {
+                    Ok(messages) if messages.iter().all(FetchMessage::is_request) => {
                         let count = messages.len() as u32;
                         let permits = quota.admit_requests(&unanswered, count, frame.len()).await;
                         RequestEvent::Requests(messages, permits)

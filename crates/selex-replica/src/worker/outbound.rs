@@ -163,14 +163,13 @@ impl OutboundLinks {
             return Poll::Pending;
         };
         let Some(link) = self.links.get_mut(&source) else { return Poll::Ready(()) };
-        let is_response = |message: &_| !matches!(message, FetchMessage::Request { .. });
         match event {
             LinkEvent::Connected => {}
             LinkEvent::Frame(_) if self.faults.is_partitioned_from(Some(source.replica)) => {}
             LinkEvent::Frame(frame) => match decode_frame(&frame) {
                 Ok(messages)
                     if messages.len() <= link.unanswered_count
-                        && messages.iter().all(is_response) =>
+                        && !messages.iter().any(FetchMessage::is_request) =>
                 {
                     link.unanswered_count -= messages.len();
                     let sender = Peer::Worker(source);

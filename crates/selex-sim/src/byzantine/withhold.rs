@@ -80,7 +80,9 @@ impl Behavior for Withhold {
         message: FetchMessage,
     ) -> Rewritten<FetchMessage> {
         match message {
-            FetchMessage::Request { .. } => send_at_once(message),
+            FetchMessage::Request { .. } | FetchMessage::RequestWithDigest { .. } => {
+                send_at_once(message)
+            }
             FetchMessage::Response { .. } | FetchMessage::Busy { .. } => {
                 self.filter_message(Traffic::Objects, Some(recipient), message)
             }

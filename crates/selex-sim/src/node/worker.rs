@@ -309,7 +309,7 @@ impl Cluster {
                 let Peer::Worker(recipient) = recipient else {
                     panic!("a worker sent to {recipient:?}, which asked nothing");
                 };
-                if let FetchMessage::Request { fetch_id, key, .. } = message {
+                if let FetchMessage::RequestWithDigest { fetch_id, key, .. } = message {
                     self.get_worker(node, worker).fetch_keys.insert(fetch_id, key);
                 }
                 self.send_to_worker(node, worker, recipient, message);

@@ -29,12 +29,12 @@ pub const CLIENT: Conversion = Conversion {
     },
 };
 
-/// Agreement, forwarded requests, requests for fetches and the transfer of datasets are unchanged.
+/// Agreement, forwarded requests and the transfer of datasets are unchanged.
 pub const PEER: Conversion = Conversion {
     downgrade: |origin, frame| match has_peer_message(origin, &frame) {
         true => downgrade_frame::<PeerFrame>(frame),
-        false if origin.purpose == Purpose::Fetch && !origin.is_from_dialer => {
-            Some(downgrade_fetch_responses(&frame).unwrap_or(frame))
+        false if origin.purpose == Purpose::Fetch => {
+            Some(downgrade_fetch_messages(&frame).unwrap_or(frame))
         }
         false => Some(frame),
     },
@@ -112,12 +112,16 @@ impl<M: Message> Message for Vec<M> {
     }
 }
 
-/// Replaces each refusal in a series of [`FetchMessage`]s by a miss. Returns `None` if `frame` is malformed.
-fn downgrade_fetch_responses(mut frame: &[u8]) -> Option<Bytes> {
+/// Replaces each refusal in a series of [`FetchMessage`]s by a miss, and removes the digests of requests.
+/// No message grows, so the frame stays within its limits. Returns `None` if `frame` is malformed.
+fn downgrade_fetch_messages(mut frame: &[u8]) -> Option<Bytes> {
     let mut downgraded = Vec::with_capacity(frame.len());
     while !frame.is_empty() {
         let message = match FetchMessage::deserialize(&mut frame).ok()? {
             FetchMessage::Busy { fetch_id, .. } => FetchMessage::Response { fetch_id, delta: None },
+            FetchMessage::RequestWithDigest { fetch_id, key, base, .. } => {
+                FetchMessage::Request { fetch_id, key, base }
+            }
             message => message,
         };
         append_encoded(&mut downgraded, &message);
@@ -154,8 +158,8 @@ fn upgrade_frame<M: Message>(frame: Bytes) -> Option<Bytes> {
 #[cfg(test)]
 mod tests {
     use selex_types::{
-        Authenticator, FetchResource, ObjectDelta, OutcomeDigest, Receipt, ReceiptContent,
-        ReplyOptions, ReplySubscription, Sequence,
+        Authenticator, BasePage, Digest, FetchResource, ObjectDelta, ObjectId, ObjectVersion,
+        OutcomeDigest, Receipt, ReceiptContent, ReplyOptions, ReplySubscription, Sequence,
     };
 
     use super::*;
@@ -172,6 +176,20 @@ mod tests {
         assert_eq!(frame.len(), expected.len());
         let origin = FrameOrigin { purpose: Purpose::Fetch, is_from_dialer: false };
         assert_eq!((PEER.downgrade)(origin, frame), Some(expected));
+    }
+
+    #[test]
+    fn version_6_has_requests_for_fetches_without_digests() {
+        let key = ObjectVersion { object: ObjectId(1), version: Sequence(2) };
+        let (digest, base) = (Digest([7; 32]), BasePage::from_digests(&[Digest([9; 32])]));
+        let [frame, expected] = [
+            FetchMessage::RequestWithDigest { fetch_id: 3, key, digest, base: base.clone() },
+            FetchMessage::Request { fetch_id: 3, key, base },
+        ]
+        .map(|message| Bytes::from(encode(&message).repeat(2)));
+        let origin = FrameOrigin { purpose: Purpose::Fetch, is_from_dialer: true };
+        assert_eq!((PEER.downgrade)(origin, frame), Some(expected.clone()));
+        assert_eq!((PEER.upgrade)(origin, expected.clone()), Some(expected));
     }
 
     #[test]

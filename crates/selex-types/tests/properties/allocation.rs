@@ -93,6 +93,12 @@ fn list_fetch_messages(excess_count: usize) -> Vec<FetchMessage> {
     let key = ObjectVersion { object: ObjectId(1), version: Sequence(1) };
     vec![
         FetchMessage::Request { fetch_id: 1, key, base: create_list(page_count) },
+        FetchMessage::RequestWithDigest {
+            fetch_id: 1,
+            key,
+            digest: selex_types::Digest::ZERO,
+            base: create_list(page_count),
+        },
         create_response(None),
         create_response(Some(vec![0; PAGE_BYTES].into())),
         create_response(Some(ChangedPage::Appended {

@@ -346,7 +346,11 @@ impl ObjectFetcher {
                 Ok(verified) => return self.finish_acquisition(verified),
                 Err(object) => object,
             };
-            if is_exact && acquisition.is_first_round() {
+            // The copy has passed the store's checks. It can be the output of an outcome that a loss has
+            // replaced, and stays until a persist job overwrites it, which none does for a lost version.
+            let may_be_replaced =
+                acquisition.digest == Digest::LOST || !context.memory.is_stable(key.version);
+            if is_exact && !may_be_replaced && acquisition.is_first_round() {
                 context.outbox.report_damage(key.object);
             }
             acquisition.base.get_or_insert(object);

@@ -151,7 +151,9 @@ impl ObjectFetcher {
         let key = ObjectVersion { version, ..key };
         let list_pages = |base: &Object| base.list_base_pages(key.object.is_table_node());
         let base = acquisition.base.as_ref().map(list_pages).unwrap_or_default();
-        context.outbox.send(Peer::Worker(source), FetchMessage::Request { fetch_id, key, base });
+        let digest = acquisition.digest;
+        let request = FetchMessage::RequestWithDigest { fetch_id, key, digest, base };
+        context.outbox.send(Peer::Worker(source), request);
         fetch_id
     }
 }

@@ -172,7 +172,12 @@ impl Harness {
                 self.responses.push(delta);
             }
             Action::Send { message: FetchMessage::Busy { .. }, .. } => self.refusal_count += 1,
-            Action::Send { recipient, message: FetchMessage::Request { fetch_id, key, base } } => {
+            Action::Send {
+                recipient,
+                message:
+                    FetchMessage::Request { fetch_id, key, base }
+                    | FetchMessage::RequestWithDigest { fetch_id, key, base, .. },
+            } => {
                 let Peer::Worker(source) = recipient else { panic!("request to {recipient:?}") };
                 self.requests.push_back(SentRequest { source, fetch_id, key, base });
             }

@@ -19,6 +19,23 @@ fn exact_versions_are_served_from_memory_and_disk() {
 }
 
 #[test]
+fn copy_with_another_digest_than_the_requested_one_counts_as_absent() {
+    let mut harness = Harness::new();
+    harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
+    harness.run_executions();
+    harness.disk.insert(create_key(2, 2), create_object(2));
+    for (key, value) in [(create_key(1, 1), 1), (create_key(2, 2), 2)] {
+        for digest in [value, 99].map(|value| create_object(value).digest()) {
+            let base = Vec::new();
+            let message = FetchMessage::RequestWithDigest { fetch_id: 0, key, digest, base };
+            harness.handle_inputs(vec![Input::Message { sender: Peer::Connection(0), message }]);
+        }
+    }
+    let is_served = Vec::from_iter(harness.responses.iter().map(Option::is_some));
+    assert_eq!(is_served, [true, false, true, false]);
+}
+
+#[test]
 fn one_peer_cannot_occupy_the_disk() {
     let mut harness = Harness::new();
     let key = create_key(1, 1);

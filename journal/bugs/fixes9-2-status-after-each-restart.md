@@ -8,6 +8,6 @@
 
 **Fix.** A request that has ended an earlier process counts from its block's time, like one that a client has sent to this process.
 
-**Test.** `request_that_keeps_ending_the_processes_is_overdue_soon_after_each_restart` (sim) fails without the fix.
+**Test.** `request_that_keeps_ending_the_processes_is_overdue_soon_after_each_restart` (sim) fails without the fix. The tester's script now gives 0 of 35 samples.
 
 **What remains.** A process learns of the interruption only once it has given the request to a worker.

@@ -10,6 +10,6 @@
 
 A first attempt sent only the versions. Lookups then waited for nodes that nobody fetched, and a new chain of 5,000 requests/s had 2,498 waiting requests in the simulator, where the test allows 800.
 
-**Test.** `repeats_in_a_spread_chain_are_not_executed_early` (sim) fails without the fix.
+**Test.** `repeats_in_a_spread_chain_are_not_executed_early` (sim) fails without the fix. The tester's script had no further exit in 123 rounds, without a wipe.
 
 **Cost.** A spread chain causes more fetches of index nodes, and a `Resolve` command for each pending one. The simulator's tests of keyed chains keep their limits.

@@ -18,6 +18,7 @@ so it is reported as damaged only if a stable checkpoint covers its version and 
 
 **Tests.** Without the fix, the scenario of `stored_outputs_of_a_replaced_outcome_count_as_neither_wrong_bytes_nor_damage` (sim) gave each survivor 12 to 20 wrong responses and 19 to 22 reports of damage. With it, there are none and 2, which are the copies
 that the scenario damages. `stored_version_with_another_digest_is_reported_and_fetched` used a version after the stable checkpoint. Its replacement checks a version on each side.
+With real processes, the tester's script had no demotion and no report of damage in three attempts. A minute of load with replicas that switched between 0.5 and this build had no rejected fetch message and no violation.
 
 **Cost.** 32 bytes per fetch. A replica whose own execution was wrong is now blamed only for its receipts, and no longer also for its bytes.
 

@@ -155,3 +155,24 @@ Stolen time was high and uneven, and two runs give release 0.5 a narrow range, s
 
 The higher p50 and CPU time did not recur. The hedges cost 5% more executions and 8% more network bytes here, and gain nothing that these runs show. They stay on.
 With either commit, some runs have a p99 of about 230 ms instead of 47, with 115 ms in agreement. Its cause is not known.
+
+## After the fixes of the reply path
+
+Release 0.5 and `cba89b72` ran alternately as under [Method](#method), with the seeds 912401 to 912403. The phases were `7500:2 15000:5 32000:2 32000:5` and `1000:2 1400:5 2000:2 2000:5`.
+Every request was accepted, and every reply was checked, without a violation. No run had over 2.3 s of stolen time.
+
+| Phase | Figure | Release 0.5 | `cba89b72` |
+|---|---|---|---|
+| `trading_day` at 15,000/s | p50, ms | 31.5; 24.6; 26.5 | 26.5; 26.7; 27.4 |
+| | p99, ms | 193.5; 35.9; 44.5 | 42.5; 205.6; 41.9 |
+| | CPU time per request, µs | 135.5; 127.7; 135.0 | 137.2; 135.4; 141.2 |
+| `trading_day`, saturated | Accepted per second | 25,972; 25,640; 26,778 | 26,288; 25,945; 24,334 |
+| | CPU time per request, µs | 110.4; 104.7; 105.9 | **111.0; 112.4; 113.1** |
+| `peak` at 1,400/s | p50, ms | 46.0; 27.1; 26.6 | 27.3; 27.6; 31.8 |
+| | p99, ms | 81.1; 46.0; 43.9 | 42.7; 46.1; 236.1 |
+| `peak`, saturated | Accepted per second | 1,600; 1,601; 1,594 | 1,609; 1,620; 1,588 |
+
+Saturated `trading_day` takes 6% more CPU time per request. All other ranges overlap. The hot account was not timed.
+
+`rolling_upgrade.py --no-patch-rule --replicas 10 --rate 1000` ran twice on that idle machine. Each run had 124,433 replies, no violation and no failed call. The longest waits were 62 and 65 ms.
+On a machine with a load average of 130, `20b57305` had 979 ms, and no failed call either.

@@ -221,3 +221,5 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | `distrusted_replicas_cost_no_polls…`, the helper of `large_replies.rs` | As strict. The first lost `should_panic` |
 
 That review ends at 23d53031. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which nobody else has checked.
+
+A model tester of the clients found the change of `stored_version_with_another_digest_is_reported_and_fetched` in 5a8c91de justified by its rule. It is as strict for stable versions, and does not cover the exemption of `Digest::LOST`.

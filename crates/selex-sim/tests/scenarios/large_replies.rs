@@ -182,3 +182,41 @@ fn distant_replicas_do_not_slow_steady_reads() {
         }
     }
 }
+
+/// See journal/bugs/fixes12-1-short-reads-fill-the-link.md.
+#[test]
+#[should_panic(expected = "the reads have filled the link")]
+fn large_reads_with_a_short_timeout_leave_the_link_to_writes() {
+    let mut cluster = start_cluster_with_downlink(1, 500_000);
+    cluster.set_client_link_delay(100 * MILLISECOND);
+    cluster.run_for(15 * SECOND);
+    send_paced_reads(&mut cluster, 1, OVERDECLARED_REPLY, SECOND, SECOND);
+    let (reply, timeout) = ((64 << 10, Ending::Reply), 300 * MILLISECOND);
+    send_paced_reads(&mut cluster, 500, reply, 20 * MILLISECOND, timeout);
+    let delay = cluster.get_client_downlink_delay();
+    assert!(delay < 3 * SECOND, "the reads have filled the link for {delay:?}");
+}
+
+/// See journal/bugs/fixes12-2-refusals-long-after-a-stall.md.
+#[test]
+#[should_panic(expected = "reads fail after the stall")]
+fn steady_mixed_reads_recover_after_a_stall_of_the_downlink() {
+    let mut cluster = start_cluster_with_downlink(1, u64::MAX);
+    cluster.set_client_link_delay(300 * MILLISECOND);
+    cluster.run_for(15 * SECOND);
+    let send_phase = |cluster: &mut Cluster, bytes_per_second, read_count| {
+        cluster.set_client_downlink_speed(bytes_per_second);
+        let send_read = |index| {
+            let ending = if index % 10 < 3 { Ending::Reply } else { Ending::ReplyWithRevision };
+            send_paced_reads(cluster, 1, (64 << 10, ending), 3 * MILLISECOND, 800 * MILLISECOND)
+        };
+        Vec::from_iter((0..read_count).flat_map(send_read))
+    };
+    let before = send_phase(&mut cluster, u64::MAX, 600);
+    send_phase(&mut cluster, 3_000_000, 300);
+    send_phase(&mut cluster, u64::MAX, 800);
+    assert_eq!(cluster.get_client_downlink_delay(), Duration::ZERO);
+    let after = send_phase(&mut cluster, u64::MAX, 400);
+    assert_eq!(count_failures(&mut cluster, &before[200..400]), 0, "the control fails");
+    assert_eq!(count_failures(&mut cluster, &after), 0, "reads fail after the stall");
+}

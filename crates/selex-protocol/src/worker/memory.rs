@@ -151,12 +151,12 @@ impl Memory {
             .then(|| percent.try_into().unwrap_or(u16::MAX))
     }
 
-    /// Releases the outputs up to `sequence`, also those of later executions.
     /// Returns whether a stable checkpoint is known to cover `version`.
     pub fn is_stable(&self, version: Sequence) -> bool {
         version <= self.stable_sequence
     }
 
+    /// Releases the outputs up to `sequence`, also those of later executions.
     pub fn set_stable_sequence(&mut self, sequence: Sequence) {
         if sequence > self.stable_sequence {
             self.stable_sequence = sequence;

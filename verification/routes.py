@@ -56,11 +56,35 @@ class Routes:
                 assert client == FIRM, "the gateway has only the firm's key"
                 return lambda timeout_s: self._call_gateway(operation, key, timeout_s)
             case _:
-                return lambda timeout_s: self._call_command(client, operation, key, timeout_s)
+                return self._prepare_command_attempt(client, operation, key)
 
     def prepare_raw_attempt(self, body: str, key: str | None) -> Attempt:
         """Sends `body` to the gateway, whether or not it is JSON."""
         return lambda timeout_s: self._call_gateway(body, key, timeout_s)
+
+    def _prepare_command_attempt(self, client: str, operation: Json, key: str | None) -> Attempt:
+        """The command prints a rejection without its sequence number, which the checker needs.
+
+        So later attempts repeat `key` through Python, and must get the same message.
+        """
+        rejection: Json | None = None
+        repeat: Attempt | None = None
+
+        async def run_attempt(timeout_s: float) -> Json | str:
+            nonlocal rejection, repeat
+            if rejection and repeat:
+                outcome = await repeat(timeout_s)
+                if isinstance(outcome, str):
+                    return outcome
+                is_equal = rejection["error"] == f"error: {outcome.get('message')}\n"
+                return outcome if is_equal else rejection | {"repeat": outcome}
+            outcome = await self._call_command(client, operation, key, timeout_s)
+            if key and isinstance(outcome, dict) and "rejected:" in outcome.get("error", ""):
+                rejection, repeat = outcome, self.prepare_attempt("python", client, operation, key)
+                return "rejected"
+            return outcome
+
+        return run_attempt
 
     async def _call_python(
         self, client: str, request: selex.PreparedRequest[Any], timeout_s: float
@@ -114,7 +138,7 @@ def describe_unresolved_key(sequence: int) -> str:
 
 
 def is_command_possible(client: str, operation: Json) -> bool:
-    """The command prints no sequence number with an error, so it gets only valid requests."""
+    """The command gets only valid requests. Only a fill of the wrong order can be rejected."""
     names = list_portfolio_names(operation)
     return (
         operation["operation"] in COMMAND_OPERATIONS

@@ -47,6 +47,8 @@ class Call:
     failure: str | None = None
     # The wall-clock time by which the timeout of a failed call had ended.
     deadline_us: int = 0
+    # The timeout that a call with only one attempt was sent with.
+    timeout_s: float | None = None
 
     @property
     def sequence(self) -> int:

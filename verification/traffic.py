@@ -204,10 +204,12 @@ class Traffic:
             timeout_s = math.ceil(timeout_s)
         attempt, started_at = self._prepare_attempt(call), time.monotonic()
         if call.route == "command" or self.generator.random() >= CANCELLED_SHARE:
-            outcome = await attempt(timeout_s)
+            call.timeout_s = timeout_s
+            outcome = await attempt(call.timeout_s)
         else:
+            call.timeout_s = CANCELLED_CALL_TIMEOUT_S
             try:
-                outcome = await asyncio.wait_for(attempt(CANCELLED_CALL_TIMEOUT_S), timeout_s)
+                outcome = await asyncio.wait_for(attempt(call.timeout_s), timeout_s)
             except TimeoutError:
                 # The event loop closes a socket in its next iteration.
                 await asyncio.sleep(0)

@@ -6,6 +6,7 @@ The replicas stop at different checkpoints, so each executes other requests of t
 import argparse
 import asyncio
 import random
+from contextlib import suppress
 
 from book import FIRM, OWNER, RESTRICTED_OWNER, write_import
 from checker import Call
@@ -68,6 +69,16 @@ class GatewayTraffic(Traffic):
         return call
 
 
+async def wait_until_ready_to_activate(cluster: Cluster) -> None:
+    """`upgrade activate` refuses until each process has started and reported its versions."""
+    while True:
+        with suppress(ChildProcessError):
+            output = await cluster.run_program("upgrade", "show", "--cluster", cluster.directory)
+            if "All replicas are ready" in output:
+                return
+        await asyncio.sleep(0.1)
+
+
 async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     generator, import_directory = random.Random(options.seed), options.output / "import"
     write_import(options.seed, import_directory)
@@ -117,6 +128,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
             print("healthy after the wipes")
             await asyncio.gather(*traffic.tasks)
 
+    await asyncio.wait_for(wait_until_ready_to_activate(cluster), SCENARIO_TIMEOUT_S)
     await cluster.administer_cluster("upgrade", "activate", 5)
     sender.cancel()
     return await record_history(cluster, options, wipe_replicas, History(traffic.calls))

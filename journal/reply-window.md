@@ -24,7 +24,9 @@ The tracker cannot plan a request, so the gateway and the Python client declare 
 | A marker every 100 ms while over 64 KiB are open, and for at most 3 s without a reply | Other clients send no further packet |
 | A backlog is a marker that over f replicas have not echoed within 200 ms, the link's round trip and their own | Faulty replicas cannot delay polls. With the link's alone, [distant replicas looked like a backlog](bugs/fixes10-3-unequal-links-look-like-a-backlog.md) |
 | The window starts at 256 KiB, grows fourfold per latency, and halves during a backlog | 512 KiB delayed a write by 2.5 s at 10 Mbit/s |
-| After a backlog of large replies it grows by a quarter | Fourfold growth overshot again: 2.1 s |
+| The link is *filled* once any large reply arrives during a backlog, until no call has left the queue for 1 s | Late replies [fill it too](bugs/fixes12-1-short-reads-fill-the-link.md), and a steady load [never becomes idle](bugs/fixes12-2-refusals-long-after-a-stall.md) |
+| On a filled link, a reply that took over 100 ms beyond the round trip and the ordering delay grows it by a quarter only | Fourfold growth overshot again: 2.1 s. A quarter for all replies needs 18 latencies to reach 8 MiB |
+| A read that ends without a reply keeps its bytes until all but f replicas have echoed a later marker | Its reply may still be on the link |
 | It stays below 8 MiB, scaled by the ratio of declared to actual bytes | Half of a connection's limit |
 | A large read sends no polls for its expiry, only the usual ones | Those ask all replicas every 40 ms. At the end of a batch, they queued 9 s of replies at 10 Mbit/s |
 | A queued call exceeds the window at its sending deadline, or is refused if replies have filled the link | [A full queue served only calls that expired](bugs/fixes10-1-paced-reads-never-recover.md), and [short calls cannot wait](bugs/fixes10-2-small-burst-of-reads-fails.md) |

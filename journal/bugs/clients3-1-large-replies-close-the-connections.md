@@ -9,3 +9,6 @@
 **Fix.** [The reply window](../reply-window.md) keeps at most 8 MiB of such replies open, and less on a slow link. That includes relayed replies of over 1 KiB.
 
 **Test.** `batch_of_large_reads_stays_within_the_send_queues_of_the_replicas` (sim) was the expected failure. It now also requires all reads to succeed.
+
+**What remains.** The tracker cannot plan a request, so a read that declares no size passes the window. Behind 40 such reads at 10 Mbit/s, a write takes 5.4 s in the simulator.
+`write_passes_large_reads_of_undeclared_size` is the expected failure.

@@ -15,3 +15,4 @@ It left out the second cause.
 **Test.** `distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges` (sim). In one run of the tester's script, 7 of 600 calls still took over two round trips.
 
 **Cost.** Further reply messages for a hedged request, only to a client that distrusts a replica. A poll is still needed if the relay and a replacement see different certifiers.
+`hedged_calls_poll_as_rarely_with_distrusted_replicas_as_without` is the expected failure. Of seeds 1 to 8, only the last has polls: 0.008 per request, and none without the liars. That they have this cause was not traced.

@@ -4,13 +4,15 @@
 //! declare a large reply wait in the client instead, and none polls while the downlink has a *backlog*.
 //! The echo of a [marker](super::link) waits behind the replies, so it tells a slow link from a slow cluster.
 //! A call that has no time to wait exceeds the window, unless replies have filled the link.
+//!
+//! A reply loads the link whether or not a call still waits for it, so late replies count like accepted ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_REPLY_BYTES, MAX_UNSENT_CLIENT_BYTES};
-use selex_types::timing::POLL_INTERVAL;
-use selex_types::{PROGRESS_TIMEOUT, Window};
+use selex_types::timing::{POLL_INTERVAL, REFRESH_INTERVAL};
+use selex_types::{PROGRESS_TIMEOUT, RequestResult, Window};
 
 use super::Tracker;
 use super::flows::Queued;
@@ -33,8 +35,10 @@ pub(super) struct Downlink<S> {
     /// In declared bytes, for one copy of each reply.
     window: Window,
     open_bytes: u64,
-    /// Whether the present burst has had a backlog that its replies can explain.
-    has_filled_link: bool,
+    /// The part of `open_bytes` whose requests have ended without a reply, by the time of that end.
+    abandoned: VecDeque<(Instant, u64)>,
+    /// Set once a large reply arrives during a backlog, and renewed by each call that leaves `queue`.
+    filled_at: Option<Instant>,
     /// The size of the latest accepted reply that was declared as large.
     latest_reply_bytes: Option<u64>,
     /// The calls that wait for the window, by the time at which sending is useless, and by arrival.
@@ -51,7 +55,8 @@ impl<S> Downlink<S> {
         Self {
             window: INITIAL_WINDOW,
             open_bytes: 0,
-            has_filled_link: false,
+            abandoned: VecDeque::new(),
+            filled_at: None,
             latest_reply_bytes: None,
             queue: BTreeMap::new(),
             arrival_count: 0,
@@ -64,9 +69,10 @@ impl<S> Downlink<S> {
         self.open_bytes > MAX_REPLY_BYTES as u64
     }
 
-    /// Returns whether a late echo may be due to a window that can still shrink.
+    /// Returns whether a late echo may be due to a window that can still shrink, or to replies beyond it.
     pub fn may_delay_echoes(&self) -> bool {
-        self.is_loaded() && !self.window.is_minimal()
+        let is_exceeded = self.open_bytes >= self.window.get_limit() + MAX_REPLY_BYTES as u64;
+        self.is_loaded() && (!self.window.is_minimal() || self.filled_at.is_some() && is_exceeded)
     }
 
     /// Returns whether the replies are too small to cause a backlog, whatever was declared.
@@ -82,6 +88,11 @@ impl<S> Downlink<S> {
     pub fn push_call(&mut self, request: PreparedRequest, waiter: Waiter<S>, order_by: Instant) {
         self.arrival_count += 1;
         self.queue.insert((order_by, self.arrival_count), (request, waiter));
+    }
+
+    fn pop_call(&mut self, now: Instant) -> (PreparedRequest, Waiter<S>) {
+        self.filled_at = self.filled_at.and(Some(now));
+        self.queue.pop_first().expect("a call is queued").1
     }
 
     pub fn has_ready_call(&self) -> bool {
@@ -150,9 +161,45 @@ impl<S: ResultSender> Tracker<S> {
     /// Returns whether `request` is sent at its sending deadline even if the window is full.
     fn may_exceed_window(&self, request: &PreparedRequest, now: Instant) -> bool {
         let downlink = &self.downlink;
-        !downlink.has_filled_link
+        downlink.filled_at.is_none()
             && downlink.open_bytes < downlink.get_max_window(request.get_max_reply_bytes().into())
             && (downlink.has_small_replies() || !self.has_reply_backlog(now))
+    }
+
+    /// Records the `result` in any reply, even if its request has ended.
+    pub(super) fn record_reply_size(&mut self, result: &RequestResult, now: Instant) {
+        if result.as_ref().is_ok_and(|reply| reply.len() > MAX_KEYED_REPLY_BYTES) {
+            if !self.downlink.abandoned.is_empty() {
+                self.downlink.progress_at = now;
+            }
+            if self.has_reply_backlog(now) {
+                self.downlink.filled_at = Some(now);
+            }
+        }
+    }
+
+    /// Releases the bytes of ended requests once later markers have been echoed, or no reply is on its way.
+    /// The link no longer counts as filled after [`REFRESH_INTERVAL`] without a backlog or a queued call.
+    pub(super) fn expire_downlink_state(&mut self, now: Instant) {
+        while let Some(&(ended_at, byte_count)) = self.downlink.abandoned.front() {
+            let is_behind = |&replica: &_| self.link.get_echoed_time(replica) < ended_at;
+            if self.connected.iter().filter(is_behind).count() > self.quorums.max_faults()
+                && now < self.downlink.progress_at + PROGRESS_TIMEOUT
+            {
+                break;
+            }
+            self.downlink.abandoned.pop_front();
+            self.downlink.open_bytes -= byte_count;
+        }
+        if !self.downlink.queue.is_empty() || self.has_reply_backlog(now) {
+            return;
+        }
+        let downlink = &mut self.downlink;
+        downlink.filled_at.take_if(|time| now >= *time + REFRESH_INTERVAL);
+        // An earlier window says nothing about the next burst.
+        if downlink.open_bytes == 0 && downlink.filled_at.is_none() {
+            downlink.window = INITIAL_WINDOW;
+        }
     }
 
     pub(super) fn must_defer(
@@ -173,8 +220,8 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Closes a request that has ended, with an accepted reply of `reply_bytes` or without one. The window
-    /// halves per latency during a backlog. While it is full, it grows fourfold per latency until replies
-    /// have filled the link, and then by a quarter.
+    /// halves per latency during a backlog. While it limits calls, it grows fourfold per latency, but only
+    /// by a quarter if replies have filled the link and still wait on it.
     pub(super) fn end_large_request(
         &mut self,
         pending: &mut Pending<S>,
@@ -182,27 +229,30 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(declared_bytes) = get_large_reply_bytes(&pending.request) else { return };
+        let max_latency =
+            self.link.round_trip.get_estimate() + self.clock.get_ordering_delay() + POLL_INTERVAL;
         let (has_backlog, downlink) = (self.has_reply_backlog(now), &mut self.downlink);
         downlink.latest_reply_bytes =
             reply_bytes.map(|count| count as u64).or(downlink.latest_reply_bytes);
-        downlink.has_filled_link |= has_backlog && !downlink.has_small_replies();
         let max_window = downlink.get_max_window(declared_bytes);
         let window = &mut downlink.window;
-        let is_limiting = window.is_full(downlink.open_bytes) || !downlink.queue.is_empty();
+        let has_filled_link = downlink.filled_at.is_some();
+        let is_limiting =
+            has_filled_link || window.is_full(downlink.open_bytes) || !downlink.queue.is_empty();
         if has_backlog {
             window.shrink_to(window.get_limit().saturating_sub(declared_bytes / 2));
         } else if reply_bytes.is_some() && is_limiting {
-            window.grow_by(match downlink.has_filled_link {
+            window.grow_by(match has_filled_link && now > pending.submitted_at + max_latency {
                 true => declared_bytes / 4,
                 false => 3 * declared_bytes,
             });
         }
         window.shrink_to(max_window);
-        downlink.close_request(pending);
-        // An earlier window says nothing about the next burst.
-        if downlink.open_bytes == 0 && downlink.queue.is_empty() {
-            (downlink.window, downlink.has_filled_link) = (INITIAL_WINDOW, false);
+        if reply_bytes.is_none() && pending.window_bytes > 0 {
+            downlink.abandoned.push_back((now, std::mem::take(&mut pending.window_bytes)));
         }
+        downlink.close_request(pending);
+        self.expire_downlink_state(now);
     }
 
     /// Postpones the probe and the poll of a request whose reply may be in the backlog. Without one, an
@@ -230,7 +280,7 @@ impl<S: ResultSender> Tracker<S> {
             if self.get_deferral_timeout().is_none_or(|time| time > now) {
                 break;
             }
-            let (_, (request, waiter)) = self.downlink.queue.pop_first().expect("a call is due");
+            let (request, waiter) = self.downlink.pop_call(now);
             match self.may_exceed_window(&request, now) {
                 true => self.resume_call(request, waiter, now),
                 false => refuse_call(waiter),
@@ -240,9 +290,8 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Returns the first queued call to its flow, if the window has capacity.
     pub(super) fn resume_deferred_call(&mut self, now: Instant) {
-        if self.downlink.has_ready_call()
-            && let Some((_, (request, waiter))) = self.downlink.queue.pop_first()
-        {
+        if self.downlink.has_ready_call() {
+            let (request, waiter) = self.downlink.pop_call(now);
             self.resume_call(request, waiter, now);
         }
     }

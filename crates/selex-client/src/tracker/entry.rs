@@ -339,6 +339,7 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn handle_echo(&mut self, replica: ReplicaId, marker: u64, now: Instant) {
         let is_downlink_loaded = self.downlink.may_delay_echoes();
         self.link.record_echo(replica, marker, is_downlink_loaded, now);
+        self.expire_downlink_state(now);
         let sample = now - self.link.get_sending_time(marker);
         self.entries.record_round_trip(replica, sample, self.link.is_last_marker(marker));
         let is_overdue = |&entry: &ReplicaId| self.link.is_entry_overdue(entry, now);

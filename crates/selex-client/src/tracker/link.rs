@@ -135,10 +135,15 @@ impl Link {
         self.get_sending_time(self.last_marker)
     }
 
+    /// Returns the sending time of the highest marker that `replica` has echoed.
+    pub fn get_echoed_time(&self, replica: ReplicaId) -> Instant {
+        self.get_sending_time(self.echoes[replica.index()])
+    }
+
     /// Returns when the next echo of `replica` is overdue, if markers have left regularly since `marked_since`.
     pub fn get_echo_deadline(&self, replica: ReplicaId, marked_since: Instant) -> Instant {
         let round_trip = self.echo_round_trips[replica.index()].get_estimate();
-        self.get_sending_time(self.echoes[replica.index()]).max(marked_since)
+        self.get_echoed_time(replica).max(marked_since)
             + self.round_trip.get_timeout(2 * POLL_INTERVAL)
             + round_trip.saturating_sub(self.round_trip.get_estimate())
     }

@@ -217,6 +217,7 @@ impl<S: ResultSender> Tracker<S> {
         if self.needs_time_report(&request, &waiter, now) {
             return self.hold_call(request, waiter);
         }
+        self.expire_downlink_state(now);
         if let Some(order_by) = waiter.order_by.filter(|&time| time > now)
             && self.must_defer(&request, order_by, now)
         {
@@ -311,7 +312,10 @@ impl<S: ResultSender> Tracker<S> {
     pub fn handle_message(&mut self, replica: ReplicaId, message: ServerMessage, now: Instant) {
         self.entries.record_message(replica, now);
         match message {
-            ServerMessage::Reply { answer: Answer::Ordered { .. }, .. } => {}
+            ServerMessage::Reply { answer: Answer::Ordered { ref result, .. }, .. } => {
+                self.record_reply_size(result, now)
+            }
+            ServerMessage::RelayedReply(ref reply) => self.record_reply_size(&reply.result, now),
             ServerMessage::Refusal { request_digest, reason }
                 if self.try_handle_entry_refusal(replica, request_digest, reason, now) =>
             {

@@ -183,23 +183,85 @@ fn distant_replicas_do_not_slow_steady_reads() {
     }
 }
 
-/// See journal/bugs/fixes12-1-short-reads-fill-the-link.md.
-#[test]
-#[should_panic(expected = "the reads have filled the link")]
-fn large_reads_with_a_short_timeout_leave_the_link_to_writes() {
-    let mut cluster = start_cluster_with_downlink(1, 500_000);
+/// Returns a cluster whose client has a round trip of 100 ms, and has had only a tiny reply to a large read.
+fn start_cluster_after_tiny_reply(bytes_per_second: u64) -> Cluster {
+    let mut cluster = start_cluster_with_downlink(1, bytes_per_second);
     cluster.set_client_link_delay(100 * MILLISECOND);
     cluster.run_for(15 * SECOND);
     send_paced_reads(&mut cluster, 1, OVERDECLARED_REPLY, SECOND, SECOND);
-    let (reply, timeout) = ((64 << 10, Ending::Reply), 300 * MILLISECOND);
-    send_paced_reads(&mut cluster, 500, reply, 20 * MILLISECOND, timeout);
+    cluster
+}
+
+fn send_short_reads(cluster: &mut Cluster, count: u64, interval: Duration) -> Vec<RequestHandle> {
+    send_paced_reads(cluster, count, (64 << 10, Ending::Reply), interval, 300 * MILLISECOND)
+}
+
+/// See journal/bugs/fixes12-1-short-reads-fill-the-link.md.
+#[test]
+fn large_reads_with_a_short_timeout_leave_the_link_to_writes() {
+    let mut cluster = start_cluster_after_tiny_reply(500_000);
+    send_short_reads(&mut cluster, 500, 20 * MILLISECOND);
+    for _ in 0..20 {
+        let delay = cluster.get_client_downlink_delay();
+        assert!(delay < 3 * SECOND, "the reads have filled the link for {delay:?}");
+        send_short_reads(&mut cluster, 25, 20 * MILLISECOND);
+    }
+}
+
+/// Shows the open remainder of that bug.
+#[test]
+#[should_panic(expected = "the first burst has filled the link")]
+fn first_burst_of_large_reads_with_a_short_timeout_leaves_the_link_to_writes() {
+    let mut cluster = start_cluster_after_tiny_reply(1_250_000);
+    send_short_reads(&mut cluster, 100, Duration::ZERO);
+    cluster.run_for(SECOND);
     let delay = cluster.get_client_downlink_delay();
-    assert!(delay < 3 * SECOND, "the reads have filled the link for {delay:?}");
+    assert!(delay < 3 * SECOND, "the first burst has filled the link for {delay:?}");
+}
+
+#[test]
+fn periodic_bursts_of_short_reads_spare_a_slow_link_and_recover_with_it() {
+    let mut cluster = start_cluster_after_tiny_reply(1_250_000);
+    let send_bursts = |cluster: &mut Cluster, burst_count| {
+        let send_burst = |_| {
+            let handles = send_short_reads(cluster, 20, Duration::ZERO);
+            cluster.run_for(SECOND / 2);
+            handles
+        };
+        Vec::from_iter((0..burst_count).flat_map(send_burst))
+    };
+    send_bursts(&mut cluster, 20);
+    let delay = cluster.get_client_downlink_delay();
+    assert!(delay < SECOND, "the bursts have filled the link for {delay:?}");
+    cluster.set_client_downlink_speed(u64::MAX);
+    send_bursts(&mut cluster, 4);
+    let handles = send_bursts(&mut cluster, 4);
+    assert_eq!(count_failures(&mut cluster, &handles), 0);
+}
+
+/// Shows the open remainder in journal/bugs/clients3-1-large-replies-close-the-connections.md.
+#[test]
+#[should_panic(expected = "a write waits behind reads that declare 0 bytes")]
+fn write_passes_large_reads_of_undeclared_size() {
+    for declared_bytes in [64 << 10, 0] {
+        let mut cluster = start_cluster_with_downlink(1, 1_250_000);
+        for index in 0..40 {
+            let read = Operation { max_reply_bytes: 64 << 10, ..Operation::read(ObjectId(index)) };
+            let request = cluster.prepare_operation(CLIENT, read, Default::default());
+            cluster.send_request(&request.with_max_reply_bytes(declared_bytes), 10 * SECOND);
+        }
+        cluster.run_for(SECOND / 2);
+        let handle = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        let latency = cluster.wait_for_answer(handle).get_latency();
+        assert!(
+            latency.is_some_and(|latency| latency < 2 * SECOND),
+            "a write waits behind reads that declare {declared_bytes} bytes: {latency:?}"
+        );
+    }
 }
 
 /// See journal/bugs/fixes12-2-refusals-long-after-a-stall.md.
 #[test]
-#[should_panic(expected = "reads fail after the stall")]
 fn steady_mixed_reads_recover_after_a_stall_of_the_downlink() {
     let mut cluster = start_cluster_with_downlink(1, u64::MAX);
     cluster.set_client_link_delay(300 * MILLISECOND);

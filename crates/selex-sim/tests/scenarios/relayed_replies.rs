@@ -192,21 +192,37 @@ fn calls_without_time_for_a_poll_stop_timing_out_after_a_fault() {
     }
 }
 
+/// Returns the lasting polls per request with `liar_count` replicas that lie to clients, and one late executor.
+fn measure_polls_with_hedges(seed: u64, liar_count: usize) -> f64 {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+    cluster.run_for(SECOND);
+    for replica in ReplicaSet::all(liar_count).iter() {
+        cluster.add_behavior(replica, Faults { wrong_reply: true, ..Faults::default() });
+    }
+    let (recipients, delay) = (cluster.get_replicas(), Some(30 * MILLISECOND));
+    let late_receipts = Withhold { traffic: Traffic::Receipts, recipients, delay };
+    cluster.add_behavior(ReplicaId(2), late_receipts);
+    measure_firm(&mut cluster, 10 * SECOND);
+    measure_firm(&mut cluster, 20 * SECOND).polls_per_request
+}
+
 /// See journal/bugs/clients5-4-hedging-replacement-does-not-reply.md.
 #[test]
 fn distrusted_replicas_cost_no_polls_while_a_late_executor_causes_hedges() {
     for seed in 1..=8 {
-        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
-        cluster.run_for(SECOND);
-        for replica in [0, 1].map(ReplicaId) {
-            cluster.add_behavior(replica, Faults { wrong_reply: true, ..Faults::default() });
-        }
-        let (recipients, delay) = (cluster.get_replicas(), Some(30 * MILLISECOND));
-        let late_receipts = Withhold { traffic: Traffic::Receipts, recipients, delay };
-        cluster.add_behavior(ReplicaId(2), late_receipts);
-        measure_firm(&mut cluster, 10 * SECOND);
-        let count = measure_firm(&mut cluster, 20 * SECOND).polls_per_request;
+        let count = measure_polls_with_hedges(seed, 2);
         assert!(count < 0.02, "{count} polls per request with seed {seed}");
+    }
+}
+
+/// Shows the open remainder of that bug.
+#[test]
+#[should_panic(expected = "distrusted replicas add polls")]
+fn hedged_calls_poll_as_rarely_with_distrusted_replicas_as_without() {
+    // Only some seeds show it.
+    for seed in 8..=40 {
+        let [control, count] = [0, 2].map(|liar_count| measure_polls_with_hedges(seed, liar_count));
+        assert!(count <= control, "distrusted replicas add polls: {count} against {control}");
     }
 }
 

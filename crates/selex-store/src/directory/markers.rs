@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use selex_filesystem::{DIRECT_ALIGNMENT, DeviceReader, verify_file_path};
+use selex_filesystem::{DIRECT_ALIGNMENT, DeviceReader, replace_durable_file, verify_file_path};
 use selex_types::ClusterId;
 
 use super::Directory;
@@ -149,8 +149,11 @@ impl Directory {
     }
 
     fn write_text(&self, path: &Path, text: &str) -> Result<()> {
-        write_atomically(path, &format!("{text}\n")).add_context("write", path)?;
-        self.sync()
+        let line = format!("{text}\n");
+        #[cfg(test)]
+        crate::tests::disk::consume_space(io::sink(), line.as_bytes())
+            .add_context("write", path)?;
+        replace_durable_file(path, line.as_bytes()).add_context("write", path)
     }
 }
 
@@ -199,15 +202,4 @@ fn overwrite_text(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()
-}
-
-fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    selex_filesystem::inherit_owner(&file, &temporary_path)?;
-    #[cfg(test)]
-    crate::tests::disk::consume_space(&file, text.as_bytes())?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)
 }

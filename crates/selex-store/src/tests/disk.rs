@@ -35,7 +35,7 @@ pub fn clear_limits() {
 }
 
 /// If `bytes` do not fit, writes the part that does and fails.
-pub fn consume_space(mut file: &File, bytes: &[u8]) -> io::Result<()> {
+pub fn consume_space(mut file: impl Write, bytes: &[u8]) -> io::Result<()> {
     let free_bytes = FREE_BYTES.replace(FREE_BYTES.get().saturating_sub(bytes.len()));
     if bytes.len() <= free_bytes {
         return Ok(());

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
 use selex_types::timing::POLL_INTERVAL;
-use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
+use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Revision, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::outcome::convert_admin_error;
@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The request's sequence number, from a replica's log or `interrupted_requests` in its status
     sequence: u64,
     /// Abort the request although replicas may have answered it before a restart. If over f have
-    /// restarted, are unreachable or lie, this can undo an accepted result
+    /// restarted, are unreachable or lie, or before revision 5, this can undo an accepted result
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -39,12 +39,22 @@ pub fn run_command(
         for command in [exclusion].into_iter().chain(forced_abort) {
             connection.client.call_admin(&identity, command).await.map_err(convert_admin_error)?;
         }
+        let voters = describe_voters(&status, replicas, force);
         println!(
-            "The command is ordered. Request {sequence} is aborted once all replicas except \
-             {replicas:?} have stopped it without a result."
+            "The command is ordered. Request {sequence} is aborted once {voters} have stopped it \
+             without a result."
         );
         Ok(())
     })
+}
+
+/// Names the replicas whose votes suffice under the revision that `status` reports.
+fn describe_voters(status: &ClusterStatus, excluded: ReplicaSet, is_forced: bool) -> String {
+    let revision = status.find_revision().and_then(|number| Revision::from_number(number).ok());
+    match is_forced && !revision.is_some_and(Revision::forces_aborts_unanimously) {
+        true => format!("any {} replicas", 2 * status.max_fault_count + 1),
+        false => format!("all replicas except {excluded:?}"),
+    }
 }
 
 /// Returns a status in which over f replicas report the request, and if possible all reachable ones.
@@ -110,6 +120,20 @@ mod tests {
     use selex_types::ReplicaId;
 
     use super::*;
+
+    #[test]
+    fn forced_abort_names_the_quorum_of_the_revision_in_force() {
+        let describe = |revision, is_forced| {
+            let mut report = ReplicaStatus::default();
+            report.versions.revision = revision;
+            let status = ClusterStatus::compare_reports(vec![Ok(report); 4]);
+            describe_voters(&status, ReplicaSet::EMPTY, is_forced)
+        };
+        assert_eq!(describe(4, true), "any 3 replicas");
+        for (revision, is_forced) in [(4, false), (5, false), (5, true)] {
+            assert!(describe(revision, is_forced).starts_with("all replicas except"));
+        }
+    }
 
     #[test]
     fn replica_without_a_worker_is_excluded_unless_it_reports_the_request() {

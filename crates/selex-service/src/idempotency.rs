@@ -148,7 +148,8 @@ impl<'a> KeyedRequest<'a> {
         uses
     }
 
-    /// A key without one of the caller's roles binds it only by the same operation, unless it was denied that.
+    /// A key without one of the caller's roles binds it only by the same operation. If it was denied that,
+    /// it binds only keys that lack a role too, since the caller may be that key after a change of its client's roles.
     fn is_bound_by(&self, evidence: &Evidence) -> bool {
         let Some(roles) = evidence.get_limited_roles() else { return true };
         let sender = Caller { roles, ..self.context.caller };
@@ -158,7 +159,8 @@ impl<'a> KeyedRequest<'a> {
             Ok(_) => false,
         };
         has_roles(self.service, sender, self.context.caller.roles)
-            || self.has_fingerprint(&evidence.fingerprint) && !is_denied()
+            || self.has_fingerprint(&evidence.fingerprint)
+                && (self.context.key_use.has_fewer_roles || !is_denied())
     }
 
     /// Returns whether `caller` could not send the operation even without its restrictions.

@@ -906,6 +906,33 @@ fn rejection_for_a_key_with_fewer_roles_binds_other_keys_unless_those_roles_caus
     }
 }
 
+/// A limited key is denied `secret`, and sends `payload` with that idempotency key after its client has gained the role.
+fn call_after_a_role_returns(payload: &[u8], has_fewer_roles: bool) -> [RequestResult; 2] {
+    let mut server = Server::new(ObjectId(7), 8);
+    server.failure = Some(Failure::Service("denied".into()));
+    let rejection = server.call_with_roles(1, b"secret");
+    server.failure = None;
+    server.context.caller.roles = 3;
+    server.context.key_use.has_fewer_roles = has_fewer_roles;
+    [rejection, server.call(create_key(1), payload)]
+}
+
+#[test]
+fn limited_key_keeps_its_rejection_after_its_client_gains_the_role() {
+    let [rejection, repeat] = call_after_a_role_returns(b"secret", true);
+    assert!(rejection.is_err());
+    assert_eq!(repeat, rejection);
+}
+
+/// See journal/bugs/clients6-2-rejection-ends-when-a-role-returns.md.
+#[test]
+#[should_panic(expected = "the idempotency key is used again")]
+fn limited_key_keeps_its_idempotency_keys_after_any_change_of_roles() {
+    let results = [(&b"secret"[..], false), (b"other", true)]
+        .map(|(payload, has_fewer_roles)| call_after_a_role_returns(payload, has_fewer_roles));
+    assert!(results.iter().all(|[_, later]| later.is_err()), "the idempotency key is used again");
+}
+
 #[test]
 fn key_without_the_role_for_an_operation_cannot_tell_whether_it_was_the_first() {
     let unknown_object = Some(Failure::UnknownObject(ObjectId(7)));

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use selex_config::ClusterDirectory;
 use selex_filesystem::{lock_directory, sync_open_directory};
@@ -12,9 +13,10 @@ use super::Attachment;
 use super::history_file::{
     FORMAT, HistoryHeader, HistoryReader, get_file_path, list_history_files,
 };
+use super::identity::ArchiveIdentity;
 use super::superseding::DivergedFiles;
 use crate::RemoteCluster;
-use crate::datasets::find_activated_content;
+use crate::datasets::{find_activated_content, get_dataset_path};
 use crate::error::{OperationError, Result};
 use crate::file::{ValueWriter, list_files};
 use crate::remote::{HistoryDownloader, NextCheckpoints, RecordSink};
@@ -99,6 +101,11 @@ impl Archiver {
         let base_sequence = first_header.map_or(position, |header| header.base).sequence;
         let first_checkpoint = first_header.map_or(&checkpoint, |header| &header.checkpoint);
         let began_unnamed = !first_checkpoint.manifest.control.rules.revision.has_archiver_table();
+        // It is the oldest file, so a deletion by age takes it first.
+        let own = ClusterDirectory::new(directory);
+        if !own.get_cluster_path().exists() {
+            own.save_cluster(&create_cluster_config(first_checkpoint, cluster.id()))?;
+        }
         Ok(Self {
             cluster,
             directory: directory.into(),
@@ -250,6 +257,11 @@ impl Archiver {
         while let Some(records) = reader.read_link()? {
             for content in Vec::from_iter(records.iter().filter_map(find_activated_content)) {
                 self.cluster.download_dataset(&self.directory, content, || {}).await?;
+                // Files are deleted by age, and an earlier activation may have written this one.
+                let path = get_dataset_path(&self.directory, content);
+                let touch = |file: File| file.set_modified(SystemTime::now());
+                let result = File::open(&path).and_then(touch);
+                result.map_err(OperationError::from_io("set the modification time of", &path))?;
             }
         }
         Ok(())
@@ -296,6 +308,15 @@ async fn start_archive(
         }
     };
     let checkpoint = cluster.use_checkpoint(Sequence(0), check_revision).await?;
+    // Its first acknowledgement would release the records between the earlier files and this checkpoint.
+    let id = ArchiveIdentity::resolve(directory, ArchiveIdentity::load(directory)?.as_ref())?.id;
+    if checkpoint.manifest.control.rules.archivers.find_entry(id).is_some() {
+        let cause = format!(
+            "it has no history file, but is archiver {id} in the latest checkpoint; put its newest \
+             file back to continue without a gap, or run `archive --detach {id}` to start anew"
+        );
+        return Err(OperationError::invalid_file(directory, cause));
+    }
     let (own, config) =
         (ClusterDirectory::new(directory), create_cluster_config(&checkpoint, cluster.id()));
     if own.get_cluster_path().exists() && own.load_cluster()? != config {

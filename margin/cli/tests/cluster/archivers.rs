@@ -1,5 +1,6 @@
 //! How archivers attach, report their positions and detach.
 
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -88,6 +89,93 @@ fn archive_with_a_gap_is_not_attached() {
     });
     workspace.assert_error("archive --output archive --until-sequence 0", "GAP IN THE ARCHIVE");
     assert_eq!(workspace.get_status()["archivers"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn attached_archive_without_history_files_continues_only_with_them_or_after_a_detachment() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let [archive, storage] = ["archive", "storage"].map(|name| workspace.get_path(name));
+    let move_history_files = |source: &Path, target: &Path| {
+        std::fs::create_dir_all(target).unwrap();
+        for path in Vec::from_iter(source.read_dir().unwrap().map(|it| it.unwrap().path())) {
+            if path.extension() == Some("history".as_ref()) {
+                std::fs::rename(&path, target.join(path.file_name().unwrap())).unwrap();
+            }
+        }
+    };
+    let command = "archive --output archive --until-sequence 0";
+    workspace.run_command(command);
+    move_history_files(&archive, &storage);
+    let sequence = make_deposit(&workspace);
+    wait_for_checkpoint(&workspace);
+    workspace.assert_error(command, "has no history file");
+    move_history_files(&storage, &archive);
+    workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+
+    move_history_files(&archive, &storage);
+    workspace.run_command("archive --detach");
+    wait_for_checkpoint(&workspace);
+    workspace.run_command(command);
+    wait_for_archivers(&workspace, 1);
+}
+
+#[test]
+fn new_archive_warns_of_an_earlier_one_only_while_that_is_attached() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let start_archive = |name: &str| {
+        let command = format!("archive --output {name} --until-sequence 0");
+        String::from_utf8(workspace.create_command(&command).output().unwrap().stderr).unwrap()
+    };
+    start_archive("first");
+    let id = wait_for_archivers(&workspace, 1)[0]["id"].as_str().unwrap().to_owned();
+    wait_for_checkpoint(&workspace);
+    assert!(start_archive("second").contains(&id));
+    // Checkpoints follow each other by a second, so the next one usually precedes the detachment.
+    wait_for_checkpoint(&workspace);
+    workspace.run_command(&format!("archive --detach {id}"));
+    workspace
+        .wait_for_status("the detachment", |status| !status["replicas"].to_string().contains(&id));
+    assert!(!start_archive("third").contains(&id));
+}
+
+/// Waits until every replica has a stable checkpoint after a new request.
+fn wait_for_checkpoint(workspace: &Workspace) {
+    let sequence = make_deposit(workspace);
+    workspace.wait_for_status("a stable checkpoint", |status| {
+        let get_stable = |index: usize| &status["replicas"][index]["status"]["stable_sequence"];
+        (0..4).all(|index| get_stable(index).as_u64() >= Some(sequence))
+    });
+}
+
+#[test]
+fn archive_keeps_what_later_requests_need_if_its_files_are_deleted_by_age() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    let archive_deposit = || {
+        let sequence = make_deposit(&workspace);
+        workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+    };
+    let upload_dataset = |contents: &str| {
+        std::fs::write(workspace.get_path("rates.bin"), contents).unwrap();
+        workspace.run_command("dataset upload rates rates.bin");
+        archive_deposit();
+    };
+    let run_find = |arguments: &str| {
+        let mut find = Command::new("find");
+        find.arg(workspace.get_path("archive")).args(["-type", "f"]).args(arguments.split(' '));
+        assert!(find.status().unwrap().success());
+    };
+    ["first", "second"].into_iter().for_each(upload_dataset);
+    run_find("-exec touch -d 2020-01-01 {} +");
+    upload_dataset("first");
+    run_find("-mtime +1 -delete");
+    archive_deposit();
+    let datasets = workspace.get_path("archive/datasets").read_dir().unwrap();
+    let contents = Vec::from_iter(datasets.map(|it| std::fs::read(it.unwrap().path()).unwrap()));
+    assert_eq!(contents, [b"first"]);
 }
 
 fn list_dataset_files(workspace: &Workspace) -> Vec<std::path::PathBuf> {

@@ -68,7 +68,7 @@ impl Acknowledger {
             self.registration.delay_attachment(sequence);
         }
         self.start_acknowledgement(archiver);
-        self.list_new_warnings(archiver).into_iter().for_each(queue_warning);
+        self.list_new_warnings(archiver).await.into_iter().for_each(queue_warning);
         Ok(())
     }
 
@@ -89,7 +89,8 @@ impl Acknowledger {
                 None => self.start_acknowledgement(archiver),
             }
         }
-        self.list_new_warnings(archiver).iter().for_each(|warning| eprintln!("warning: {warning}"));
+        let warnings = self.list_new_warnings(archiver).await;
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(())
     }
 
@@ -153,9 +154,15 @@ impl Acknowledger {
         Ok(None)
     }
 
-    fn list_new_warnings(&mut self, archiver: &Archiver) -> Vec<String> {
-        let entries = self.registration.list_earlier_archives(archiver).into_iter();
-        let entries = entries.filter(|entry| self.reported_archivers.insert(entry.id));
-        entries.map(|entry| describe_other_archive(entry.id, entry.archived_sequence)).collect()
+    async fn list_new_warnings(&mut self, archiver: &Archiver) -> Vec<String> {
+        let mut entries = self.registration.list_earlier_archives(archiver);
+        entries.retain(|entry| self.reported_archivers.insert(entry.id));
+        if !entries.is_empty() {
+            // The archive's last checkpoint may precede a detachment.
+            let status = self.connection.fetch_status().await;
+            let is_attached = |id| status.archivers.iter().any(|entry| entry.id == id);
+            entries.retain(|entry| status.applied_sequence.is_none() || is_attached(entry.id));
+        }
+        entries.iter().map(|it| describe_other_archive(it.id, it.archived_sequence)).collect()
     }
 }

@@ -33,6 +33,7 @@ pub struct Part {
 
 impl Part {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        selex_config::check_output_path(path)?;
         write_file(path, &encode_version_6(&(MAGIC, self)), WriteOptions::OUTPUT)
             .with_context(|| format!("cannot write {}", path.display()))
     }

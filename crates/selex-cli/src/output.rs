@@ -48,6 +48,7 @@ pub fn print_message(line: impl Display) {
 
 /// Writes the file that a user has named. Returns whether standard output is still free for a report.
 pub fn write_output(path: &Path, bytes: &[u8]) -> anyhow::Result<bool> {
+    selex_config::check_output_path(path)?;
     write_file(path, bytes, WriteOptions::OUTPUT)
         .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(!is_standard_output(path))

@@ -1,6 +1,7 @@
 //! Private key files. They are written with mode 0600, and may also be readable by their group, as a
 //! mounted secret is.
 
+use std::fs::Metadata;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -10,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
 use crate::file::{ConfigFile, Durability};
+
+/// A larger file is not read to find out whether it has a key.
+const MAX_FILE_BYTES: u64 = 64 << 10;
 
 /// What a client signs its requests with.
 #[derive(Clone, Debug)]
@@ -67,6 +71,15 @@ impl ClientKey {
         durability: Durability,
     ) -> Result<(), ConfigError> {
         KeyFile { client: Some(self.client), seed: self.key.to_seed() }.write_file(path, durability)
+    }
+}
+
+/// Fails if a command's output at `path` would replace a private key.
+pub fn check_output_path(path: &Path) -> Result<(), ConfigError> {
+    let is_small_file = |metadata: Metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES;
+    match path.metadata().is_ok_and(is_small_file) && KeyFile::read_file(path).is_ok() {
+        true => Err(ConfigError::invalid(path, "it is a key file; name another output")),
+        false => Ok(()),
     }
 }
 

@@ -229,6 +229,7 @@ impl Report {
 
     /// Writes the report to `path`, and its plots beside it.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        selex_config::check_output_path(path)?;
         let json = serde_json::to_string_pretty(self)? + "\n";
         let mut files = vec![(path.to_path_buf(), json)];
         files.push((get_sibling_path(path, "timeline.svg"), plots::plot_timeline(self)?));

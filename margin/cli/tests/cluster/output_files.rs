@@ -27,6 +27,15 @@ fn assert_owner(path: &Path) {
 }
 
 #[test]
+fn output_does_not_replace_a_key_file() {
+    let workspace = create_workspace();
+    let name = "cluster/clients/administrator.key";
+    let expected = fs::read(workspace.get_path(name)).unwrap();
+    workspace.assert_error(&format!("{CONVERSION} {name}"), "is a key file");
+    assert_eq!(fs::read(workspace.get_path(name)).unwrap(), expected);
+}
+
+#[test]
 fn fifo_and_standard_output_receive_exactly_the_bytes_of_an_output() {
     let workspace = create_workspace();
     workspace.run_command(&format!("{CONVERSION} arrays.bin"));

@@ -213,7 +213,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [time-profile-of-release-0.5](time-profile-of-release-0.5.md) | Where the time goes at 40,000 requests/s on 136 machines |
 | [connected-firms-on-many-machines](connected-firms-on-many-machines.md) | The same with relayed replies, an overload of the slice, and the full size for release 0.6 |
 | [review-of-panics](review-of-panics.md) | The panics that release 0.5 added, and what can reach them |
-| [cost-of-the-fixes-of-0.6](cost-of-the-fixes-of-0.6.md) | The first fixes of release 0.6, timed against 0.5 |
+| [limits-on-idle-cores](limits-on-idle-cores.md) | Hanging disks, refills, restarts and long outages, measured on real processes |
 
 ## Bugs
 

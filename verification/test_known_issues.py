@@ -18,10 +18,6 @@ class ArchiveGapError(Exception):
     """The archiver has reported a gap."""
 
 
-class StallError(Exception):
-    """The whole cluster has stopped accepting calls."""
-
-
 async def start_cluster(cluster: Cluster) -> None:
     cluster.start_replicas(cluster.replicas)
     await cluster.wait_until_repaired()
@@ -110,13 +106,10 @@ def test_rejected_call_has_no_effect_after_an_upgrade(
 
 
 @pytest.mark.skipif("SELEX_LONG_TESTS" not in os.environ, reason="it needs 32 cores for 8 minutes")
-@pytest.mark.xfail(raises=StallError, reason="holders-3, or holders-2 before it")
 def test_other_buckets_are_served_during_and_after_a_long_outage() -> None:
     script = Path(__file__).parents[1] / "benchmarks/workers.py"
     command = [sys.executable, str(script), "outage", f"--selex={PROGRAM}", "--seed=510751"]
     command += ["--workload=trading_day", "--portfolio-count=500000", "--rate=15000"]
     command += ["--duration-s=350", "--settings", "stored_request_bytes=20000000000"]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
-    if "no call was accepted" in result.stderr or "not_finishing" in result.stderr:
-        raise StallError(result.stdout + result.stderr)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stdout + result.stderr

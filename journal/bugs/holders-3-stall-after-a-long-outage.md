@@ -10,4 +10,6 @@ The coordinators then had 3.5 million stored requests, and checkpoints caught up
 A second real run stopped earlier, 150 s into its outage. The blocked requests had grown by about 30 per second, and then rose from 3,555 to 14,951 within 7 s. Its price updates have keys, so that is probably [holders-2](holders-2-keyed-shared-write.md).
 The same may explain the earlier run that stopped after 110 s, which was attributed to the workers' bound on inputs.
 
-**Test.** `benchmarks/workers.py outage` fails if any second has no acceptance. `test_other_buckets_are_served_during_and_after_a_long_outage` runs it as an expected failure, if `SELEX_LONG_TESTS` is set.
+**Test.** `benchmarks/workers.py outage` fails if any second has no acceptance. `test_other_buckets_are_served_during_and_after_a_long_outage` runs it if `SELEX_LONG_TESTS` is set.
+
+**Fixed** with limits-2: [that command](../limits-on-idle-cores.md#five-minutes-without-a-holder) passed at 15,000 requests/s on `f2b1b6fa`, in one run.

@@ -32,6 +32,6 @@ The target is no second below half of the rate after the return. The tester's sc
 It had 23 buckets without a holder and 77 replays, against 37,331 in K71 at half the rate. 910,843 replies were checked without a violation. Checkpoints caught up 11 s after the return.
 The script prints every fifth second, and the least of those after the return had 1,945 of 3,000. No second was empty. 14% of the calls failed: the rate fell as low as 147/s in the first three minutes, while the load average was highest.
 
-**Not repeated:** the five minutes at 15,000 requests/s, which need 32 otherwise idle cores. So `test_other_buckets_are_served_during_and_after_a_long_outage` stays an expected failure, and it is unknown whether building 300 checkpoints at once also stalls.
+The five minutes at 15,000 requests/s [passed later](../limits-on-idle-cores.md#five-minutes-without-a-holder).
 
 **Cost.** During an outage, the disks get a few more versions. A request whose input is stranded is found only once this replica executes it. A released version whose sources are all silent is rebuilt 3 s later.

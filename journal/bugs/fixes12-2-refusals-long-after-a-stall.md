@@ -17,6 +17,8 @@
 **Test.** `steady_mixed_reads_recover_after_a_stall_of_the_downlink` was the expected failure. In six other simulated loads, failures ended within about 2 s of the link's queue draining.
 In four runs of the tester's script, with a debug build on a machine loaded to five to seven times its cores, 2 to 11% were refused from 4 to 8 s. Two runs then had no failure for 12 s or more.
 All four had failures later, while latencies rose towards the timeout. So did release 0.5 in two further runs, each beside one with the fix and one without it.
-Of 5,400 reads, these succeeded: 3,494 and 5,019 in 0.5, 3,005 and 4,706 with the fix, and 3,486 and 4,938 without it. So the real runs show no gain, and need repeating on an idle machine with a release build.
+Of 5,400 reads, these succeeded: 3,494 and 5,019 in 0.5, 3,005 and 4,706 with the fix, and 3,486 and 4,938 without it. Those runs show no gain.
+On less busy cores, three runs with the fix alternated with three without it. With it, 81, 95 and 8 reads were refused from 4 to 8 s, and one in total afterwards. Without it, 5, 413 and 11 were, and 312 afterwards, all in the second run.
+So a stall that the former window did not take for a filled link now costs more refusals.
 
 **Cost.** The window regrows from its minimum, which takes about three latencies on a fast link, and longer while the cluster is slow. Release 0.5 needs none.

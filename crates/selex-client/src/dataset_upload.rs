@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use selex_types::DatasetVersion;
+
 use crate::{ActiveDataset, CallContext, Client, DatasetCallError, Identity, UploadStep};
 
 /// The arguments of [`Client::upload_dataset`], and what the caller has confirmed.
@@ -41,8 +43,17 @@ pub struct UploadReport {
 impl DatasetUpload<'_> {
     /// Uploads and activates the file. Only the workers check it.
     pub async fn send(self) -> Result<UploadReport, DatasetCallError> {
-        let active = self.client.send_dataset(self).await?;
+        let active = self.client.send_dataset(self, None).await?;
         Ok(UploadReport { active, summary: None, warnings: Vec::new() })
+    }
+
+    /// Like [`Self::send`], for a file that was compared with the active version. It fails instead of
+    /// replacing another version than `expected`, which is `None` if none was active.
+    pub async fn replace_version(
+        self,
+        expected: Option<DatasetVersion>,
+    ) -> Result<ActiveDataset, DatasetCallError> {
+        self.client.send_dataset(self, Some(expected)).await
     }
 }
 

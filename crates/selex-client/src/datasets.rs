@@ -91,10 +91,15 @@ impl Client {
             is_confirmed: false,
             report_progress: Box::new(report_progress),
         };
-        self.send_dataset(upload).await
+        self.send_dataset(upload, None).await
     }
 
-    pub(crate) async fn send_dataset(&self, upload: DatasetUpload<'_>) -> Result<ActiveDataset> {
+    /// Without `expected_active`, the file replaces any version.
+    pub(crate) async fn send_dataset(
+        &self,
+        upload: DatasetUpload<'_>,
+        expected_active: Option<Option<DatasetVersion>>,
+    ) -> Result<ActiveDataset> {
         let DatasetUpload { identity, name, path, idle_timeout, context, report_progress, .. } =
             upload;
         DatasetTable::check_name(name).map_err(DatasetCallError::Invalid)?;
@@ -125,6 +130,19 @@ impl Client {
         let Some(statements) = statements else {
             return Ok(ActiveDataset { version, sequence: staged_at });
         };
+        // A later change of the active version unstages `version`, so the activation then fails.
+        if let Some(expected) = expected_active {
+            let listing = self.list_datasets(identity, idle_timeout);
+            let entries = run_upload_step(&context, listing).await??;
+            let entry = entries.iter().find(|entry| entry.name == name);
+            let active = entry.and_then(|entry| entry.active);
+            if active != expected {
+                return Err(DatasetCallError::Unavailable(format!(
+                    "another command has changed the active version of dataset {name} since the \
+                     file was compared with it. This upload has not replaced it; repeat the upload"
+                )));
+            }
+        }
         let command = AdminCommand::ActivateDataset { name: name.into(), version, statements };
         let sequence =
             self.order_command(identity, command, context.start_step(idle_timeout)).await?;

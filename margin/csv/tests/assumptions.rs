@@ -175,3 +175,65 @@ fn export_imports_with_a_counterparty_that_a_restore_omitted() {
     let expected = LotKind::Cleared(selex_types::ObjectId(39));
     assert_eq!(book.unwrap().portfolios["7"].lots[0].kind, expected);
 }
+
+#[test]
+fn export_without_its_manifest_is_refused() {
+    for (name, text) in [
+        ("closed_lots.csv", "portfolio,instrument,quantity\n"),
+        ("Retained_Trades.csv", "key,instrument,quantity,price,state\n"),
+        ("prices.csv", "instrument,price,sort_index\n1,250,0\n0,100,1\n"),
+    ] {
+        assert_error(import_file(name, text), "manifest.toml: the file is missing");
+        import_export(5, "logic_version = 2", &[(name, text.as_bytes())]).unwrap();
+    }
+    let portfolios = "portfolio,owner,collateral,requirement\n9,100,0,53\n7,100,0,20900\n";
+    let warnings = import_file("portfolios.csv", portfolios).unwrap().warnings;
+    assert!(warnings.contains("the requirement column is not read"), "{warnings}");
+}
+
+#[test]
+fn earlier_export_of_logic_version_3_without_arrays_may_omit_a_tail_count() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = "0".repeat(64);
+    for (format, logic, expected) in [(4, 3, true), (4, 2, false), (5, 3, false)] {
+        let manifest = format!(
+            "format_version = {format}\nheight = 1\nsequence = 1\nroot = '{root}'\n\
+             price_version = 0\nlogic_version = {logic}"
+        );
+        std::fs::write(directory.path().join("manifest.toml"), manifest).unwrap();
+        let omissions = selex_margin_csv::Omissions::read(directory.path()).unwrap().unwrap();
+        assert_eq!(omissions.tail_count, expected, "format {format}, logic version {logic}");
+    }
+}
+
+#[test]
+fn side_column_is_not_taken_for_a_description() {
+    let import_side = |name| {
+        let text = format!("{name},portfolio,instrument,quantity\nShort,7,0,5\n");
+        import_file("positions.csv", &text)
+    };
+    for name in ["Long/Short Description", "long_short_name", "Trade Short/Long Note"] {
+        assert_error(import_side(name), "an unknown column may change the row's meaning");
+    }
+    for name in ["# side", "#B/S"] {
+        assert_error(import_side(name), "may mark the header as a comment");
+    }
+    for name in ["short_name", "#unused_side", "#"] {
+        import_side(name).unwrap();
+    }
+    let text = "portfolio,instrument,quantity,side,long_short_name\n7,0,5,S,Short\n";
+    assert_eq!(import_file("positions.csv", text).unwrap().portfolios["7"].lots[0].quantity, -5);
+}
+
+#[test]
+fn multiplier_whose_point_may_mark_thousands_is_refused() {
+    for multiplier in ["1.000", "10.000", "1.125"] {
+        let result = import_prices(",multiplier", &format!("0,38500,{multiplier}"));
+        assert_error(result, "the point may mark thousands or a fraction");
+    }
+    for row in ["0,38500,1.1250,USD", "0,38500,0.001,USD", "0,385.5,1.000,USD"] {
+        import_prices(",multiplier,currency", row).unwrap();
+    }
+    let prices = b"instrument,price,multiplier\n0,38500,1.125\n";
+    import_export(5, "logic_version = 1", &[("prices.csv", prices), NO_POSITIONS]).unwrap();
+}

@@ -156,3 +156,21 @@ fn arrays_that_replace_those_of_an_export_keep_the_tail_count() {
     assert_eq!(import("risk_arrays_tail = { scenario_count = 80 }").unwrap(), "24");
     assert!(import("").unwrap_err().contains("name a tail_count with --tail-count"));
 }
+
+#[test]
+fn arrays_with_fewer_scenarios_than_those_of_an_export_need_confirmation() {
+    let files = [("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", ARRAYS.as_bytes())];
+    let fields = "logic_version = 3\nrisk_arrays_tail = { scenario_count = 80 }";
+    assert_error(import_export(5, fields, &files), "the file has only 3 scenarios");
+}
+
+#[test]
+fn arrays_with_another_extension_are_not_left_out() {
+    for name in ["risk_arrays.txt", "Risk_Arrays.tsv", "risk_arrays.csv.txt", "risk_arrays.xlsx"] {
+        assert_error(import_file(name, ARRAYS), "only risk_arrays.csv is read");
+        let arrays = ARRAYS.as_bytes();
+        let files =
+            [("prices.csv", PRICES.as_bytes()), ("risk_arrays.csv", arrays), (name, arrays)];
+        import_files(&files).unwrap();
+    }
+}

@@ -17,12 +17,21 @@ use selex_margin::{MARKET_OBJECT, MarketData, RISK_ARRAYS_DATASET, RiskArrays, T
 use selex_margin_csv::ConvertedArrays;
 use selex_operations::{CheckpointReader, OperationError, RemoteCluster};
 use selex_types::limits::MAX_DATASET_BYTES;
-use selex_types::{Digest, Revision, Sequence};
+use selex_types::{DatasetVersion, Digest, Revision, Sequence};
 
 /// More than the header of converted arrays.
 const PREFIX_BYTES: u64 = 4_096;
 
 type Result<T> = std::result::Result<T, DatasetCallError>;
+
+struct Review {
+    summary: String,
+    warnings: Vec<String>,
+    /// The arrays with the `tail_count` in force, if they need it.
+    copy: Option<TemporaryFile>,
+    /// The version that the arrays were compared with.
+    active_version: Option<DatasetVersion>,
+}
 
 /// Refuses risk arrays that would have no effect, or that contradict the market data. Arrays that name no
 /// `tail_count` get the one in force.
@@ -30,29 +39,27 @@ pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
     if upload.name != RISK_ARRAYS_DATASET {
         return upload_unused_dataset(upload).await;
     }
-    let (summary, warnings, copy) =
+    let Review { summary, warnings, copy, active_version } =
         run_upload_step(&upload.context, review_arrays(&upload)).await??;
     let path = copy.as_ref().map_or(upload.path, TemporaryFile::path);
-    let report = DatasetUpload { path, ..upload }.send().await?;
-    Ok(UploadReport { summary: Some(summary), warnings, ..report })
+    let active = DatasetUpload { path, ..upload }.replace_version(active_version).await?;
+    Ok(UploadReport { active, summary: Some(summary), warnings })
 }
 
-/// Returns the arrays' summary, the warnings, and a copy with the `tail_count` in force if they need one.
-async fn review_arrays(
-    upload: &DatasetUpload<'_>,
-) -> Result<(String, Vec<String>, Option<TemporaryFile>)> {
+async fn review_arrays(upload: &DatasetUpload<'_>) -> Result<Review> {
     let &DatasetUpload { client, identity, idle_timeout, is_confirmed, .. } = upload;
     let path = upload.path.to_owned();
     let (bytes, digest) = run_blocking(move || read_arrays(&path)).await?;
     let state = client.fetch_dataset_state(identity, idle_timeout).await?;
     let entry = state.entries.iter().find(|entry| entry.name == RISK_ARRAYS_DATASET);
-    let active = entry.and_then(|entry| entry.active).map(|version| version.content);
+    let active_version = entry.and_then(|entry| entry.active);
+    let active = active_version.map(|version| version.content);
     let similar = active.filter(|content| content.byte_count == bytes.len() as u64);
     let (mut tail_count, mut bytes) = run_blocking(move || {
         (similar.and_then(|content| find_kept_count(&bytes, content.digest)), bytes)
     })
     .await;
-    let mut market = None;
+    let (mut market, mut scenario_doubt) = (None, None);
     // The active file repairs a lost version, which no replica can deliver, and which stops checkpoints.
     if tail_count.is_none() && active.is_none_or(|content| content.digest != digest) {
         let membership = client.watch_membership().borrow().clone();
@@ -64,12 +71,13 @@ async fn review_arrays(
         let (market_data, has_had_dataset) = read_checkpoint(&cluster, min_sequence).await?;
         market = Some(market_data);
         let new = TailSetting::read(&bytes).map_err(refuse_file)?;
-        if let Some(content) = active.filter(|_| new.named_count.is_none()) {
+        if let Some(content) = active.filter(|_| new.named_count.is_none() || !is_confirmed) {
             let chunk = cluster.fetch_first_dataset_chunk(content).await.map_err(|error| {
-                convert_error(error, "the tail_count in force", "name a tail_count")
+                convert_error(error, "the active risk arrays", "name a tail_count and confirm it")
             })?;
             let active = TailSetting::read(&chunk).map_err(refuse_file)?;
             tail_count = new.select_kept_count(Some(active)).map_err(refuse_file)?;
+            scenario_doubt = new.check_scenario_count(Some(active)).err();
         } else if active.is_none() && has_had_dataset {
             // The workers delete a removed version, and the state does not have its header.
             tail_count = new
@@ -83,12 +91,18 @@ async fn review_arrays(
             .transpose()
             .map_err(refuse_file)?;
         let arrays = RiskArrays::new(&bytes).map_err(refuse_file)?;
-        let warnings = check_findings(&arrays, market.as_ref(), state.logic_version, is_confirmed);
+        let warnings = check_findings(
+            &arrays,
+            market.as_ref(),
+            scenario_doubt,
+            state.logic_version,
+            is_confirmed,
+        );
         let warnings = warnings.map_err(refuse_file)?;
         let copy = tail_count.map(|_| TemporaryFile::create(&temp_dir(), &bytes)).transpose();
         let copy = copy
             .map_err(|error| refuse_file(format_args!("cannot write a temporary file: {error}")))?;
-        Result::Ok((arrays.to_string(), warnings, copy))
+        Result::Ok(Review { summary: arrays.to_string(), warnings, copy, active_version })
     });
     review.await
 }

@@ -28,6 +28,7 @@ pub(crate) fn find_kept_count(bytes: &[u8], digest: Digest) -> Option<u32> {
 pub(crate) fn check_findings(
     arrays: &RiskArrays,
     market: Option<&(MarketData, Revision)>,
+    scenario_doubt: Option<String>,
     logic_version: LogicVersion,
     is_confirmed: bool,
 ) -> Result<Vec<String>, String> {
@@ -39,6 +40,7 @@ pub(crate) fn check_findings(
         (doubts, others) = findings.partition(|finding| finding.is_doubtful(*revision));
     }
     let mut lines = format_findings(doubts);
+    lines.extend(scenario_doubt);
     if logic_version.0 < RISK_ARRAYS_LOGIC_VERSION {
         lines.push(format!(
             "logic version {logic_version} uses no risk arrays, so no margin changes until `selex logic \
@@ -96,6 +98,19 @@ mod tests {
                 assert_eq!(find_kept_count(&encode_arrays(Some(3), 5), digest), None);
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "the named tail_count is lost")]
+    fn default_tail_count_that_release_0_5_named_is_kept() {
+        /// The offset of `names_default_tail` in a header without a currency. Release 0.5 writes 0.
+        const FLAG_OFFSET: usize = 33;
+        let mut encoder = selex_margin::RiskArrayEncoder::new(80, Some(2), None).unwrap();
+        encoder.add_array(selex_margin::Name::Number(0), &[1; 80]).unwrap();
+        let mut bytes = encoder.finish().unwrap();
+        assert_eq!(std::mem::take(&mut bytes[FLAG_OFFSET]), 1);
+        let setting = TailSetting::read(&bytes).unwrap();
+        assert_eq!(setting.named_count, Some(2), "the named tail_count is lost");
     }
 
     #[test]

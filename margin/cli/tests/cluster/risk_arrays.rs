@@ -1,11 +1,13 @@
 //! Risk arrays, expiry and trades of several legs, on real processes.
 
 use std::fs;
+use std::sync::{Arc, Once};
 
+use selex_client::{CallContext, Client, ClientOptions, DatasetUpload};
 use serde_json::{Value, json};
 
-use crate::common::Workspace;
 use crate::common::gateway::Gateway;
+use crate::common::{TIMEOUT, Workspace};
 
 const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 const SPREAD: &str =
@@ -108,6 +110,54 @@ fn upload_keeps_the_tail_count_unless_it_names_one() {
     workspace.assert_error(import, "--discard tail-count");
     workspace.run_command(&format!("{import} --discard tail-count"));
     workspace.run_command("dataset upload risk_arrays arrays.bin");
+}
+
+#[test]
+fn upload_with_fewer_scenarios_needs_confirmation() {
+    let source = format!("{EXAMPLES_DIRECTORY}/options");
+    let workspace = Workspace::with_cluster(&format!("--replicas 4 --import {source}"));
+    let _cluster = workspace.start_cluster();
+    let text = fs::read_to_string(format!("{source}/risk_arrays.csv")).unwrap();
+    let rows = text.lines().map(|row| row.rsplit_once(',').unwrap().0.to_owned() + "\n");
+    fs::write(workspace.get_path("cut.csv"), String::from_iter(rows)).unwrap();
+    for flag in ["", "--tail-count 2"] {
+        workspace.run_command(&format!("convert-arrays cut.csv --output cut.bin {flag}"));
+        workspace.assert_error("dataset upload risk_arrays cut.bin", "has only 79 scenarios");
+    }
+    workspace.run_command("dataset upload risk_arrays cut.bin --confirm");
+}
+
+#[tokio::test]
+async fn upload_does_not_undo_the_tail_count_of_a_concurrent_one() {
+    let source = format!("{EXAMPLES_DIRECTORY}/options");
+    let arguments = format!("--replicas 4 --import {source} --tail-count 20");
+    let workspace = Arc::new(Workspace::with_cluster(&arguments));
+    let _cluster = workspace.start_cluster();
+    let convert = format!("convert-arrays {source}/risk_arrays.csv --output");
+    workspace.run_command(&format!("{convert} routine.bin"));
+    workspace.run_command(&format!("{convert} named.bin --tail-count 2"));
+    let directory = workspace.get_directory();
+    let client = Client::open(directory.path(), ClientOptions::default()).unwrap();
+    let (other, once) = (workspace.clone(), Once::new());
+    let upload = DatasetUpload {
+        client: &client,
+        identity: &client.load_identity(&directory.get_client_key_path("administrator")).unwrap(),
+        name: "risk_arrays",
+        path: &workspace.get_path("routine.bin"),
+        idle_timeout: TIMEOUT,
+        context: CallContext::new(std::time::Duration::MAX),
+        is_confirmed: false,
+        // The first report is that of the hashing, between the review and the staging.
+        report_progress: Box::new(move |_, _, _| {
+            once.call_once(|| _ = other.run_command("dataset upload risk_arrays named.bin"));
+        }),
+    };
+    let error = selex_margin_upload::upload_dataset(upload).await.unwrap_err().to_string();
+    assert!(error.contains("another command has changed the active version"), "{error}");
+    let reply = workspace.call_operation("get_margin GSI-HOUSE-01");
+    assert_eq!(reply["margin"]["requirement"], "205876.50");
+    let output = workspace.run_command("dataset upload risk_arrays routine.bin");
+    assert!(output.contains("the mean of the worst 2."), "{output}");
 }
 
 #[test]

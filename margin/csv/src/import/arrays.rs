@@ -165,18 +165,36 @@ pub(super) fn keep_tail_count(bytes: &mut [u8], source: &mut Source) {
     };
     let mut write_count = || {
         let setting = TailSetting::read(bytes).map_err(|error| error.to_string())?;
-        let Some(count) = setting.select_kept_count(manifest.risk_arrays_tail)? else {
-            return Ok(());
-        };
-        TailSetting::write_count(bytes, count).map_err(|error| error.to_string())
+        let kept_count = setting.select_kept_count(manifest.risk_arrays_tail);
+        if let Some(count) = kept_count.map_err(|cause| format!("{cause} with --tail-count"))? {
+            TailSetting::write_count(bytes, count).map_err(|error| error.to_string())?;
+        }
+        let earlier =
+            manifest.risk_arrays_tail.filter(|_| !source.book.options.are_arrays_confirmed);
+        let result = setting.check_scenario_count(earlier);
+        result.map_err(|cause| format!("{cause}; if the file is right, pass --confirm-risk-arrays"))
     };
     if let Err(cause) = write_count() {
         let path = source.directory.join(RISK_ARRAYS.file_name);
-        source.errors.add_file_error(
-            &path,
-            "tail count",
-            format_args!("{cause} with --tail-count"),
-        );
+        source.errors.add_file_error(&path, "tail count", cause);
+    }
+}
+
+/// Refuses a book without arrays whose directory has them with another extension, such as `.txt`.
+pub(super) fn check_unread_arrays(source: &mut Source) {
+    let expected = Path::new(RISK_ARRAYS.file_name).file_prefix();
+    for path in source.list_unused_files() {
+        if path
+            .file_prefix()
+            .zip(expected)
+            .is_some_and(|(actual, expected)| actual.eq_ignore_ascii_case(expected))
+        {
+            let message = format_args!(
+                "only {} is read; save the arrays under that name, or remove this file",
+                RISK_ARRAYS.file_name
+            );
+            source.errors.add_file_error(&path, "name", message);
+        }
     }
 }
 

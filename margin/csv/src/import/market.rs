@@ -293,7 +293,7 @@ fn parse_instrument(
     }
     let (price, risk_class) = (unit.parse_price(price), scenarios.find_class(risk_class));
     let multiplier = if multiplier.has_column() {
-        parse_multiplier(multiplier)
+        multiplier.check_fraction().and_then(|()| parse_multiplier(multiplier))
     } else if is_priced_per_contract(name, unit, kind, expiry) {
         Some(Decimal::ONE)
     } else {

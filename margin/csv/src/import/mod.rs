@@ -57,7 +57,7 @@ const ENCODING_THREAD_COUNT: usize = 8;
 pub struct Import {
     /// The listed clients, the standard ones, and a firm for each owner if no file lists the clients.
     pub clients: BTreeMap<ClientId, ImportedClient>,
-    /// The directory's CSV files that are no part of an import, which the user should be shown.
+    /// The directory's files that are no part of an import, which the user should be shown.
     pub unused_files: Vec<PathBuf>,
     source: Source,
     /// Absent only if `source` has errors.
@@ -90,6 +90,9 @@ impl Import {
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
+        source.check_manifest(
+            prices.as_ref().is_some_and(|it| it.layout.has_column(SORT_INDEX.name)),
+        );
         let states_currency = source.book.currency.get_code().is_some();
         let arrays = source.open_optional_table(&RISK_ARRAYS);
         let closed_lots = source.open_optional_table(&CLOSED_LOTS);
@@ -332,6 +335,9 @@ fn read_risk_arrays<E: From<CsvError>>(
 ) -> Result<Option<(DatasetVersion, Vec<u8>)>, E> {
     let (currency, has_table) = (market.data.currency.as_ref(), table.is_some());
     let mut bytes = arrays::read_dataset(source, has_table);
+    if bytes.is_none() && !has_table {
+        arrays::check_unread_arrays(source);
+    }
     let path = source.directory.join(RISK_ARRAYS_DATASET_FILE_NAME);
     if let Some(table) = table {
         if bytes.is_some() {

@@ -10,7 +10,7 @@ use super::clients::{ImportedClient, Registry};
 use super::index::NameIndex;
 use super::market::{Market, MoneyUnit, parse_amount};
 use super::source::Source;
-use crate::schema::PORTFOLIOS;
+use crate::schema::{MARGIN_COLUMNS, PORTFOLIOS};
 use crate::table::{Cell, Table};
 
 /// The `unrealized_profit` and the `equity` in a new book's row of a portfolio.
@@ -27,6 +27,15 @@ pub(super) struct Portfolios {
 impl Portfolios {
     pub fn read(source: &mut Source, table: Option<Table<10>>, market: &Market) -> Self {
         let (unit, is_export) = (market.unit, source.is_export());
+        let name = MARGIN_COLUMNS[2];
+        if !is_export && table.as_ref().is_some_and(|table| table.layout.has_header_name(name)) {
+            let message = format_args!(
+                "the {name} column is not read, and margins follow logic version {}; if the files are \
+                 an export, import its whole directory",
+                source.get_logic_version()
+            );
+            source.add_warning(PORTFOLIOS.file_name, name, message);
+        }
         let mut registry = Registry::read_clients(source);
         let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
         let mut index = NameIndex::new(PORTFOLIOS.file_name);

@@ -1,7 +1,9 @@
 //! Reads the risk classes. A shock's cell or column states its unit.
 
+use std::collections::BTreeMap;
+
 use selex_margin::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
-use selex_margin::{Instrument, MarginError, RiskClass};
+use selex_margin::{Instrument, MarginError, Name, RiskClass};
 
 use super::index::NameIndex;
 use super::source::Source;
@@ -24,15 +26,18 @@ impl Scenarios {
         let mut index = NameIndex::new(SCENARIOS.file_name);
         let (mut risk_classes, is_export) = (Vec::new(), source.is_export());
         let has_implicit_unit = source.manifest.as_ref().is_some_and(|it| it.format_version <= 2);
+        let mut stated_counts = BTreeMap::new();
         let row_count = table.map(|mut table| {
             table.read_rows(
                 &mut source.errors,
                 |[name_cell, shocks @ .., offset_group, band, sort_index]| {
-                    let offset_group = offset_group.parse_optional(Cell::parse_name);
+                    let offset_group =
+                        offset_group.parse_optional(|cell| parse_offset_group(cell, is_export));
                     let price_band_bp = band.parse_optional(parse_price_band);
                     let (shocks, name) =
                         (parse_shocks(shocks, has_implicit_unit), name_cell.parse_name()?);
-                    let class = shocks.and_then(|shocks| {
+                    let class = shocks.and_then(|(shocks, stated_count)| {
+                        stated_counts.insert(name.clone(), stated_count);
                         if risk_classes.len() == RISK_CLASS_COUNT {
                             return name_cell
                                 .reject_with("the limit on classes is ", RISK_CLASS_COUNT);
@@ -53,7 +58,7 @@ impl Scenarios {
         let risk_classes = Vec::from_iter(sorted.into_iter().map(|(_, class)| class));
         let is_complete = row_count == Some(risk_classes.len() as u64);
         if is_complete && !is_export {
-            check_offset_groups(&risk_classes, source);
+            check_offset_groups(&risk_classes, &stated_counts, source);
         }
         Self { risk_classes, index, is_complete, is_export }
     }
@@ -91,37 +96,79 @@ impl Scenarios {
     }
 }
 
-/// A group of one class has no effect, so its name is probably misspelled.
-fn check_offset_groups(classes: &[RiskClass], source: &mut Source) {
-    let groups = classes.iter().filter_map(|class| class.offset_group.as_ref());
-    for group in groups.clone() {
-        if groups.clone().filter(|other| *other == group).count() == 1 {
+/// A filler would make all classes without a group offset each other.
+fn parse_offset_group(cell: Cell, is_export: bool) -> Option<Name> {
+    if !is_export && cell.may_be_filler() {
+        return cell.reject(
+            "it may mean no group; leave the cell empty, or if it is a name, put ' before it",
+        );
+    }
+    cell.parse_name()
+}
+
+/// `stated_counts` has each class's number of scenarios without its padding.
+fn check_offset_groups(
+    classes: &[RiskClass],
+    stated_counts: &BTreeMap<Name, usize>,
+    source: &mut Source,
+) {
+    let path = source.directory.join(SCENARIOS.file_name);
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for class in classes {
+        class.offset_group.iter().for_each(|group| groups.entry(group).or_default().push(class));
+    }
+    for (group, members) in groups {
+        // Such a group has no effect, so its name is probably misspelled.
+        if members.len() == 1 {
             let message =
                 format_args!("only one class has the offset_group {group}; correct or remove it");
-            source.errors.add_file_error(
-                &source.directory.join(SCENARIOS.file_name),
-                "group",
-                message,
+            source.errors.add_file_error(&path, "group", message);
+        }
+        // A column without an empty cell may have any filler.
+        if classes.iter().all(|class| class.offset_group.is_some()) {
+            let names =
+                Vec::from_iter(members.iter().map(|class| class.name.to_string())).join(", ");
+            let message = format_args!(
+                "{names} offset each other in the offset_group {group}; only an empty cell means no group"
             );
+            source.warnings.add_file_error(&path, "group", message);
+        }
+        let max_count = members.iter().map(|class| class.count_scenarios()).max().unwrap_or(0);
+        // A class without scenarios can have no instrument.
+        for class in members.iter().filter(|it| (1..max_count).contains(&it.count_scenarios())) {
+            let (name, count) = (&class.name, class.count_scenarios());
+            let cause = format!(
+                "class {name} has {count} scenarios, but another of the offset_group {group} has {max_count}"
+            );
+            if stated_counts[name] < max_count {
+                let message =
+                    format_args!("{cause}; add the missing shocks, with 0% for no change");
+                source.errors.add_file_error(&path, "scenario count", message);
+            } else {
+                let message = format_args!("{cause}, so its prices do not change in the others");
+                source.warnings.add_file_error(&path, "scenario count", message);
+            }
         }
     }
 }
 
+/// Also returns the number of shocks up to the last one with a unit, since later zeros are padding.
 /// With `has_implicit_unit`, a row in which no cell has a unit is in basis points.
 fn parse_shocks(
     cells: [Cell; SCENARIO_COUNT],
     has_implicit_unit: bool,
-) -> Option<[i16; SCENARIO_COUNT]> {
+) -> Option<([i16; SCENARIO_COUNT], usize)> {
     let measurements: Vec<_> =
         cells.iter().map(|cell| cell.parse_measurement()).collect::<Option<_>>()?;
     let is_bare = measurements.iter().all(|(number, unit)| unit.is_none() && number.scale == 0);
     let row_unit = (has_implicit_unit && is_bare).then_some(Unit::BasisPoints);
+    let last_stated = measurements.iter().rposition(|(_, unit)| unit.is_some());
     let mut shocks = [0; SCENARIO_COUNT];
     for ((shock, cell), (number, unit)) in shocks.iter_mut().zip(cells).zip(measurements) {
         let in_range = convert_to_basis_points(cell, number, unit.or(row_unit))?.try_into().ok();
         *shock = in_range.or_else(|| cell.reject("the range is -327.68% to 327.67%"))?;
     }
-    Some(shocks)
+    Some((shocks, last_stated.map_or(0, |index| index + 1)))
 }
 
 fn parse_price_band(cell: Cell) -> Option<u32> {

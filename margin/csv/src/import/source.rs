@@ -8,7 +8,10 @@ use selex_margin::{MAX_LOGIC_VERSION, RISK_ARRAYS_LOGIC_VERSION};
 use selex_types::LogicVersion;
 
 use crate::report::ErrorReport;
-use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, Schema};
+use crate::schema::{
+    CLOSED_LOTS, ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, SORT_INDEX, Schema,
+    TRADES,
+};
 use crate::table::{BookContext, Table};
 use crate::{CsvError, ImportOptions, Omissions};
 
@@ -63,6 +66,29 @@ impl Source {
     /// Whether the files are a cluster's state, which is imported even where a new book is refused.
     pub fn is_export(&self) -> bool {
         self.manifest.is_some()
+    }
+
+    /// Refuses an export's files without the manifest, which has their logic version and their omissions.
+    /// It must precede the opening of the optional files.
+    pub fn check_manifest(&mut self, has_sort_index: bool) {
+        let mut file_names = [CLOSED_LOTS.file_name, TRADES.file_name].into_iter();
+        let evidence = file_names.find(|name| self.has_unopened_file(name));
+        let path = self.directory.join(MANIFEST_FILE_NAME);
+        if let Some(name) = evidence.or(has_sort_index.then_some(SORT_INDEX.name))
+            && !self.is_export()
+            && !path.exists()
+        {
+            let message = format_args!(
+                "the file is missing, but only an export has {name}; copy the export's whole \
+                 directory, since the margins depend on its logic version and its risk arrays"
+            );
+            self.errors.add_file_error(&path, "missing", message);
+        }
+    }
+
+    fn has_unopened_file(&self, name: &str) -> bool {
+        let mut names = self.unopened_paths.iter().filter_map(|path| path.file_name());
+        names.any(|actual| actual.eq_ignore_ascii_case(name))
     }
 
     pub fn add_warning(&mut self, file_name: &str, cause: &'static str, message: impl Display) {
@@ -128,11 +154,9 @@ impl Source {
         schema: &'static Schema<COLUMN_COUNT>,
     ) -> Option<Table<COLUMN_COUNT>> {
         let name = schema.file_name;
-        let mut names = self.unopened_paths.iter().filter_map(|path| path.file_name());
-        let is_present = names.any(|actual| actual.eq_ignore_ascii_case(name));
         let is_expected =
             self.get_exported_row_count(name) > Some(0) || self.book.options.refers_to_file(name);
-        (is_present || is_expected).then(|| self.open_table(schema))?
+        (self.has_unopened_file(name) || is_expected).then(|| self.open_table(schema))?
     }
 
     fn get_exported_row_count(&self, file_name: &str) -> Option<u64> {
@@ -153,11 +177,16 @@ impl Source {
         }
     }
 
-    /// Returns the CSV files that the import has not opened.
+    /// Returns the files that the import has not opened, apart from hidden ones.
     pub fn list_unused_files(&self) -> Vec<PathBuf> {
-        let is_csv =
-            |path: &&PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
-        self.unopened_paths.iter().filter(is_csv).cloned().collect()
+        let is_hidden = |path: &Path| {
+            path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."))
+        };
+        self.unopened_paths
+            .iter()
+            .filter(|path| path.is_file() && !is_hidden(path))
+            .cloned()
+            .collect()
     }
 }
 
@@ -171,13 +200,17 @@ impl Omissions {
 
 fn read_manifest(path: &Path) -> Result<ExportManifest, String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let manifest: ExportManifest = toml::from_str(&text).map_err(|error| error.to_string())?;
+    let mut manifest: ExportManifest = toml::from_str(&text).map_err(|error| error.to_string())?;
     if let Some(version) = manifest.logic_version.filter(|it| it.0 > MAX_LOGIC_VERSION) {
         return Err(format!("logic_version is {version}; expected at most {MAX_LOGIC_VERSION}"));
     }
     if manifest.format_version > 1 && manifest.logic_version.is_none() {
         return Err("logic_version is missing".into());
     }
+    // Formats 1 to 4 do not say whether the cluster has had risk arrays.
+    manifest.omitted.tail_count |= manifest.format_version <= 4
+        && manifest.risk_arrays_digest.is_none()
+        && manifest.logic_version.is_some_and(|version| version.0 >= RISK_ARRAYS_LOGIC_VERSION);
     match manifest.format_version {
         1..=FORMAT_VERSION => Ok(manifest),
         version => Err(format!("format_version is {version}; expected 1 to {FORMAT_VERSION}")),

@@ -23,6 +23,8 @@ const MAX_QUOTED_CHARACTERS: usize = 70;
 /// A skipped row is printed up to this length.
 pub(super) const MAX_QUOTED_ROW_BYTES: usize = 4_096;
 const MAX_DECIMAL_COUNT: u32 = 18;
+/// What programs write for an empty cell.
+const PLACEHOLDERS: [&[u8]; 7] = [b"NaN", b"nan", b"NULL", b"null", b"None", b"N/A", b"n/a"];
 
 /// How a file has one column of its schema.
 pub(super) struct ColumnFormat {
@@ -106,6 +108,18 @@ impl<'a> Cell<'a> {
     pub fn is_placeholder(self) -> bool {
         let bytes = self.bytes();
         bytes.iter().all(u8::is_ascii_punctuation) || classify_name(bytes) == NameForm::Missing
+    }
+
+    /// Whether the cell is 0 or a placeholder in any case and punctuation, as programs fill an empty cell.
+    pub fn may_be_filler(self) -> bool {
+        let normalize_text = |bytes: &[u8]| {
+            let significant = bytes.iter().filter(|byte| !byte.is_ascii_punctuation());
+            Vec::from_iter(significant.map(u8::to_ascii_lowercase))
+        };
+        let text = normalize_text(self.bytes());
+        let is_placeholder = |placeholder: &&[u8]| normalize_text(placeholder) == text;
+        !self.bytes().starts_with(&[TEXT_PREFIX as u8])
+            && (text.iter().all(|&byte| byte == b'0') || PLACEHOLDERS.iter().any(is_placeholder))
     }
 
     #[inline]
@@ -211,6 +225,19 @@ impl<'a> Cell<'a> {
     pub fn check_decimal_mark(self, number: Number) -> Option<()> {
         if number.scale == 3 && self.format.is_mark_assumed {
             return self.reject("the point may mark thousands or a fraction; write only digits");
+        }
+        Some(())
+    }
+
+    /// Like [`Self::check_decimal_mark`], for a column that may have any number of decimals.
+    pub fn check_fraction(self) -> Option<()> {
+        let is_ambiguous = self.format.is_mark_assumed
+            && !self.row.is_export
+            && DecimalMark::infer(self.bytes()).is_none();
+        if is_ambiguous && self.parse_measurement()?.0.scale == 3 {
+            return self.reject(
+                "the point may mark thousands or a fraction; write only digits, or a fourth decimal",
+            );
         }
         Some(())
     }
@@ -352,9 +379,8 @@ pub(crate) enum NameForm {
 #[inline]
 pub(crate) fn classify_name(bytes: &[u8]) -> NameForm {
     match bytes {
-        [] | b"NaN" | b"nan" | b"NULL" | b"null" | b"None" | b"N/A" | b"n/a" | [b'#', ..] => {
-            NameForm::Missing
-        }
+        [] | [b'#', ..] => NameForm::Missing,
+        _ if PLACEHOLDERS.contains(&bytes) => NameForm::Missing,
         [b'1'..=b'9', ..] if !bytes.iter().all(u8::is_ascii_digit) => {
             let is_number = |mark| matches!(parse_formatted_number(bytes, mark), Ok((_, None)));
             let has_letter = bytes.iter().any(u8::is_ascii_alphabetic);

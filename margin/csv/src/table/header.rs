@@ -146,6 +146,9 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
         let series = series.map_or(Ok(Vec::new()), |column| find_series(&names, column))?;
         let present = schema.columns.iter().zip(fields).filter(|(_, field)| field.is_some());
         let present_names: Vec<_> = present.flat_map(|(column, _)| column.iter_names()).collect();
+        let absent = schema.columns.iter().zip(fields).filter(|(_, field)| field.is_none());
+        let absent: Vec<_> = absent.map(|(column, _)| column).collect();
+        check_comment_mark(&names, &absent)?;
         let (mut unknown_indexes, mut book_date_indexes) = (Vec::new(), Vec::new());
         let has_terms = schema.columns.iter().any(|column| column.name == ISIN.name);
         let mut terms = Vec::new();
@@ -154,7 +157,7 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             if BOOK_DATE_NAMES.iter().any(|date_name| is_same_name(date_name, &name)) {
                 book_date_indexes.push(index);
             } else if !fields.iter().flatten().chain(&series).any(|field| field.index == index) {
-                if !is_ignored(name.trim(), schema.ignored_columns, &present_names) {
+                if !is_ignored(name.trim(), schema.ignored_columns, &present_names, &absent) {
                     unknown_indexes.push(index);
                 } else if has_terms {
                     terms.extend(find_term(name.trim(), schema.file_name).map(|it| (index, it)));
@@ -196,8 +199,26 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
     }
 }
 
-/// `present_names` are those of the schema's columns that the file has.
-fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> bool {
+/// Refuses a header such as `# side,portfolio`, whose `#` may belong to the row and not to the first name.
+fn check_comment_mark(names: &ByteRecord, absent: &[&Column]) -> Result<(), String> {
+    let first = String::from_utf8_lossy(&names[0]);
+    let unmarked = ByteRecord::from(vec![first.trim().trim_start_matches('#')]);
+    match absent.iter().find(|column| !find_fields(&unmarked, column).is_empty()) {
+        Some(Column { name, .. }) => Err(format!(
+            "the # of {first:?} may mark the header as a comment; remove it to import that column, or \
+             name the column #unused_{name} to ignore it"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// `present_names` are those of the schema's columns that the file has, and `absent` are the other columns.
+fn is_ignored(
+    name: &str,
+    ignored_columns: &[&str],
+    present_names: &[&str],
+    absent: &[&Column],
+) -> bool {
     let is_among = |names: &[&str], name: &str| names.iter().any(|it| is_same_name(it, name));
     let is_descriptive = |word: &String| is_listed(word, &[&DESCRIPTIVE_WORDS, &IDENTIFYING_WORDS]);
     let is_qualifier = |word: &String| {
@@ -205,12 +226,17 @@ fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> b
             || is_listed(word, &[&QUALIFIERS, &INSTRUMENT_QUALIFIERS, &NEUTRAL_QUALIFIERS])
     };
     let words: Vec<_> = split_words(name).collect();
+    // The words of an alias such as `long_short` may each be a qualifier.
+    let has_absent_alias = absent
+        .iter()
+        .flat_map(|column| column.aliases)
+        .any(|alias| alias.contains('_') && split_words(alias).all(|word| words.contains(&word)));
     name.starts_with('#')
         || is_among(ignored_columns, name)
         || words.split_last().is_some_and(|(last, stem)| {
             let is_known = |names| is_among(names, &stem.concat());
             is_descriptive(last)
-                && (stem.iter().all(is_qualifier)
+                && (stem.iter().all(is_qualifier) && !has_absent_alias
                     || is_known(ignored_columns)
                     || is_known(present_names))
         })

@@ -156,6 +156,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         self.formats.iter().any(|format| format.name == name && format.field.is_some())
     }
 
+    /// Unlike [`Self::has_column`], it also finds an ignored column.
+    pub fn has_header_name(&self, name: &str) -> bool {
+        self.header.names.iter().any(|it| it.trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
+    }
+
     pub fn count_series_columns(&self) -> usize {
         self.series.len()
     }

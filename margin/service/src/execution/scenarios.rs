@@ -27,18 +27,13 @@ pub(super) fn check_omissions(
     let Some(offset_group) = class.offset_group.clone() else { return Ok(()) };
     let members = classes.iter().filter(|member| member.offset_group == class.offset_group);
     let others = members.clone().filter(|member| member.name != class.name);
-    let Some(min_count) = others.map(count_scenarios).max() else { return Ok(()) };
-    let max_count = members.map(count_scenarios).fold(min_count, usize::max);
-    if shock_count < min_count || count_scenarios(class) > max_count {
+    let Some(min_count) = others.map(RiskClass::count_scenarios).max() else { return Ok(()) };
+    let max_count = members.map(RiskClass::count_scenarios).fold(min_count, usize::max);
+    if shock_count < min_count || class.count_scenarios() > max_count {
         let scenario_count = max_count;
         return Err(MarginError::ScenarioMismatch { offset_group, scenario_count, shock_count });
     }
     Ok(())
-}
-
-/// Counts up to the last nonzero shock, since the zeros after it may be padding.
-fn count_scenarios(class: &RiskClass) -> usize {
-    class.shocks.iter().rposition(|&shock| shock != 0).map_or(0, |index| index + 1)
 }
 
 fn check_new_names(
@@ -75,7 +70,7 @@ pub(super) fn set_risk_class(
             sections.quotes.iter().fold(0u64, |mask, quote| mask | 1 << quote.risk_class);
         let is_unused = |index: usize| {
             used_mask >> index & 1 == 0
-                && (!revision.keeps_defined_risk_classes() || count_scenarios(&classes[index]) == 0)
+                && (!revision.keeps_defined_risk_classes() || classes[index].count_scenarios() == 0)
         };
         let index = (0..RISK_CLASS_COUNT)
             .rfind(|&index| is_unused(index) && classes[index].name == Name::Number(index as u64));

@@ -56,6 +56,11 @@ impl RiskClass {
         self.price_band_bp.map_or(Ok(()), |band| check_range("price_band_bp", band, 1..=1_000_000))
     }
 
+    /// Counts up to the last nonzero shock, since the zeros after it may be padding.
+    pub fn count_scenarios(&self) -> usize {
+        self.shocks.iter().rposition(|&shock| shock != 0).map_or(0, |index| index + 1)
+    }
+
     fn validate_names(&self) -> Result<(), MarginError> {
         self.name.check_length("risk_class", MAX_SYMBOL_BYTES)?;
         let mut group = self.offset_group.iter();

@@ -130,6 +130,19 @@ impl TailSetting {
         }
     }
 
+    /// Checks that these arrays have as many scenarios as the `earlier` ones, which they replace. An error
+    /// is the cause for which they need confirmation.
+    pub fn check_scenario_count(self, earlier: Option<Self>) -> Result<(), String> {
+        match earlier.filter(|earlier| self.scenario_count < earlier.scenario_count) {
+            Some(earlier) => Err(format!(
+                "the file has only {} scenarios, and the earlier risk arrays have {}; a spreadsheet \
+                 may have cut off columns",
+                self.scenario_count, earlier.scenario_count
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Changes a dataset's `bytes` to those of a conversion that names `tail_count`.
     pub fn write_count(bytes: &mut [u8], tail_count: u32) -> Result<(), MarginError> {
         Header::decode(bytes)?.with_tail_count(Some(tail_count)).map(|it| it.write_prefix(bytes))

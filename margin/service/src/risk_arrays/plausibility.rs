@@ -89,10 +89,18 @@ impl<'a> ListedArray<'a> {
 
     /// Returns whether the array would also fit a contract of one unit.
     fn fits_one_unit(&self) -> bool {
-        let limit = self.reference + self.reference / MODEL_PRICE_TOLERANCE_DIVISOR;
         // The array is rounded.
-        self.multiplier >= MIN_DETECTABLE_MULTIPLIER
-            && (self.get_size() - 1) * self.multiplier <= limit * UNIT_MULTIPLIER
+        let size = (self.get_size() - 1).max(0);
+        let fits_reference = if self.is_option() {
+            let limit = self.reference + self.reference / MODEL_PRICE_TOLERANCE_DIVISOR;
+            size * self.multiplier <= limit * UNIT_MULTIPLIER
+        } else {
+            // A scenario may exceed the class's shock by any factor, so the reading with the smaller
+            // ratio to `reference` counts.
+            (size * size).saturating_mul(self.multiplier)
+                <= self.reference.saturating_pow(2).saturating_mul(UNIT_MULTIPLIER)
+        };
+        self.multiplier >= MIN_DETECTABLE_MULTIPLIER && fits_reference
     }
 }
 
@@ -106,8 +114,9 @@ struct Group {
     option_sums: Extremes,
     /// Whether an option's array is too large for one unit.
     has_scaled_option: bool,
-    /// The same for a linear instrument.
-    has_scaled_linear: bool,
+    linear_count: usize,
+    /// The linear instruments whose arrays would fit one unit.
+    unscaled_linear_count: usize,
 }
 
 /// Returns at most one finding per array.
@@ -123,7 +132,8 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
         } else {
             group.largest_linear_move = group.largest_linear_move.max(array.get_size());
             linear_sums = linear_sums.add_extremes(array.extremes);
-            group.has_scaled_linear |= !array.fits_one_unit();
+            group.linear_count += 1;
+            group.unscaled_linear_count += usize::from(array.fits_one_unit());
         }
     }
     let smaller_sum = linear_sums.loss.min(linear_sums.gain).max(1);
@@ -161,10 +171,12 @@ enum Verdict {
 
 fn check_linear(array: &ListedArray, group: &Group, unit: Unit) -> Option<FindingKind> {
     let (amount, class_amount) = (array.get_size(), array.reference);
+    // One instrument with an extreme scenario must not hide the others.
+    let is_unscaled = array.fits_one_unit() && 2 * group.unscaled_linear_count > group.linear_count;
     match array.extremes {
         Extremes { gain: 0, .. } => Some(FindingKind::NoGain),
         Extremes { loss: 0, .. } => Some(FindingKind::NoLoss),
-        _ if amount * MAX_CLASS_RATIO < class_amount || !group.has_scaled_linear => {
+        _ if amount * MAX_CLASS_RATIO < class_amount || is_unscaled => {
             let [amount, class_amount] = [amount, class_amount].map(|it| unit.format_amount(it));
             Some(FindingKind::BelowClass { amount, class_amount })
         }

@@ -157,3 +157,29 @@ fn array_without_a_multiplier_of_two_is_doubtful() {
     let doubts = list_doubts(&[(Call, 14_000, 2, 8_500, 25_600)]);
     assert!(!doubts.is_empty(), "the missing multiplier is undetected");
 }
+
+/// Returns a future whose class has 8%, and whose worst scenario has `percent`.
+fn create_future(multiplier: i32, percent: i32, has_multiplier: bool) -> Row {
+    let loss = 6_000 * percent * if has_multiplier { multiplier } else { 1 };
+    (Future, 600_000, multiplier.into(), loss, loss / 2)
+}
+
+#[test]
+fn future_without_the_multiplier_is_doubtful_although_a_scenario_exceeds_its_class() {
+    for (multiplier, percent) in [(4, 12), (5, 12), (10, 12), (10, 22), (20, 17)] {
+        assert_eq!(list_doubts(&[create_future(multiplier, percent, false)]), ["below class"]);
+        assert_eq!(list_doubts(&[create_future(multiplier, percent, true)]), [""; 0]);
+        assert_eq!(list_doubts(&[create_future(multiplier, 5, true)]), [""; 0]);
+    }
+    let rows = [12, 12, 30].map(|percent| create_future(10, percent, false));
+    assert_eq!(list_doubts(&rows), ["below class"; 2]);
+    assert_eq!(list_doubts(&[2, 8, 8].map(|percent| create_future(10, percent, true))), [""; 0]);
+}
+
+/// The same bytes are right for scenarios of up to 4.4%.
+#[test]
+#[should_panic(expected = "the missing multiplier is undetected")]
+fn future_without_the_multiplier_is_doubtful_with_a_scenario_far_beyond_its_class() {
+    let doubts = list_doubts(&[create_future(5, 22, false)]);
+    assert!(!doubts.is_empty(), "the missing multiplier is undetected");
+}

@@ -59,6 +59,14 @@ fn expiry_before_the_expiry_date_needs_confirmation() {
 }
 
 #[test]
+#[should_panic(expected = "the expiry needed no confirmation")]
+fn expiry_of_an_instrument_without_a_date_needs_confirmation() {
+    let prices = create_prices(&[("1", 100)], false);
+    let result = create_fixture().try_call(HOUSE, "expire_instruments", prices);
+    assert!(result.is_err(), "the expiry needed no confirmation");
+}
+
+#[test]
 fn repeated_expiry_keeps_the_count_of_settlements() {
     for (revision, is_removed) in [(Revision::R4, false), (Revision::R5, true)] {
         let mut fixture = create_fixture().with_revision(revision);

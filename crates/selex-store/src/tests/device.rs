@@ -1,6 +1,6 @@
 //! Stores whose page cache has bytes that the device lacks, as after a failed sync or damage.
 //!
-//! These tests mount a loop device. They are skipped where that is not permitted.
+//! These tests mount a loop device. `.ci/run` runs them with `--ignored` where that is permitted.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -23,22 +23,20 @@ struct LoopFileSystem {
 }
 
 impl LoopFileSystem {
-    fn mount_image() -> Option<Self> {
+    fn mount_image() -> Self {
         Self::mount_with_options("loop")
     }
 
-    fn mount_with_options(options: &str) -> Option<Self> {
+    fn mount_with_options(options: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let run_script = |script: &str| run_script(&directory, script);
-        if !run_script(&format!(
+        let script = format!(
             "mkdir root && mkfs.ext4 -q -b 4096 image 16M && mount -o {options} image root"
-        )) {
-            eprintln!("skipped: cannot mount a loop device");
-            return None;
-        }
+        );
+        assert!(run_script(&script), "cannot mount an image with the options {options}");
         let root = File::open(directory.path().join("root")).unwrap();
         assert!(run_script("umount --lazy root"));
-        Some(Self { root, directory })
+        Self { root, directory }
     }
 
     fn get_store_path(&self) -> PathBuf {
@@ -78,8 +76,9 @@ fn create_objects(path: &Path) -> ObjectStore {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn object_store_starts_without_a_record_that_only_the_cache_has() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     let path = file_system.get_store_path();
     drop(create_objects(&path));
     file_system.damage_file("journal");
@@ -88,11 +87,10 @@ fn object_store_starts_without_a_record_that_only_the_cache_has() {
 
 /// With `data=journal`, ext4 accepts `O_DIRECT` and reads from the page cache.
 #[test]
+#[ignore = "mounts a loop device"]
 fn start_and_scrub_read_the_device_on_a_file_system_without_direct_reads() {
     for is_scrub in [false, true] {
-        let Some(file_system) = LoopFileSystem::mount_with_options("loop,data=journal") else {
-            return;
-        };
+        let file_system = LoopFileSystem::mount_with_options("loop,data=journal");
         let path = file_system.get_store_path();
         let store = create_objects(&path);
         // That moves the data from the file system's journal to its blocks.
@@ -113,8 +111,9 @@ fn start_and_scrub_read_the_device_on_a_file_system_without_direct_reads() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn checkpoint_store_starts_without_a_save_that_only_the_cache_has() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     let open_checkpoints = || {
         let store = CheckpointStore::open(&file_system.get_store_path()).unwrap();
         (store.load().unwrap().map(|checkpoint| checkpoint.snapshot.root()), store)
@@ -127,8 +126,9 @@ fn checkpoint_store_starts_without_a_save_that_only_the_cache_has() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn history_store_starts_without_an_item_that_only_the_cache_has() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     let path = file_system.get_store_path();
     HistoryStore::open(&path).unwrap().0.write(&create_write(0..1)).unwrap();
     file_system.damage_file("history");
@@ -136,8 +136,9 @@ fn history_store_starts_without_an_item_that_only_the_cache_has() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn durable_contents_of_a_file_are_those_on_the_device() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     drop(create_objects(&file_system.get_store_path()));
     file_system.damage_file("pages");
     let path = &disk::list_files(&file_system.get_store_path(), "pages")[0];
@@ -146,9 +147,10 @@ fn durable_contents_of_a_file_are_those_on_the_device() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn scrub_repairs_pages_and_journal_of_the_object_store_on_the_device() {
     for extension in ["pages", "journal"] {
-        let Some(file_system) = LoopFileSystem::mount_image() else { return };
+        let file_system = LoopFileSystem::mount_image();
         let store = create_objects(&file_system.get_store_path());
         file_system.damage_file(extension);
         let damaged_objects = store.scrub_versions(&mut None, u64::MAX).unwrap();
@@ -166,8 +168,9 @@ fn scrub_repairs_pages_and_journal_of_the_object_store_on_the_device() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn scrub_rewrites_a_checkpoint_that_is_damaged_on_the_device() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     let (path, genesis) = (file_system.get_store_path(), create_genesis(10));
     let store = CheckpointStore::open(&path).unwrap();
     store.save(&genesis).unwrap();
@@ -179,8 +182,9 @@ fn scrub_rewrites_a_checkpoint_that_is_damaged_on_the_device() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn scrub_finds_an_item_of_the_history_that_is_damaged_on_the_device() {
-    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let file_system = LoopFileSystem::mount_image();
     let (store, _) = HistoryStore::open(&file_system.get_store_path()).unwrap();
     let location = store.write(&create_write(0..1)).unwrap().entries[0].location;
     assert!(store.scrub_item(location).unwrap().is_some());
@@ -189,6 +193,7 @@ fn scrub_finds_an_item_of_the_history_that_is_damaged_on_the_device() {
 }
 
 #[test]
+#[ignore = "mounts a loop device"]
 fn store_opens_after_a_failed_sync_on_a_thinly_provisioned_device() {
     let directory = tempfile::tempdir().unwrap();
     // The image is sparse after the file system's metadata, so only data writes need space in the pool.
@@ -201,9 +206,7 @@ fn store_opens_after_a_failed_sync_on_a_thinly_provisioned_device() {
     );
     let handles = ["pool", "root"].map(|name| File::open(directory.path().join(name)).unwrap());
     run_script(&directory, "umount --lazy root; umount --lazy pool");
-    if !is_mounted {
-        return eprintln!("skipped: cannot mount a loop device");
-    }
+    assert!(is_mounted, "cannot mount an image in a tmpfs");
     let [filler_path, path] = handles
         .each_ref()
         .map(|handle| PathBuf::from(format!("/proc/self/fd/{}/data", handle.as_raw_fd())));

@@ -34,5 +34,22 @@ The last column comes from decoding the final corpus.
 | A compressed proposal | An overlong varint | Nothing signs or hashes it. The digest covers the expanded block |
 | A client's record | The flag for additional keys, with an empty list | A table from a peer must match the digest in a certified manifest |
 
+**Review.** A model that did not relax those properties read both decoders and their callers. **Neither second encoding can change a digest, a signature's meaning or an outcome.**
+
+| Value | Reasons |
+|---|---|
+| A compressed proposal | The varints are used only as decoded numbers, and one beyond its type is rejected. `expand_block` accepts a block only if it has the stated digest, which is what votes sign. The log and the responses to fetches have the expanded block. A leader can already describe one block by many lists of references, and a false list of copies costs only time. The frame's bytes and the expanded bytes are both charged |
+| A client's record | It is decoded only from a checkpoint's client tables, and is in no request or block. The root covers a table's bytes, not its values, so a second encoding has another root, which a certificate does not match. Correct replicas never write it, so they certify no table that has it |
+
+The second verdict depends on that last fact. An unchanged table keeps its bytes and a changed one is encoded again, so such a table in a certified checkpoint would be safe only while replicas agree on which tables changed.
+The first property is relaxed for a whole frame that has a compressed proposal. Frames without one still check the header and all other messages.
+
+**`RequestWithDigest`** is newer than the runs above. At `f2b1b6fa`, two targets ran for 120 s each from an empty corpus, on two shared cores and under the same cap. Neither failed or used over 35 MB.
+
+| Target | Inputs | Inputs of the final corpus that decode to `RequestWithDigest` |
+|---|---|---|
+| `worker_link` | 4.0 million | 25, of which 3 have base pages. Two are whole frames, and none of those has a further message |
+| `conversion` | 3.3 million | 8 |
+
 **Not covered.** Inputs of 4,096 bytes cannot show an expansion by a constant factor, as in [fetch-1](bugs/fetch-1-trimmed-pages-expand-in-the-decoder.md); `allocation.rs` among the property tests of `selex-types` bounds that.
 The values of key, trade and order tables have no target, since only the engine writes them. Nor has `archiver.id`.

@@ -220,6 +220,27 @@ A model reviewer that wrote none of these changes read the diff of each existing
 | `client_prefers_the_replica_of_its_own_site`, an expected failure | Replaced by `relaying_adds_no_delay_between_sites`, which is justified: it checks the latency that the bug caused. It has four sites instead of two, skips the first 20 calls, and allows a remote entry replica |
 | `distrusted_replicas_cost_no_polls…`, the helper of `large_replies.rs` | As strict. The first lost `should_panic` |
 
-That review ends at 23d53031. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which nobody else has checked.
+That review ends at 23d53031. The reviewer relaxed two properties of [fuzz targets](fuzzing.md), which a second model has since reviewed there.
 
 A model tester of the clients found the change of `stored_version_with_another_digest_is_reported_and_fetched` in 5a8c91de justified by its rule. It is as strict for stable versions, and does not cover the exemption of `Digest::LOST`.
+
+## Seeds before release 0.6
+
+A model developer traced the scenarios that still depended on their seed. Those of `entry_replicas.rs` ran with 30 other starts of their search for a seed.
+
+| Scenario | Failures | Cause | Now |
+|---|---|---|---|
+| `request_passes_f_censoring…` | 10 of 30 | The set-up: the request was accepted before the third censor. A censor can propose it as the leader, and so can a probed replica, to which the client sends it too. In 16 of the other 20, the third censor was chosen within 2 ms of the second. The traced one was [entry-3](bugs/entry-3-marker-of-a-new-connection.md), so the request was never sent to it. No call took over 216 ms | **Changed.** The client first asks for the time, and the test takes the first seed from `SELEX_SIM_SEED` on with which three replicas censor. The calls and the limit of 250 ms are the same: 0 of 60 |
+| `client_keeps_its_entry…` | 2 of 30 | The product, in both: entry-3. The trial fix left 0 of 60. A set-up that avoids entry-3 left 2 of 60, in which a polled replica's reply came first once more in the second round of calls. That is a [documented rule](../docs/admission.md#relayed-replies) | Unchanged, with its fixed seed. Allowing a second round would be weaker |
+| `proposals_omit…` | 1 of 30 | Two view timeouts. The replica that lacks the batches was the leader when the withholding began, and had nothing to propose until the client's fallback, about 100 ms later. The first timeout preceded every fetch. The scenario has two faults with f = 1 | Unchanged, with its fixed seed. Its count of fetches is weak evidence: 2 or 3 without withholding, and 2 to 5 with it |
+| `throttled_backlog_keeps_its_rate_while…` | 4 of 40 | The product: [K18](bugs/K18-client-at-its-reply-quota.md#the-reply-credit-with-other-seeds) | The same body, and an expected failure with further seeds |
+| `results_continue_while_links_of_1_mbit…` | 0 of 20 | 1,723 to 2,659 calls in a row fail, against the limit of 3,000 | Unchanged |
+| `writes_that_get_no_child…` | 0 of 30 | Its search for a seed skips only runs without a retry, in which no node overflowed | Unchanged |
+| `drained_coordinator_gets_no…` | 0 of 30 | It has included seed 4 since 294405e7, and passes with it | Unchanged |
+
+The tests in selex-store's `device.rs` passed without running if they could not mount a loop device. They now fail in that case and are marked `#[ignore]`, and `.ci/run` runs them if a trial mount succeeds.
+Tests in `containers.rs` and `output_files.rs` of margin/cli still return early without root or namespaces. `.ci/run` has root.
+
+`stored_outputs_of_a_replaced_outcome…`, `old_stable_checkpoints_cause_no_further_installs` and the two scenarios of simultaneous hangs now share their set-ups with expected failures. Their assertions, limits and seeds are the same.
+
+Three weaker tests from above have no seed, and are unchanged: `canonical.rs` follows a documented limit, no test forces a read-back to be ordered twice, and none covers the dashboard's two seconds for reconnecting.

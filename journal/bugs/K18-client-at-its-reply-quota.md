@@ -138,3 +138,12 @@ One client sent 80% of 2,000 calls/s to one object, and 30 or 300 clients sent t
 In its control, `long_backlog_drains_steadily_once_all_replicas_run`, the pauses end with the traffic. Whether real processes have that effect was not checked.
 
 A first test required half of an equal share for the owner in every 5 s. It was dropped, since the pauses caused no such dip in most seeds, and its control had one too.
+
+## The reply credit with other seeds
+
+`throttled_backlog_keeps_its_rate_while_ordering_takes_2_s` failed with 4 of seeds 1 to 40, with 5 or 6 s below 100 answers/s. The set-up is right, so this is open, and
+`throttled_backlog_keeps_its_rate_with_any_seed_while_ordering_takes_2_s` is the expected failure.
+
+Seed 28 was traced. The model's retained replies rose for 12 s, by about as many as it answered, until they filled the quota: the jitter orders the retries, so each session's oldest requests stayed open.
+The quota then stayed exceeded for about 20 s, with 3,000 to 5,600 refusals in most seconds, and the credit fell from 14,216 to 722. Each step of an acknowledgement takes a round of over 2 s.
+No fix was tried. Retrying a session's throttled requests in the order of their numbers might keep the quota from filling.

@@ -6,4 +6,7 @@
 
 **Likely cause,** by reading. A process blames only the requests that have a thread, which differ between workers, while an abort needs the votes of all replicas at once.
 
-**Test.** None fails. With 1 to 3 threads, 8 or 12 deadlocks and three seeds each, the simulator aborted all within the 75 s per request of `simultaneous_deadlocks_on_separate_workers_are_aborted`. The tester's runs ended before that limit.
+**Test.** `eight_deadlocks_on_six_threads_are_aborted_within_2_minutes` is the expected failure. With six seeds they take 65 to 242 s, where one deadlock takes 40 s.
+**It does not confirm the likely cause:** with twelve threads per worker they take 150 to 196 s, so most of that delay is record9-3's.
+
+With 1 to 3 threads, 8 or 12 deadlocks and three seeds each, the simulator aborted all within the 75 s per request of `simultaneous_deadlocks_on_separate_workers_are_aborted`. The tester's runs ended before that limit.

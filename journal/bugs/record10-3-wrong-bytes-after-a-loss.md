@@ -22,4 +22,7 @@ With real processes, the tester's script had no demotion and no report of damage
 
 **Cost.** 32 bytes per fetch. A replica whose own execution was wrong is now blamed only for its receipts, and no longer also for its bytes.
 
-**What remains,** by reading. A link of wire version 6 has no digests. A worker that keeps an old output only as an outdated copy logs it as damaged if it loads it after the stable checkpoint, which demotes nobody.
+**What remains.** A link of wire version 6 has no digests. `no_replica_is_blamed_for_the_outputs_of_a_replaced_outcome_while_one_has_wire_version_6` is the expected failure.
+If either holder of the old outputs has such links, each of the two counts 11 to 18 wrong responses of the other, with four seeds. The test shows that blame and not the demotion: each replica has only one accuser there.
+
+By reading, a worker that keeps an old output only as an outdated copy logs it as damaged if it loads it after the stable checkpoint, which demotes nobody.

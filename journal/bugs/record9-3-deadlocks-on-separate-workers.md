@@ -14,3 +14,4 @@ Stopping a retry once the announced evidence has a quorum was not built. A liar 
 With real processes they took 135 s, and had not finished after 600 s with a watchdog that ended the process at the first timeout. That is one run each.
 
 **What remains.** A request first times out on each worker of a replica, and the interruption of one request still ends the retries of others on its worker. Twelve deadlocks on three workers took 176 to 657 s.
+`twelve_deadlocks_on_three_workers_are_aborted_within_2_minutes` is the expected failure. With twelve threads per worker and six seeds they take 176 to 507 s, where one takes 40 s.

@@ -1,6 +1,6 @@
 # scale-2, scale-3: a slow rejoin in an overload, and a second demotion without a new fault
 
-**Found by** a model tester, in the runs of [the time profile](../time-profile-of-release-0.5.md). Both are fixed for the causes below. Those runs were not traced or repeated, so they may have had further causes.
+**Found by** a model tester, in the runs of [the time profile](../time-profile-of-release-0.5.md). Both are fixed for the causes below, but an overload still adds one install. Those runs were not traced or repeated, so they may have had further causes.
 
 ## scale-2
 
@@ -13,7 +13,7 @@ checkpoint until one covered its start, and the stable one is about 10 s old in 
 after 10 s without a newer one. A first timeout of 3 s left four installs, since late checkpoints become stable only about every 4 s.
 Taking that height at the start of the transfer skipped a checkpoint that was sufficient, and the rejoin took 3.7 s longer.
 
-**Tests.** `old_stable_checkpoints_cause_no_further_installs` delays checkpoint votes by 10 s. It has four installs before the replica builds a checkpoint without the fix, and allows two. Without the delay there is one, so an overload still adds one. `replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable` covers the timeout.
+**Tests.** `old_stable_checkpoints_cause_no_further_installs` delays checkpoint votes by 10 s. It has four installs before the replica builds a checkpoint without the fix, and allows two. Without the delay there is one, so an overload still adds one: `replica_that_restarts_while_checkpoints_are_late_installs_only_one` is the expected failure. `replica_installs_an_old_checkpoint_if_no_later_one_becomes_stable` covers the timeout.
 
 **Cost.** If checkpoints start to need such a replica's vote while it waits, they stop for up to 10 s. The rejoin still takes the age of the stable checkpoint. The simulator does not charge for an install, so it shows no gain in time.
 

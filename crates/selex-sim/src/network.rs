@@ -36,6 +36,8 @@ pub struct Conditions {
     pub checkpoint_vote_delay: Duration,
     /// Checkpoint votes and certificates to these replicas are lost.
     pub misses_checkpoints: ReplicaSet,
+    /// Fetch requests between these and other replicas lose their digests, as in wire version 6.
+    pub omits_fetch_digests: ReplicaSet,
 }
 
 impl Default for Conditions {
@@ -50,6 +52,7 @@ impl Default for Conditions {
             chunk_delay: Duration::ZERO,
             checkpoint_vote_delay: Duration::ZERO,
             misses_checkpoints: ReplicaSet::EMPTY,
+            omits_fetch_digests: ReplicaSet::EMPTY,
         }
     }
 }
@@ -164,6 +167,16 @@ impl Cluster {
         let (delivery, targets) = if recipient.replica == sender.replica {
             (Some(Delivery { message, delay: Duration::ZERO }), vec![node])
         } else {
+            let omitting = self.conditions.omits_fetch_digests;
+            let message = match message {
+                FetchMessage::RequestWithDigest { fetch_id, key, base, .. }
+                    if omitting.contains(sender.replica)
+                        || omitting.contains(recipient.replica) =>
+                {
+                    FetchMessage::Request { fetch_id, key, base }
+                }
+                message => message,
+            };
             let delivery = self.apply_behaviors(node, message, |behavior, sender, message| {
                 behavior.rewrite_fetch_message(sender, recipient.replica, message)
             });

@@ -31,13 +31,21 @@ fn get_seed() -> u64 {
 }
 
 fn create_identity(client: ClientId) -> Identity {
-    Identity::with_seed(ClusterId([0; 16]), client, SecretKey::from_seed([1; 32]), get_seed())
+    create_identity_with_seed(client, get_seed())
+}
+
+fn create_identity_with_seed(client: ClientId, seed: u64) -> Identity {
+    Identity::with_seed(ClusterId([0; 16]), client, SecretKey::from_seed([1; 32]), seed)
 }
 
 impl Fixture {
     fn new() -> Self {
-        let (identity, now) = (create_identity(ClientId(1)), Instant::now());
-        let secret = Digest::of_bytes(&get_seed().to_le_bytes());
+        Self::with_seed(get_seed())
+    }
+
+    fn with_seed(seed: u64) -> Self {
+        let (identity, now) = (create_identity_with_seed(ClientId(1), seed), Instant::now());
+        let secret = Digest::of_bytes(&seed.to_le_bytes());
         let mut tracker = Tracker::with_secret(Quorums { replica_count: 4 }, secret, now);
         for replica in ReplicaSet::all(4).iter() {
             tracker.handle_connected(replica, now);

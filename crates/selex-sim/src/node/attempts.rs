@@ -18,7 +18,8 @@ type TaskKey = (WorkerId, Sequence, Timestamp);
 pub(crate) struct Attempts {
     histories: BTreeMap<TaskKey, AttemptHistory>,
     is_stalling: bool,
-    is_spinning: bool,
+    /// The share of a core that each stalled execution uses.
+    cpu_percent: u32,
     /// The executions that have started and do not return.
     stalled: Vec<TaskKey>,
 }
@@ -78,7 +79,7 @@ impl Attempts {
     /// Returns what a watchdog sees of the stalled execution `key` after `elapsed_time`.
     fn get_progress(&self, key: TaskKey, elapsed_time: Duration) -> AttemptProgress {
         let attempt = Attempt { retry_count: self.get_retry_count(key), ..Attempt::default() };
-        let cpu_time = if self.is_spinning { elapsed_time } else { Duration::ZERO };
+        let cpu_time = elapsed_time.saturating_mul(self.cpu_percent) / 100;
         AttemptProgress { attempt, cpu_time, elapsed_time }
     }
 
@@ -139,7 +140,12 @@ impl Cluster {
 
     /// Makes the stalled executions of `replica` exceed their limit on CPU time instead.
     pub fn set_spinning(&mut self, replica: ReplicaId) {
-        self.get_node_mut(replica).attempts.is_spinning = true;
+        self.set_stalled_cpu_percent(replica, 100);
+    }
+
+    /// Makes each stalled execution of `replica` an endless loop that gets `cpu_percent` of a core.
+    pub fn set_stalled_cpu_percent(&mut self, replica: ReplicaId, cpu_percent: u32) {
+        self.get_node_mut(replica).attempts.cpu_percent = cpu_percent;
     }
 
     /// Restarts `worker` if it is stalled in the request. A replica's only worker is embedded.

@@ -229,9 +229,8 @@ fn restart_laggard_with_late_checkpoints() -> Cluster {
     cluster
 }
 
-/// See journal/bugs/scale-2-scale-3-restart-and-second-demotion.md.
-#[test]
-fn old_stable_checkpoints_cause_no_further_installs() {
+/// Returns how many checkpoints [`LAGGARD`] installs before one of its own becomes stable.
+pub fn count_installs_with_late_checkpoints() -> u64 {
     let mut cluster = restart_laggard_with_late_checkpoints();
     cluster.run_until(2 * CHECKPOINT_VOTE_DELAY, |cluster| {
         cluster.run_workload(100 * MILLISECOND, 50);
@@ -240,7 +239,13 @@ fn old_stable_checkpoints_cause_no_further_installs() {
             .then_some(())
             .ok_or("the replica has built no stable checkpoint".into())
     });
-    let install_count = cluster.get_status(LAGGARD).counters.state_sync_count;
+    cluster.get_status(LAGGARD).counters.state_sync_count
+}
+
+/// See journal/bugs/scale-2-scale-3-restart-and-second-demotion.md.
+#[test]
+fn old_stable_checkpoints_cause_no_further_installs() {
+    let install_count = count_installs_with_late_checkpoints();
     assert!(install_count <= 2, "{install_count} checkpoints were installed");
 }
 

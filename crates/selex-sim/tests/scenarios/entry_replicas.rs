@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use selex_sim::byzantine::{Behavior, FaultyEntry, Rewritten, Sender, send_at_once};
-use selex_sim::{AgreementKind, Operation};
+use selex_sim::{AgreementKind, Operation, RequestHandle};
 use selex_types::{ForwardedRequest, Refusal};
 
 use crate::*;
@@ -112,20 +112,35 @@ fn entry_replica_cannot_make_others_repeat_a_reply() {
     assert_eq!(cluster.get_submission(first).replies, expected);
 }
 
-#[test]
-fn request_passes_f_censoring_entry_replicas_in_a_row() {
-    let (mut cluster, _) = start_settled_cluster(3, AgreementKind::Model);
-    let (mut censors, write) = (ReplicaSet::EMPTY, Operation::write(OBJECT));
-    let first = cluster.submit_operation(CLIENT, write);
+/// Sends a write, and lets three entry replicas in a row censor it. Returns `None` if it is accepted earlier,
+/// as happens if the leader is a censor, or a probed replica, to which the client sends the request too.
+fn censor_write_at_three_entry_replicas(seed: u64) -> Option<(Cluster, RequestHandle)> {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+    // The client would otherwise skip a censor: journal/bugs/entry-3-marker-of-a-new-connection.md.
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.run_for(6 * SECOND);
+    let mut censors = ReplicaSet::EMPTY;
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let end = cluster.now() + SECOND;
     // Each new entry replica censors before the request has reached it.
     while censors.len() < 3 {
         let entry = cluster.get_entry_replica().unwrap();
         if censors.insert(entry) {
             cluster.add_behavior(entry, FaultyEntry::Withhold(cluster.get_replicas()));
         }
-        assert!(cluster.get_submission(first).result.is_none(), "{censors:?} did not censor");
+        if cluster.get_submission(request).result.is_some() {
+            return None;
+        }
+        assert!(cluster.now() < end, "the client does not leave the censors {censors:?}");
         cluster.run_for(MILLISECOND / 100);
     }
+    Some((cluster, request))
+}
+
+#[test]
+fn request_passes_f_censoring_entry_replicas_in_a_row() {
+    let censored = (Options::new(3).seed..).take(32).find_map(censor_write_at_three_entry_replicas);
+    let (mut cluster, first) = censored.expect("no request has reached three censors");
     let latency = measure_writes(&mut cluster, 100);
     let latency = latency.max(cluster.wait_for_answer(first).get_latency().unwrap());
     assert!(latency < 250 * MILLISECOND, "{latency:?}");

@@ -8,7 +8,7 @@ use crate::slow_ordering::{
     assert_results_continue_on_overloaded_links, count_errors, delay_log_writes, send_calls,
     start_cluster_with_short_attempts,
 };
-use crate::stalls::{expire_watchdogs, set_stalling};
+use crate::stalls::{assert_hangs_are_aborted_within, expire_watchdogs, set_stalling};
 use crate::*;
 
 /// See journal/bugs/leads-5-new-request-after-start.md.
@@ -61,6 +61,85 @@ fn blocked_request_is_aborted_while_a_replica_is_down() {
     let submission = cluster.get_submission(request);
     assert!(submission.get_answer().is_some(), "the blocked request has no outcome");
     assert_eq!(*submission.get_result(), Err(Failure::Aborted));
+}
+
+/// With a whole core each, they take 66 s.
+/// See journal/bugs/record9-2-endless-loops-erase-each-others-evidence.md.
+#[test]
+#[should_panic(expected = "were aborted in batches of 4")]
+fn four_endless_loops_with_a_fifth_of_a_core_each_are_aborted_within_2_minutes() {
+    let mut cluster = start_cluster(1);
+    cluster.get_replicas().iter().for_each(|replica| cluster.set_stalled_cpu_percent(replica, 20));
+    cluster.crash_replica(ReplicaId(3), DataLoss::None);
+    assert_hangs_are_aborted_within(cluster, 4, 4, 120 * SECOND);
+}
+
+/// One deadlock takes 40 s.
+fn assert_deadlocks_are_aborted_within_2_minutes(options: Options, request_count: u32) {
+    // Some schedules are faster.
+    for seed in 1..=6 {
+        let cluster = Cluster::start(Options { seed, ..options.clone() });
+        assert_hangs_are_aborted_within(
+            cluster,
+            request_count,
+            request_count as usize,
+            120 * SECOND,
+        );
+    }
+}
+
+/// See journal/bugs/record9-3-deadlocks-on-separate-workers.md.
+#[test]
+#[should_panic(expected = "were aborted in batches of 12")]
+fn twelve_deadlocks_on_three_workers_are_aborted_within_2_minutes() {
+    let options = Options { worker_count: 3, thread_count: 12, ..Options::new(1) };
+    assert_deadlocks_are_aborted_within_2_minutes(options, 12);
+}
+
+/// See journal/bugs/fixes9-4-more-deadlocks-than-threads.md.
+#[test]
+#[should_panic(expected = "were aborted in batches of 8")]
+fn eight_deadlocks_on_six_threads_are_aborted_within_2_minutes() {
+    let options = Options { worker_count: 2, thread_count: 3, ..Options::new(1) };
+    assert_deadlocks_are_aborted_within_2_minutes(options, 8);
+}
+
+/// See journal/bugs/record10-3-wrong-bytes-after-a-loss.md.
+#[test]
+#[should_panic(expected = "wrong_bytes")]
+fn no_replica_is_blamed_for_the_outputs_of_a_replaced_outcome_while_one_has_wire_version_6() {
+    for old_replica in ReplicaSet::all(4).iter().map(ReplicaSet::single) {
+        let (cluster, _) =
+            crate::lost_outcomes::replace_outcomes_of_stored_outputs(1, false, old_replica);
+        for replica in cluster.get_replicas().iter() {
+            assert_eq!(cluster.get_status(replica).peer_errors, []);
+        }
+    }
+}
+
+/// See journal/bugs/scale-2-scale-3-restart-and-second-demotion.md.
+#[test]
+#[should_panic(expected = "2 checkpoints were installed")]
+fn replica_that_restarts_while_checkpoints_are_late_installs_only_one() {
+    let install_count = crate::catch_up::count_installs_with_late_checkpoints();
+    assert!(install_count == 1, "{install_count} checkpoints were installed");
+}
+
+/// See journal/bugs/entry-3-marker-of-a-new-connection.md.
+#[test]
+#[should_panic(expected = "the correct entry replica was replaced")]
+fn client_keeps_its_correct_entry_replica_after_it_has_connected() {
+    // An entry replica stays if its echo is among the first f + 1.
+    for seed in 1..=10 {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+        cluster.run_for(SECOND / 4);
+        let entry = cluster.get_entry_replica().unwrap();
+        cluster.run_for(10 * SECOND);
+        assert!(
+            cluster.get_entry_replica() == Some(entry),
+            "the correct entry replica was replaced"
+        );
+    }
 }
 
 /// See journal/bugs/record10-1-memory-kill-needs-a-forced-abort.md.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use selex_service::add_key_tables;
 use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
-use selex_sim::{Ending, Operation, RequestHandle};
+use selex_sim::{Conditions, Ending, Operation, RequestHandle};
 use selex_types::{
     AccessMode, AdminCommand, Digest, Failure, IdempotencyKey, LossEvidence, NoResultCause,
     PeerMessage, Plan, Revision, Sequence,
@@ -654,42 +654,56 @@ fn request_loses_nothing_else_across_a_power_loss_once_its_input_is_unavailable(
 
 /// While a bucket has no holder, the other holders store the outputs of transfers that no checkpoint
 /// covers. After the loss of an input and a restart, those versions get other digests.
+/// Also returns the number of versions that the loss has damaged on each holder.
+pub(crate) fn replace_outcomes_of_stored_outputs(
+    seed: u64,
+    is_keyed: bool,
+    omits_fetch_digests: ReplicaSet,
+) -> (Cluster, u64) {
+    let mut cluster = Cluster::start(Options { seed, max_standby_count: 0, ..Options::new(1) });
+    cluster.set_conditions(Conditions { omits_fetch_digests, ..Conditions::default() });
+    cluster.wait_for_checkpoint();
+    let holders = cluster.get_maintainers(OBJECT);
+    let is_distant =
+        |&object: &ObjectId| cluster.get_maintainers(object).intersection(holders).is_empty();
+    let objects = Vec::from_iter((0..40).map(ObjectId).filter(is_distant));
+    let (&lost, intact_objects) = objects.split_first().unwrap();
+    holders.iter().for_each(|id| cluster.crash_worker(id, cluster.get_workers(id)[0]));
+    cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
+    for &object in intact_objects {
+        let transfer = Operation::new(AccessMode::Write, [lost, object]);
+        match is_keyed {
+            true => cluster.submit_with_key(CLIENT, transfer, &object.to_string()),
+            false => cluster.submit_operation(CLIENT, transfer),
+        };
+    }
+    cluster.run_for(5 * SECOND);
+    let holder = cluster.rank_replicas(lost)[0];
+    assert!(cluster.list_stored_versions(holder, intact_objects[0]).len() > 1);
+    let damaged_count = cluster.list_stored_versions(holder, lost).len() as u64;
+    cluster.lose_object(lost);
+    cut_power(&mut cluster);
+    for _ in 0..5 {
+        for &object in intact_objects {
+            cluster.submit_operation(CLIENT, Operation::write(object));
+        }
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    for replica in cluster.get_replicas().iter() {
+        assert!(cluster.get_status(replica).lost_objects.contains(&intact_objects[0]));
+    }
+    (cluster, damaged_count)
+}
+
 #[test]
 fn stored_outputs_of_a_replaced_outcome_count_as_neither_wrong_bytes_nor_damage() {
     for (seed, is_keyed) in (1..=4).zip([false, true].into_iter().cycle()) {
-        let mut cluster = Cluster::start(Options { seed, max_standby_count: 0, ..Options::new(1) });
-        cluster.wait_for_checkpoint();
-        let holders = cluster.get_maintainers(OBJECT);
-        let is_distant =
-            |&object: &ObjectId| cluster.get_maintainers(object).intersection(holders).is_empty();
-        let objects = Vec::from_iter((0..40).map(ObjectId).filter(is_distant));
-        let (&lost, intact_objects) = objects.split_first().unwrap();
-        holders.iter().for_each(|id| cluster.crash_worker(id, cluster.get_workers(id)[0]));
-        cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
-        for &object in intact_objects {
-            let transfer = Operation::new(AccessMode::Write, [lost, object]);
-            match is_keyed {
-                true => cluster.submit_with_key(CLIENT, transfer, &object.to_string()),
-                false => cluster.submit_operation(CLIENT, transfer),
-            };
-        }
-        cluster.run_for(5 * SECOND);
-        let holder = cluster.rank_replicas(lost)[0];
-        assert!(cluster.list_stored_versions(holder, intact_objects[0]).len() > 1);
-        let damaged_count = cluster.list_stored_versions(holder, lost).len() as u64;
-        cluster.lose_object(lost);
-        cut_power(&mut cluster);
-        for _ in 0..5 {
-            for &object in intact_objects {
-                cluster.submit_operation(CLIENT, Operation::write(object));
-            }
-            cluster.run_for(3 * SECOND);
-        }
-        cluster.wait_for_all_answers();
-        cluster.wait_for_checkpoint();
+        let (cluster, damaged_count) =
+            replace_outcomes_of_stored_outputs(seed, is_keyed, ReplicaSet::EMPTY);
         for replica in cluster.get_replicas().iter() {
             let status = cluster.get_status(replica);
-            assert!(status.lost_objects.contains(&intact_objects[0]));
             assert_eq!(status.peer_errors, [], "seed {seed}");
             assert!(status.worker_counters.damaged_object_count <= damaged_count, "seed {seed}");
         }

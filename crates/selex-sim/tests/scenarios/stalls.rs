@@ -194,14 +194,24 @@ fn timeout_on_one_worker_does_not_abort_the_accepted_result_of_another() {
 }
 
 /// Sends `request_count` requests that never return, `batch_size` at a time, and allows 75 s for each.
-fn assert_hanging_requests_are_aborted(
+fn assert_hanging_requests_are_aborted(cluster: Cluster, request_count: u32, batch_size: usize) {
+    assert_hangs_are_aborted_within(
+        cluster,
+        request_count,
+        batch_size,
+        request_count * 75 * SECOND,
+    );
+}
+
+pub fn assert_hangs_are_aborted_within(
     mut cluster: Cluster,
     request_count: u32,
     batch_size: usize,
+    timeout: Duration,
 ) {
     let replicas = cluster.get_replicas();
     set_stalling(&mut cluster, replicas, true);
-    let end = cluster.now() + request_count * 75 * SECOND;
+    let end = cluster.now() + timeout;
     let objects = Vec::from_iter((0..request_count.into()).map(ObjectId));
     for batch in objects.chunks(batch_size) {
         for &object in batch {

@@ -28,8 +28,8 @@ struct Backlog {
 
 impl Backlog {
     /// Starts three sessions of calls, each of which is refused once.
-    fn new(requests_per_second: u32, ordering_delay: Duration) -> Self {
-        let mut fixture = Fixture::new();
+    fn new(requests_per_second: u32, ordering_delay: Duration, seed: u64) -> Self {
+        let mut fixture = Fixture::with_seed(seed);
         let (mut calls, mut digests) = (BTreeMap::new(), Vec::new());
         for _ in 0..3 * SESSION_WINDOW {
             let request = fixture.prepare_request();
@@ -144,16 +144,23 @@ fn count_slow_seconds(answer_counts: &[usize]) -> usize {
 /// Doubling from one request per session takes 3 s here.
 #[test]
 fn throttled_backlog_beyond_the_reply_quota_keeps_its_rate() {
-    assert_backlog_keeps_its_rate(SECOND / 2);
+    assert_backlog_keeps_its_rate(SECOND / 2, get_seed());
 }
 
 #[test]
 fn throttled_backlog_keeps_its_rate_while_ordering_takes_2_s() {
-    assert_backlog_keeps_its_rate(2 * SECOND);
+    assert_backlog_keeps_its_rate(2 * SECOND, get_seed());
 }
 
-fn assert_backlog_keeps_its_rate(ordering_delay: Duration) {
-    let answer_counts = Backlog::new(2000, ordering_delay).drain_calls();
+/// About a tenth of the seeds fail. See journal/bugs/K18-client-at-its-reply-quota.md.
+#[test]
+#[should_panic(expected = "s below 100 answers/s")]
+fn throttled_backlog_keeps_its_rate_with_any_seed_while_ordering_takes_2_s() {
+    (3..=100).for_each(|seed| assert_backlog_keeps_its_rate(2 * SECOND, seed));
+}
+
+fn assert_backlog_keeps_its_rate(ordering_delay: Duration, seed: u64) {
+    let answer_counts = Backlog::new(2000, ordering_delay, seed).drain_calls();
     let slow_count = count_slow_seconds(&answer_counts);
     assert!(slow_count <= 4, "{slow_count} s below 100 answers/s: {answer_counts:?}");
 }
@@ -171,7 +178,7 @@ fn throttled_request_defers_no_later_call_of_its_session() {
 /// See journal/bugs/K18-client-at-its-reply-quota.md.
 #[test]
 fn retry_does_not_wait_for_the_backlog_of_another_client() {
-    let Backlog { mut fixture, calls, .. } = Backlog::new(1, SECOND);
+    let Backlog { mut fixture, calls, .. } = Backlog::new(1, SECOND, get_seed());
     let identity = create_identity(ClientId(2));
     let digest = fixture.send_request(&identity.prepare_request(Bytes::new()), Duration::MAX);
     fixture.deliver_refusals(0..4, digest, Refusal::NotReady);

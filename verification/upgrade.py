@@ -6,7 +6,6 @@ The replicas stop at different checkpoints, so each executes other requests of t
 import argparse
 import asyncio
 import random
-from contextlib import suppress
 
 from book import FIRM, OWNER, RESTRICTED_OWNER, write_import
 from checker import Call
@@ -69,13 +68,16 @@ class GatewayTraffic(Traffic):
         return call
 
 
-async def wait_until_ready_to_activate(cluster: Cluster) -> None:
-    """`upgrade activate` refuses until each process has started and reported its versions."""
+async def activate_revision(cluster: Cluster) -> None:
+    """Repeats `upgrade activate` while a process has not reported its versions."""
     while True:
-        with suppress(ChildProcessError):
-            output = await cluster.run_program("upgrade", "show", "--cluster", cluster.directory)
-            if "All replicas are ready" in output:
-                return
+        try:
+            return await cluster.administer_cluster("upgrade", "activate", 5)
+        except ChildProcessError as error:
+            if "not all replicas report" not in str(error):
+                raise
+            # The command has sent no request.
+            cluster.administrative_calls.pop()
         await asyncio.sleep(0.1)
 
 
@@ -128,8 +130,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
             print("healthy after the wipes")
             await asyncio.gather(*traffic.tasks)
 
-    await asyncio.wait_for(wait_until_ready_to_activate(cluster), SCENARIO_TIMEOUT_S)
-    await cluster.administer_cluster("upgrade", "activate", 5)
+    await asyncio.wait_for(activate_revision(cluster), SCENARIO_TIMEOUT_S)
     sender.cancel()
     return await record_history(cluster, options, wipe_replicas, History(traffic.calls))
 

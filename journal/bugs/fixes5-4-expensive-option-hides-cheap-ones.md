@@ -13,3 +13,4 @@ The ratio alone passed options near their expiry (fixes7-2). So an array that lo
 **Test.** `expensive_option_does_not_hide_cheap_ones_without_the_multiplier`.
 
 **Open.** If all such rows are far out of the money, and their model's price is under half of the market's, they still pass. The market data has neither an underlying nor a price increment.
+`option_far_out_of_the_money_without_its_multiplier_is_doubtful` is the expected failure.

@@ -151,6 +151,16 @@ fn future_with_a_reversed_sign_is_doubtful() {
     assert!(!doubts.is_empty(), "the reversed sign is undetected");
 }
 
+/// See journal/bugs/fixes5-4-expensive-option-hides-cheap-ones.md.
+#[test]
+#[should_panic(expected = "the cheap option's missing multiplier is undetected")]
+fn option_far_out_of_the_money_without_its_multiplier_is_doubtful() {
+    let expensive = (Call, 34_865, 100, 2_400_000, 4_900_000);
+    assert_eq!(list_doubts(&[expensive, (Call, 453, 100, 15_000, 900_000)]), [""; 0]);
+    let doubts = list_doubts(&[expensive, (Call, 453, 100, 150, 9_000)]);
+    assert!(!doubts.is_empty(), "the cheap option's missing multiplier is undetected");
+}
+
 #[test]
 #[should_panic(expected = "the missing multiplier is undetected")]
 fn array_without_a_multiplier_of_two_is_doubtful() {

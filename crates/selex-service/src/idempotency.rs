@@ -149,7 +149,7 @@ impl<'a> KeyedRequest<'a> {
     }
 
     /// A key without one of the caller's roles binds it only by the same operation. If it was denied that,
-    /// it binds only keys that lack a role too, since the caller may be that key after a change of its client's roles.
+    /// it binds only a caller that may be the same key, after its client has gained a role.
     fn is_bound_by(&self, evidence: &Evidence) -> bool {
         let Some(roles) = evidence.get_limited_roles() else { return true };
         let sender = Caller { roles, ..self.context.caller };
@@ -158,9 +158,10 @@ impl<'a> KeyedRequest<'a> {
             Err(failure) => !failure.is_from_execution() && self.lacks_role(sender),
             Ok(_) => false,
         };
+        let may_be_sender = self.context.key_use.has_fewer_roles
+            && has_roles(self.service, self.context.caller, roles);
         has_roles(self.service, sender, self.context.caller.roles)
-            || self.has_fingerprint(&evidence.fingerprint)
-                && (self.context.key_use.has_fewer_roles || !is_denied())
+            || self.has_fingerprint(&evidence.fingerprint) && (may_be_sender || !is_denied())
     }
 
     /// Returns whether `caller` could not send the operation even without its restrictions.

@@ -924,6 +924,17 @@ fn limited_key_keeps_its_rejection_after_its_client_gains_the_role() {
     assert_eq!(repeat, rejection);
 }
 
+#[test]
+fn denial_of_a_limited_key_does_not_bind_one_with_other_roles() {
+    let mut server = Server::new(ObjectId(7), 8);
+    server.failure = Some(Failure::Service("denied".into()));
+    server.call_with_roles(1, b"a").unwrap_err();
+    server.failure = None;
+    server.call_with_roles(2, b"a").unwrap();
+    assert!(matches!(server.call_with_roles(3, b"a"), Err(Failure::Repeated { .. })));
+    assert_eq!(server.count_appended_bytes(), 1);
+}
+
 /// See journal/bugs/clients6-2-rejection-ends-when-a-role-returns.md.
 #[test]
 #[should_panic(expected = "the idempotency key is used again")]

@@ -252,6 +252,11 @@ impl<S: ResultSender> Tracker<S> {
             downlink.abandoned.push_back((now, std::mem::take(&mut pending.window_bytes)));
         }
         downlink.close_request(pending);
+        // A burst of small replies has grown the window without testing the link.
+        let is_idle = downlink.open_bytes == 0 && downlink.queue.is_empty();
+        if is_idle && reply_bytes.is_some() && downlink.has_small_replies() {
+            downlink.filled_at = None;
+        }
         self.expire_downlink_state(now);
     }
 

@@ -282,3 +282,34 @@ fn steady_mixed_reads_recover_after_a_stall_of_the_downlink() {
     assert_eq!(count_failures(&mut cluster, &before[200..400]), 0, "the control fails");
     assert_eq!(count_failures(&mut cluster, &after), 0, "reads fail after the stall");
 }
+
+/// See journal/bugs/fixes13-1-small-replies-open-a-filled-window.md.
+#[test]
+fn batch_of_small_replies_leaves_no_window_to_the_next_batch_on_a_filled_link() {
+    let mut cluster = start_cluster_after_tiny_reply(1_250_000);
+    for (count, ending) in [(30, Ending::Reply), (100, Ending::ReplyWithRevision)] {
+        let reply = (64 << 10, ending);
+        let handles = send_paced_reads(&mut cluster, count, reply, Duration::ZERO, 10 * SECOND);
+        assert_eq!(count_failures(&mut cluster, &handles), 0);
+    }
+    send_large_reads(&mut cluster, 100);
+    cluster.run_for(SECOND);
+    let delay = cluster.get_client_downlink_delay();
+    assert!(delay < 2 * SECOND, "the last batch has filled the link for {delay:?}");
+}
+
+/// See journal/bugs/fixes13-2-refusals-just-after-a-stall.md.
+#[test]
+#[should_panic(expected = "reads are refused after the stall")]
+fn bursts_of_short_reads_succeed_as_soon_as_a_stall_has_ended() {
+    let mut cluster = start_cluster_after_tiny_reply(u64::MAX);
+    let [before, _, _, _, after] =
+        [u64::MAX, 4_000_000, 4_000_000, u64::MAX, u64::MAX].map(|bytes_per_second| {
+            cluster.set_client_downlink_speed(bytes_per_second);
+            let handles = send_short_reads(&mut cluster, 40, Duration::ZERO);
+            cluster.run_for(SECOND / 2);
+            handles
+        });
+    assert_eq!(count_failures(&mut cluster, &before), 0, "the control fails");
+    assert_eq!(count_failures(&mut cluster, &after), 0, "reads are refused after the stall");
+}

@@ -103,6 +103,14 @@ pub fn lock_file(path: &Path) -> io::Result<File> {
     file.lock().map(|()| file)
 }
 
+/// Sets the times of `path` to the present, which needs write access but not its ownership.
+pub fn touch_file(path: &Path) -> io::Result<()> {
+    use rustix::fs::{Timespec, Timestamps, UTIME_NOW, utimensat};
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
+}
+
 /// Returns whether a file system is mounted at `path`, which no rename can then replace.
 pub fn is_mount_point(path: &Path) -> bool {
     statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
@@ -139,6 +147,20 @@ mod tests {
         std::fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
         lock_directory(&path).unwrap();
         assert_eq!(get_mode(), 0o750);
+    }
+
+    #[test]
+    fn user_touches_a_writable_file_of_another_owner() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_permissions(Permissions::from_mode(0o666)).unwrap();
+        file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
+        let touch_as_other_user = || {
+            // This changes only the thread's user, and only for root.
+            _ = rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(65534));
+            touch_file(file.path()).unwrap();
+        };
+        std::thread::scope(|scope| scope.spawn(touch_as_other_user).join().unwrap());
+        assert!(file.path().metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH);
     }
 
     #[test]

@@ -2,10 +2,9 @@
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use selex_config::ClusterDirectory;
-use selex_filesystem::{lock_directory, sync_open_directory};
+use selex_filesystem::{lock_directory, sync_open_directory, touch_file};
 use selex_types::{ArchivedRange, CheckpointHeader, HistoryPosition, Rules, Sequence};
 use tempfile::TempPath;
 
@@ -13,7 +12,7 @@ use super::Attachment;
 use super::history_file::{
     FORMAT, HistoryHeader, HistoryReader, get_file_path, list_history_files,
 };
-use super::identity::ArchiveIdentity;
+use super::identity::{ArchiveIdentity, get_identity_path};
 use super::superseding::DivergedFiles;
 use crate::RemoteCluster;
 use crate::datasets::{find_activated_content, get_dataset_path};
@@ -101,11 +100,6 @@ impl Archiver {
         let base_sequence = first_header.map_or(position, |header| header.base).sequence;
         let first_checkpoint = first_header.map_or(&checkpoint, |header| &header.checkpoint);
         let began_unnamed = !first_checkpoint.manifest.control.rules.revision.has_archiver_table();
-        // It is the oldest file, so a deletion by age takes it first.
-        let own = ClusterDirectory::new(directory);
-        if !own.get_cluster_path().exists() {
-            own.save_cluster(&create_cluster_config(first_checkpoint, cluster.id()))?;
-        }
         Ok(Self {
             cluster,
             directory: directory.into(),
@@ -259,9 +253,7 @@ impl Archiver {
                 self.cluster.download_dataset(&self.directory, content, || {}).await?;
                 // Files are deleted by age, and an earlier activation may have written this one.
                 let path = get_dataset_path(&self.directory, content);
-                let touch = |file: File| file.set_modified(SystemTime::now());
-                let result = File::open(&path).and_then(touch);
-                result.map_err(OperationError::from_io("set the modification time of", &path))?;
+                touch_file(&path).map_err(OperationError::from_io("touch", &path))?;
             }
         }
         Ok(())
@@ -370,6 +362,11 @@ fn publish_file(
     directory: &Path,
     handle: &File,
 ) -> Result<()> {
+    // A deletion by age must not take these. The archive does not need to have or to write them.
+    for path in [get_identity_path(directory), ClusterDirectory::new(directory).get_cluster_path()]
+    {
+        _ = touch_file(&path);
+    }
     let path = get_file_path(directory, header.get_end().sequence);
     let result = file.persist(&path).map_err(Into::into).and_then(|()| sync_open_directory(handle));
     result.map_err(OperationError::from_io("create", &path))

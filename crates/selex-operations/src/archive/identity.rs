@@ -86,7 +86,7 @@ fn truncate_digest(digest: Digest) -> ArchiverId {
     ArchiverId(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
-fn get_identity_path(directory: &Path) -> PathBuf {
+pub(super) fn get_identity_path(directory: &Path) -> PathBuf {
     directory.join(FILE_NAME)
 }
 

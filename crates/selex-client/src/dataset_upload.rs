@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use selex_types::DatasetVersion;
+use selex_types::{DatasetVersion, Digest};
 
 use crate::{ActiveDataset, CallContext, Client, DatasetCallError, Identity, UploadStep};
 
@@ -48,12 +48,13 @@ impl DatasetUpload<'_> {
     }
 
     /// Like [`Self::send`], for a file that was compared with the active version. It fails instead of
-    /// replacing another version than `expected`, which is `None` if none was active.
+    /// replacing another version than `expected`, which is `None` if none was active, or if the file no longer has `digest`.
     pub async fn replace_version(
         self,
         expected: Option<DatasetVersion>,
+        digest: Digest,
     ) -> Result<ActiveDataset, DatasetCallError> {
-        self.client.send_dataset(self, Some(expected)).await
+        self.client.send_dataset(self, Some((expected, digest))).await
     }
 }
 

@@ -94,11 +94,11 @@ impl Client {
         self.send_dataset(upload, None).await
     }
 
-    /// Without `expected_active`, the file replaces any version.
+    /// `reviewed` has the active version and the digest of the file, if those were compared.
     pub(crate) async fn send_dataset(
         &self,
         upload: DatasetUpload<'_>,
-        expected_active: Option<Option<DatasetVersion>>,
+        reviewed: Option<(Option<DatasetVersion>, selex_types::Digest)>,
     ) -> Result<ActiveDataset> {
         let DatasetUpload { identity, name, path, idle_timeout, context, report_progress, .. } =
             upload;
@@ -109,6 +109,10 @@ impl Client {
         let hashing = run_blocking(move || DatasetFile::hash_source(&path, report_hashing));
         let file = run_upload_step(&context, hashing).await?;
         let file = Arc::new(file.map_err(|error| DatasetCallError::Invalid(error.to_string()))?);
+        if reviewed.is_some_and(|(_, digest)| digest != file.content().digest) {
+            let cause = "the file has changed since it was checked, and was not uploaded";
+            return Err(DatasetCallError::Invalid(cause.into()));
+        }
         let command = AdminCommand::StageDataset { name: name.into(), content: file.content() };
         let staged_at =
             self.order_command(identity, command, context.start_step(idle_timeout)).await?;
@@ -131,7 +135,7 @@ impl Client {
             return Ok(ActiveDataset { version, sequence: staged_at });
         };
         // A later change of the active version unstages `version`, so the activation then fails.
-        if let Some(expected) = expected_active {
+        if let Some((expected, _)) = reviewed {
             let listing = self.list_datasets(identity, idle_timeout);
             let entries = run_upload_step(&context, listing).await??;
             let entry = entries.iter().find(|entry| entry.name == name);

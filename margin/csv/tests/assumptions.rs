@@ -215,10 +215,10 @@ fn side_column_is_not_taken_for_a_description() {
     for name in ["Long/Short Description", "long_short_name", "Trade Short/Long Note"] {
         assert_error(import_side(name), "an unknown column may change the row's meaning");
     }
-    for name in ["# side", "#B/S"] {
+    for name in ["# side", "#B/S", "# Long/Short Description", "# Buy/Sell Indicator"] {
         assert_error(import_side(name), "may mark the header as a comment");
     }
-    for name in ["short_name", "#unused_side", "#"] {
+    for name in ["short_name", "#unused_side", "#", "# venue"] {
         import_side(name).unwrap();
     }
     let text = "portfolio,instrument,quantity,side,long_short_name\n7,0,5,S,Short\n";
@@ -231,7 +231,8 @@ fn multiplier_whose_point_may_mark_thousands_is_refused() {
         let result = import_prices(",multiplier", &format!("0,38500,{multiplier}"));
         assert_error(result, "the point may mark thousands or a fraction");
     }
-    for row in ["0,38500,1.1250,USD", "0,38500,0.001,USD", "0,385.5,1.000,USD"] {
+    for row in ["0,38500,1.1250,USD", "0,38500,0.001,USD", "0,38500,1e-3,USD", "0,385.5,1.000,USD"]
+    {
         import_prices(",multiplier,currency", row).unwrap();
     }
     let prices = b"instrument,price,multiplier\n0,38500,1.125\n";

@@ -35,6 +35,19 @@ fn filler_is_not_an_offset_group() {
 }
 
 #[test]
+fn warning_names_every_offset_group() {
+    let rows = Vec::from_iter(
+        ('A'..='T').enumerate().map(|(index, class)| format!("{class},G{},-9%,9%", index / 2)),
+    );
+    let warnings =
+        import_groups(&Vec::from_iter(rows.iter().map(String::as_str))).unwrap().warnings;
+    assert!(
+        (0..10).all(|index| warnings.contains(&format!("offset_group G{index};"))),
+        "{warnings}"
+    );
+}
+
+#[test]
 fn classes_of_an_offset_group_have_the_same_number_of_scenarios() {
     let rows = ["A,EQ,-8%,8%", "B,EQ,-8%,-4%,4%,8%"];
     let expected = "class A has 2 scenarios, but another of the offset_group EQ has 4";

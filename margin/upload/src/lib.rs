@@ -31,6 +31,8 @@ struct Review {
     copy: Option<TemporaryFile>,
     /// The version that the arrays were compared with.
     active_version: Option<DatasetVersion>,
+    /// That of the bytes to upload.
+    digest: Digest,
 }
 
 /// Refuses risk arrays that would have no effect, or that contradict the market data. Arrays that name no
@@ -39,10 +41,10 @@ pub async fn upload_dataset(upload: DatasetUpload<'_>) -> Result<UploadReport> {
     if upload.name != RISK_ARRAYS_DATASET {
         return upload_unused_dataset(upload).await;
     }
-    let Review { summary, warnings, copy, active_version } =
+    let Review { summary, warnings, copy, active_version, digest } =
         run_upload_step(&upload.context, review_arrays(&upload)).await??;
     let path = copy.as_ref().map_or(upload.path, TemporaryFile::path);
-    let active = DatasetUpload { path, ..upload }.replace_version(active_version).await?;
+    let active = DatasetUpload { path, ..upload }.replace_version(active_version, digest).await?;
     Ok(UploadReport { active, summary: Some(summary), warnings })
 }
 
@@ -102,7 +104,8 @@ async fn review_arrays(upload: &DatasetUpload<'_>) -> Result<Review> {
         let copy = tail_count.map(|_| TemporaryFile::create(&temp_dir(), &bytes)).transpose();
         let copy = copy
             .map_err(|error| refuse_file(format_args!("cannot write a temporary file: {error}")))?;
-        Result::Ok(Review { summary: arrays.to_string(), warnings, copy, active_version })
+        let digest = tail_count.map_or(digest, |_| Digest::of_bytes(&bytes));
+        Result::Ok(Review { summary: arrays.to_string(), warnings, copy, active_version, digest })
     });
     review.await
 }

@@ -112,14 +112,51 @@ fn upload_keeps_the_tail_count_unless_it_names_one() {
     workspace.run_command("dataset upload risk_arrays arrays.bin");
 }
 
+/// Writes the example's arrays without their last scenario to `cut.csv`.
+fn write_cut_arrays(workspace: &Workspace) {
+    let text = fs::read_to_string(format!("{EXAMPLES_DIRECTORY}/options/risk_arrays.csv")).unwrap();
+    let rows = text.lines().map(|row| row.rsplit_once(',').unwrap().0.to_owned() + "\n");
+    fs::write(workspace.get_path("cut.csv"), String::from_iter(rows)).unwrap();
+}
+
+#[tokio::test]
+async fn file_that_is_replaced_during_its_upload_is_not_activated_unchecked() {
+    let source = format!("{EXAMPLES_DIRECTORY}/options");
+    let workspace = Workspace::with_cluster(&format!("--replicas 4 --import {source}"));
+    write_cut_arrays(&workspace);
+    let convert_arrays = |name: &str| {
+        workspace.run_command(&format!("convert-arrays {name} --output arrays.bin --tail-count 3"))
+    };
+    convert_arrays(&format!("{source}/risk_arrays.csv"));
+    let directory = workspace.get_directory();
+    let client = Client::open(directory.path(), ClientOptions::default()).unwrap();
+    let (key_path, path) =
+        (directory.get_client_key_path("administrator"), workspace.get_path("arrays.bin"));
+    let identity = client.load_identity(&key_path).unwrap();
+    let mut upload = std::pin::pin!(selex_margin_upload::upload_dataset(DatasetUpload {
+        client: &client,
+        identity: &identity,
+        name: "risk_arrays",
+        path: &path,
+        idle_timeout: 4 * TIMEOUT,
+        context: CallContext::new(std::time::Duration::MAX),
+        is_confirmed: false,
+        report_progress: Box::new(|_, _, _| ()),
+    }));
+    // It reads the file, and then waits for the cluster.
+    tokio::time::timeout(std::time::Duration::from_secs(1), &mut upload).await.unwrap_err();
+    convert_arrays("cut.csv");
+    let _cluster = workspace.start_cluster();
+    let error = upload.await.unwrap_err().to_string();
+    assert!(error.contains("has changed") || error.contains("only 79 scenarios"), "{error}");
+}
+
 #[test]
 fn upload_with_fewer_scenarios_needs_confirmation() {
     let source = format!("{EXAMPLES_DIRECTORY}/options");
     let workspace = Workspace::with_cluster(&format!("--replicas 4 --import {source}"));
     let _cluster = workspace.start_cluster();
-    let text = fs::read_to_string(format!("{source}/risk_arrays.csv")).unwrap();
-    let rows = text.lines().map(|row| row.rsplit_once(',').unwrap().0.to_owned() + "\n");
-    fs::write(workspace.get_path("cut.csv"), String::from_iter(rows)).unwrap();
+    write_cut_arrays(&workspace);
     for flag in ["", "--tail-count 2"] {
         workspace.run_command(&format!("convert-arrays cut.csv --output cut.bin {flag}"));
         workspace.assert_error("dataset upload risk_arrays cut.bin", "has only 79 scenarios");

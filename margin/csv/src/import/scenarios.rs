@@ -117,21 +117,21 @@ fn check_offset_groups(
     for class in classes {
         class.offset_group.iter().for_each(|group| groups.entry(group).or_default().push(class));
     }
+    // A column without an empty cell may have any filler. It is one warning, since a report omits further ones.
+    if !classes.is_empty() && classes.iter().all(|class| class.offset_group.is_some()) {
+        let descriptions = groups.iter().map(|(group, members)| {
+            let names = Vec::from_iter(members.iter().map(|class| class.name.to_string()));
+            format!("{} offset each other in the offset_group {group}; ", names.join(", "))
+        });
+        let message = String::from_iter(descriptions) + "only an empty cell means no group";
+        source.warnings.add_file_error(&path, "group", message);
+    }
     for (group, members) in groups {
         // Such a group has no effect, so its name is probably misspelled.
         if members.len() == 1 {
             let message =
                 format_args!("only one class has the offset_group {group}; correct or remove it");
             source.errors.add_file_error(&path, "group", message);
-        }
-        // A column without an empty cell may have any filler.
-        if classes.iter().all(|class| class.offset_group.is_some()) {
-            let names =
-                Vec::from_iter(members.iter().map(|class| class.name.to_string())).join(", ");
-            let message = format_args!(
-                "{names} offset each other in the offset_group {group}; only an empty cell means no group"
-            );
-            source.warnings.add_file_error(&path, "group", message);
         }
         let max_count = members.iter().map(|class| class.count_scenarios()).max().unwrap_or(0);
         // A class without scenarios can have no instrument.

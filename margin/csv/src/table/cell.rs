@@ -233,7 +233,8 @@ impl<'a> Cell<'a> {
     pub fn check_fraction(self) -> Option<()> {
         let is_ambiguous = self.format.is_mark_assumed
             && !self.row.is_export
-            && DecimalMark::infer(self.bytes()).is_none();
+            && DecimalMark::infer(self.bytes()).is_none()
+            && !self.bytes().iter().any(|byte| byte.eq_ignore_ascii_case(&b'e'));
         if is_ambiguous && self.parse_measurement()?.0.scale == 3 {
             return self.reject(
                 "the point may mark thousands or a fraction; write only digits, or a fourth decimal",

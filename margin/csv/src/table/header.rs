@@ -203,7 +203,12 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
 fn check_comment_mark(names: &ByteRecord, absent: &[&Column]) -> Result<(), String> {
     let first = String::from_utf8_lossy(&names[0]);
     let unmarked = ByteRecord::from(vec![first.trim().trim_start_matches('#')]);
-    match absent.iter().find(|column| !find_fields(&unmarked, column).is_empty()) {
+    let words = Vec::from_iter(split_words(&first));
+    let is_named = |column: &&&Column| {
+        !find_fields(&unmarked, column).is_empty()
+            || first.trim().starts_with("# ") && has_alias_words(column, &words)
+    };
+    match absent.iter().find(is_named) {
         Some(Column { name, .. }) => Err(format!(
             "the # of {first:?} may mark the header as a comment; remove it to import that column, or \
              name the column #unused_{name} to ignore it"
@@ -227,10 +232,7 @@ fn is_ignored(
     };
     let words: Vec<_> = split_words(name).collect();
     // The words of an alias such as `long_short` may each be a qualifier.
-    let has_absent_alias = absent
-        .iter()
-        .flat_map(|column| column.aliases)
-        .any(|alias| alias.contains('_') && split_words(alias).all(|word| words.contains(&word)));
+    let has_absent_alias = absent.iter().any(|column| has_alias_words(column, &words));
     name.starts_with('#')
         || is_among(ignored_columns, name)
         || words.split_last().is_some_and(|(last, stem)| {
@@ -240,6 +242,12 @@ fn is_ignored(
                     || is_known(ignored_columns)
                     || is_known(present_names))
         })
+}
+
+/// Returns whether `words` include all words of an alias of `column` that has several.
+fn has_alias_words(column: &Column, words: &[String]) -> bool {
+    let mut aliases = column.aliases.iter().filter(|alias| alias.contains('_'));
+    aliases.any(|alias| split_words(alias).all(|word| words.contains(&word)))
 }
 
 fn is_listed(word: &str, lists: &[&[&str]]) -> bool {

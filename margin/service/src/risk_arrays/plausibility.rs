@@ -145,7 +145,12 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
         match groups.get(&array.multiplier).filter(|_| !array.instrument.terms.is_expired) {
             None => findings.push(create_finding(FindingKind::Expired)),
             Some(group) if !array.is_option() => {
-                findings.extend(check_linear(array, group, unit).map(create_finding));
+                findings.extend(check_linear(array, group, unit).map(|verdict| match verdict {
+                    Verdict::Definite(kind) => create_finding(kind),
+                    Verdict::Unusual(kind) => {
+                        ArrayFinding { is_outlier: true, ..create_finding(kind) }
+                    }
+                }));
             }
             Some(group) => match check_option(array, group, skew_percent, unit) {
                 Some(Verdict::Definite(kind)) => findings.push(create_finding(kind)),
@@ -165,23 +170,27 @@ pub(super) fn check_arrays(arrays: &[ListedArray], market: &MarketData) -> Vec<A
 
 enum Verdict {
     Definite(FindingKind),
-    /// A few options of a correct chain have such an array, as where volatility offsets the price's move.
+    /// A few instruments of a correct group have such an array, as where volatility offsets an option's move.
     Unusual(FindingKind),
 }
 
-fn check_linear(array: &ListedArray, group: &Group, unit: Unit) -> Option<FindingKind> {
+fn check_linear(array: &ListedArray, group: &Group, unit: Unit) -> Option<Verdict> {
     let (amount, class_amount) = (array.get_size(), array.reference);
-    // One instrument with an extreme scenario must not hide the others.
-    let is_unscaled = array.fits_one_unit() && 2 * group.unscaled_linear_count > group.linear_count;
-    match array.extremes {
-        Extremes { gain: 0, .. } => Some(FindingKind::NoGain),
-        Extremes { loss: 0, .. } => Some(FindingKind::NoLoss),
-        _ if amount * MAX_CLASS_RATIO < class_amount || is_unscaled => {
-            let [amount, class_amount] = [amount, class_amount].map(|it| unit.format_amount(it));
-            Some(FindingKind::BelowClass { amount, class_amount })
+    let create_kind = || {
+        let [amount, class_amount] = [amount, class_amount].map(|it| unit.format_amount(it));
+        FindingKind::BelowClass { amount, class_amount }
+    };
+    Some(match array.extremes {
+        Extremes { gain: 0, .. } => Verdict::Definite(FindingKind::NoGain),
+        Extremes { loss: 0, .. } => Verdict::Definite(FindingKind::NoLoss),
+        _ if amount * MAX_CLASS_RATIO < class_amount => Verdict::Definite(create_kind()),
+        _ if !array.fits_one_unit() => return None,
+        // One instrument with an extreme scenario must not hide the others.
+        _ if 2 * group.unscaled_linear_count > group.linear_count => {
+            Verdict::Definite(create_kind())
         }
-        _ => None,
-    }
+        _ => Verdict::Unusual(create_kind()),
+    })
 }
 
 fn check_option(

@@ -186,6 +186,16 @@ fn future_without_the_multiplier_is_doubtful_although_a_scenario_exceeds_its_cla
     assert_eq!(list_doubts(&[2, 8, 8].map(|percent| create_future(10, percent, true))), [""; 0]);
 }
 
+#[test]
+fn futures_without_the_multiplier_get_a_warning_among_as_many_with_it() {
+    let rows =
+        [false, false, true, true].map(|has_multiplier| create_future(10, 9, has_multiplier));
+    assert_eq!(
+        Vec::from_iter(list_findings(&rows).iter().map(ArrayFinding::get_label)),
+        ["below class"; 2]
+    );
+}
+
 /// The same bytes are right for scenarios of up to 4.4%.
 #[test]
 #[should_panic(expected = "the missing multiplier is undetected")]

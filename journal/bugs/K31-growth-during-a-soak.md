@@ -47,3 +47,18 @@ The whole hour ran at 1,000 requests/s with relayed replies, its data in memory,
 For 33 minutes, the largest replica had 491 to 658 MB, and the cluster 2.0 to 3.0 cores. At the highest load averages, the execution threads then got too little CPU time, and the run became an overload as in [K18](K18-client-at-its-reply-quota.md).
 It accepted 305 to 639/s for its last 24 minutes, and 572,460 calls were still open 300 s later. Only 8,267 replies could be checked, without a violation.
 With that backlog, a replica had up to 2.7 GB, and a request cost 266 KB of disk writes instead of 24 KB. The likely cause, not traced, is that each checkpoint has the replies which their clients cannot yet acknowledge.
+
+## On 71be9ed2, with reserved cores
+
+The whole hour ran at 1,000 requests/s with 60 faults, its data in memory, and five cores that other processes did not get. All 3,681,935 replies were right. The p99 was 37 ms, and the longest wait 254 ms.
+
+| Minutes | A replica's CPU time per request, µs | Largest memory of a replica, MB | Fetched per request, KB | Written per request, KB |
+|---|---|---|---|---|
+| 1 to 10 | 668 | 600 | 2.4 | 19 |
+| 11 to 20 | 706 | 600 | 3.4 | 28 |
+| 21 to 30 | 707 | 595 | 6.0 | 31 |
+| 31 to 40 | 726 | 599 | 7.6 | 35 |
+| 41 to 50 | 718 | 662 | 9.3 | 37 |
+| 51 to 60 | 710 | 666 | 10.8 | 40 |
+
+CPU time levels off after ten minutes, and the rate did not fall after any fault, as it had in [K25](K25-slow-drain.md). Memory took one step of 10%. Fetched and written bytes still rise, while the state grows from 100 to about 500 MB.

@@ -1,8 +1,10 @@
-# fixes13-2: bursts of short reads are refused for about 2 s after a stall
+# fixes13-2: bursts of short reads are refused for 2 to 3 s after a stall or a pause
 
 **Found by** a model tester of [fixes12-1's fix](fixes12-1-short-reads-fill-the-link.md), which caused it. It is a regression from release 0.5, and open.
 
 **Symptom.** A fast link carried batches of 60 large reads whose timeout left no time to wait. In the two seconds after a stall, 116 and 44 of 120 were refused. Release 0.5 and the build before that fix refused none.
+
+After a pause of the gateway for 0.7 s, three batches got 2, 8 and 32 of 60. With batches of 170, the window stayed at 128 reads.
 
 **Cause.** The replies behind a stall look like a filled link. The [reply window](../reply-window.md) then starts at its minimum, and grows only with the few reads that it admits.
 

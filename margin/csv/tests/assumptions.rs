@@ -231,6 +231,8 @@ fn multiplier_whose_point_may_mark_thousands_is_refused() {
         let result = import_prices(",multiplier", &format!("0,38500,{multiplier}"));
         assert_error(result, "the point may mark thousands or a fraction");
     }
+    let result = import_prices(",multiplier,currency", "0,38500,1.000 EUR,EUR");
+    assert_error(result, "the point may mark thousands or a fraction");
     for row in ["0,38500,1.1250,USD", "0,38500,0.001,USD", "0,38500,1e-3,USD", "0,385.5,1.000,USD"]
     {
         import_prices(",multiplier,currency", row).unwrap();

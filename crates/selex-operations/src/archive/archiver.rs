@@ -100,6 +100,11 @@ impl Archiver {
         let base_sequence = first_header.map_or(position, |header| header.base).sequence;
         let first_checkpoint = first_header.map_or(&checkpoint, |header| &header.checkpoint);
         let began_unnamed = !first_checkpoint.manifest.control.rules.revision.has_archiver_table();
+        // An earlier release, or an idle archive, lets a deletion by age take it.
+        let own = ClusterDirectory::new(directory);
+        if !own.get_cluster_path().exists() {
+            own.save_cluster(&create_cluster_config(first_checkpoint, cluster.id()))?;
+        }
         Ok(Self {
             cluster,
             directory: directory.into(),

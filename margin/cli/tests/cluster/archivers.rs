@@ -173,6 +173,7 @@ fn archive_keeps_what_later_requests_need_if_its_files_are_deleted_by_age() {
     upload_dataset("first");
     run_find("-mtime +1 -delete");
     assert!(workspace.get_path("archive/archiver.id").exists());
+    std::fs::remove_file(workspace.get_path("archive/cluster.toml")).unwrap();
     archive_deposit();
     let datasets = workspace.get_path("archive/datasets").read_dir().unwrap();
     let contents = Vec::from_iter(datasets.map(|it| std::fs::read(it.unwrap().path()).unwrap()));

@@ -234,7 +234,7 @@ impl<'a> Cell<'a> {
         let is_ambiguous = self.format.is_mark_assumed
             && !self.row.is_export
             && DecimalMark::infer(self.bytes()).is_none()
-            && !self.bytes().iter().any(|byte| byte.eq_ignore_ascii_case(&b'e'));
+            && self.bytes().contains(&b'.');
         if is_ambiguous && self.parse_measurement()?.0.scale == 3 {
             return self.reject(
                 "the point may mark thousands or a fraction; write only digits, or a fourth decimal",

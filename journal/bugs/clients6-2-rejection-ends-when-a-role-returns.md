@@ -10,7 +10,7 @@
 
 It first bound every limited key. A model tester of that fix (fixes14-3) then saw a `clearing_house` key get a `firm` key's denial, and later the result of the unlimited key's repeat.
 
-**Cost.** A limited key gets the denial of another whose roles it includes, if the operation and the idempotency key are equal. A new idempotency key works. As for the denied key itself, an unlimited key can still apply that call.
+**Cost.** A limited key gets the denial of another whose roles it includes, if the operation and the idempotency key are equal. A new idempotency key works. As for the denied key itself, an unlimited key can still apply that call, and the repeat then gets that result (fixes16-5).
 
 | Option for the remainder | Verdict |
 |---|---|

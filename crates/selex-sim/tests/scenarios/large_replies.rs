@@ -313,3 +313,42 @@ fn bursts_of_short_reads_succeed_as_soon_as_a_stall_has_ended() {
     assert_eq!(count_failures(&mut cluster, &before), 0, "the control fails");
     assert_eq!(count_failures(&mut cluster, &after), 0, "reads are refused after the stall");
 }
+
+/// Sends `count` reads that declare 64 KiB and return one byte.
+fn send_small_reads(cluster: &mut Cluster, count: u64, interval: Duration, timeout: Duration) {
+    send_paced_reads(cluster, count, (64 << 10, Ending::ReplyWithRevision), interval, timeout);
+}
+
+/// See journal/bugs/fixes16-3-fixes16-4-small-reads-among-large-ones.md.
+#[test]
+#[should_panic(expected = "a later burst has filled the link")]
+fn small_reads_do_not_let_later_bursts_of_short_reads_fill_the_link() {
+    for small_count in [0, 7] {
+        let mut cluster = start_cluster_after_tiny_reply(1_250_000);
+        for index in 0..40 {
+            send_short_reads(&mut cluster, 100, Duration::ZERO);
+            cluster.run_for(200 * MILLISECOND);
+            send_small_reads(&mut cluster, small_count, 100 * MILLISECOND, 400 * MILLISECOND);
+            cluster.run_for((7 - small_count as u32) * 100 * MILLISECOND);
+            // The first burst takes about 10 s.
+            let delay = cluster.get_client_downlink_delay();
+            let is_filled = index >= 15 && delay >= 3 * SECOND;
+            assert!(!is_filled || small_count > 0, "the control has a queue of {delay:?}");
+            assert!(!is_filled, "a later burst has filled the link for {delay:?}");
+        }
+    }
+}
+
+/// See the same file.
+#[test]
+#[should_panic(expected = "the last batch has filled the link")]
+fn overlapping_small_reads_leave_no_window_to_the_next_batch_on_a_filled_link() {
+    let mut cluster = start_cluster_after_tiny_reply(1_250_000);
+    let handles = send_large_reads(&mut cluster, 30);
+    assert_eq!(count_failures(&mut cluster, &handles), 0);
+    send_small_reads(&mut cluster, 100, 5 * MILLISECOND, 10 * SECOND);
+    send_large_reads(&mut cluster, 100);
+    cluster.run_for(SECOND);
+    let delay = cluster.get_client_downlink_delay();
+    assert!(delay < 2 * SECOND, "the last batch has filled the link for {delay:?}");
+}

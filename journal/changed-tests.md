@@ -244,3 +244,12 @@ Tests in `containers.rs` and `output_files.rs` of margin/cli still return early 
 `stored_outputs_of_a_replaced_outcome…`, `old_stable_checkpoints_cause_no_further_installs` and the two scenarios of simultaneous hangs now share their set-ups with expected failures. Their assertions, limits and seeds are the same.
 
 Three weaker tests from above have no seed, and are unchanged: `canonical.rs` follows a documented limit, no test forces a read-back to be ordered twice, and none covers the dashboard's two seconds for reconnecting.
+
+A second model read the later changes.
+
+| Change | Verdict |
+|---|---|
+| `request_passes_f_censoring…` | As strict: its limit is unchanged, and it skips only seeds whose request is accepted before the third censor |
+| `large_reads_with_a_short_timeout…`, `distrusted_replicas_cost_no_polls…` | The first is stricter, and the second has the same seeds and limit |
+| The recorder's rejected fills ([check2-1](bugs/check2-1-rejected-fill-on-the-command-line.md)) | As strict: the repeat must have the same message, and the model must reject it |
+| The activation in `upgrade.py` ([check2-2](bugs/check2-2-activation-before-the-workers-report.md)) | It repeats only one documented refusal |

@@ -216,6 +216,12 @@ def write_hot_table(directory: Path) -> None:
     root = table >> NODE_INDEX_BIT_COUNT << NODE_INDEX_BIT_COUNT | 1
     # The keys decide when pages split, so they are the same in each run.
     generator = random.Random(1)
+    # Only an export may have retained trades.
+    (directory / "manifest.toml").write_text(
+        f'format_version = 5\nheight = 0\nsequence = 0\nroot = "{"0" * 64}"\n'
+        "price_version = 0\nlogic_version = 1\n"
+        "[omitted]\nidempotency_keys = false\nreservations = false\n"
+    )
     with open(directory / "retained_trades.csv", "w") as file:
         file.write("key,instrument,quantity,price,state\n")
         for _ in range(HOT_TABLE_ENTRY_COUNT):

@@ -2,12 +2,14 @@
 
 import asyncio
 import os
+import subprocess
 from argparse import Namespace
 from pathlib import Path
 
 import pytest
 
 import recovery
+from book import write_hot_table, write_import
 from cluster import Cluster
 from run import check_history, run_scenario
 from scenarios import inject_no_fault
@@ -43,3 +45,11 @@ def test_every_reply_names_the_risk_arrays_that_it_used(tmp_path: Path) -> None:
 def test_faults_at_the_first_report_of_health_lose_nothing(tmp_path: Path, faults: str) -> None:
     options = ["--replicas=4", f"--program={PROGRAM}", f"--output={tmp_path}/run"]
     recovery.main([*faults.split(), *options])
+
+
+def test_book_with_a_hot_table_imports(tmp_path: Path) -> None:
+    write_import(1, tmp_path / "import")
+    write_hot_table(tmp_path / "import")
+    command = [PROGRAM, "init", f"--cluster={tmp_path}/cluster", f"--import={tmp_path}/import"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stderr

@@ -177,6 +177,18 @@ async fn verifying_update_repairs_pages_index_blocks_and_missing_files() {
     assert_latest_state(&cluster, directory.path());
 }
 
+/// See journal/bugs/record12-4-damaged-checkpoint-of-a-backup.md.
+#[tokio::test]
+#[should_panic(expected = "the update does not repair checkpoint.bin")]
+async fn verifying_update_repairs_the_checkpoint() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    update_backup(&cluster, directory.path(), false).await.unwrap();
+    fs::write(directory.path().join("checkpoint.bin"), "").unwrap();
+    let result = update_backup(&cluster, directory.path(), true).await;
+    assert!(result.is_ok(), "the update does not repair checkpoint.bin");
+    assert_latest_state(&cluster, directory.path());
+}
+
 #[tokio::test]
 async fn every_update_repairs_the_files_that_another_program_has_changed() {
     let changes: [fn(&Path); 5] = [

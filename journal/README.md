@@ -214,6 +214,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [connected-firms-on-many-machines](connected-firms-on-many-machines.md) | The same with relayed replies, an overload of the slice, and the full size for release 0.6 |
 | [review-of-panics](review-of-panics.md) | The panics that release 0.5 added, and what can reach them |
 | [limits-on-idle-cores](limits-on-idle-cores.md) | Hanging disks, refills, restarts and long outages, measured on real processes |
+| [release-0.6-final-check](release-0.6-final-check.md) | The checks after the last change of release 0.6 |
 
 ## Bugs
 

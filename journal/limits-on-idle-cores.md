@@ -1,7 +1,7 @@
 # Checkpoints and repair at the limits, on idle cores
 
 The fixes of [limits-1](bugs/limits-1-K69-refill-across-sites.md), [limits-2](bugs/limits-2-holders-3-K71-replays-after-an-outage.md), [limits-3](bugs/limits-3-stalled-disks-across-sites.md) and
-[scale-2](bugs/scale-2-scale-3-restart-and-second-demotion.md) had been measured only on a busy machine or in the simulator. These are single runs of `f2b1b6fa`, as real processes on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+[scale-2](bugs/scale-2-scale-3-restart-and-second-demotion.md) had been measured only on a busy machine or in the simulator. These are single runs of `f2b1b6fa`, and for the controls and repeats of `a51d86ba`, as real processes on a virtual machine with 32 AMD EPYC cores that ran nothing else.
 Every reply under load was checked, without a violation. **Bold figures miss their target.**
 
 ## The object disks of three replicas of ten hang
@@ -14,7 +14,7 @@ A preloaded library blocked their syncs for 100 s. The load was 1,000 keyed requ
 | Four sites, 300 ms apart | 777 to 1,086 | **94%** | 22 s, without a trend | after 15 s |
 | 300 ms on all links | 858 to 1,025 | **93%** | 22 s, without a trend | after 15 s |
 
-No control without the fault ran at 300 ms, where an earlier one was overloaded too. Replicas that never claim have no fault switch, so only the simulator has that case.
+At 300 ms, the controls without the fault accepted 94% and 91%, and a repeat of the second row 94%. So the fault is not the cause of that miss. Replicas that never claim have no fault switch, so only the simulator has that case.
 
 ## A refill of 4,096 buckets
 
@@ -24,6 +24,7 @@ Replica 0 of ten lost its disk, with 150,000 portfolios of 20 KB in the cluster 
 |---|---|---|---|
 | Four sites, 30 ms apart | 1,247 MB in 12.4 s | 101 MB/s | 209 MB/s |
 | 100 ms on all links | 1,284 MB in 14.4 s | **89 MB/s**, with about 4 s of state sync | 209 MB/s |
+| The same with 400,000 portfolios | 3,360 MB in 24.8 s | 135 MB/s | 219 MB/s |
 
 ## A restart in an overload
 
@@ -53,4 +54,5 @@ There were 861 replays, and a replica took up to 17 GB. Release 0.5 accepted not
 | Three replicas lie for 5 s | 93 ms; 5,773; 4.16 | 82 ms; **6,175**; 4.15 |
 | Three replicas are killed for 5 s | 33 ms; 5,689; 4.12 | 40 ms; **6,169**; 4.14 |
 
-All of the offered rate was accepted in those periods. The bytes are 6 to 8% higher after each kind of event, and stay so. The tables of keys grow during a run, which may be the cause, but no run without an event was compared.
+All of the offered rate was accepted in those periods. The bytes are 6 to 8% higher after each kind of event. They also rise without one, from 5,626 to between 5,860 and 6,107 in the later periods of a control.
+Repeats beside that control had 6,033, 6,022 and 6,077 bytes, and 4.10, 4.06 and 4.13 executions, against its 5,860 and 4.04 in the same period.

@@ -47,3 +47,12 @@ fn new_member_fetches_the_certificates_before_an_epoch_without_one() {
         run_seed(seed);
     }
 }
+
+/// See journal/bugs/seeds-1-further-client-messages-after-a-recovery.md.
+#[test]
+#[should_panic(expected = "expected RequestCost")]
+fn clients_send_no_further_messages_after_any_recovery() {
+    for seed in [7_114_483, 7_112_894, 7_117_304, 7_118_110] {
+        run_seed(seed);
+    }
+}
